@@ -1,0 +1,2 @@
+/** The HTTP admin API and the web console. */
+package org.mailrewind.admin;

@@ -1,0 +1,2 @@
+/** The load generator and the demo. */
+package org.mailrewind.bench;

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.mailrewind</groupId>
+    <artifactId>mailrewind</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>mailrewind-cli</artifactId>
+  <description>Commands and the local cluster launcher.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-bench</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

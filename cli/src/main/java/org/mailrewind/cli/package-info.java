@@ -1,0 +1,2 @@
+/** Commands and the local cluster launcher. */
+package org.mailrewind.cli;

@@ -1,0 +1,2 @@
+/** The shard API, with routing and retries. */
+package org.mailrewind.client;

@@ -1,0 +1,2 @@
+/** Membership, placement, filters and undo phases. */
+package org.mailrewind.coordinator;

@@ -1,0 +1,2 @@
+/** IMAP sessions. */
+package org.mailrewind.imap;

@@ -1,0 +1,2 @@
+/** The consensus adapter and the write-ahead log. */
+package org.mailrewind.raft;

@@ -1,0 +1,2 @@
+/** Rewind, replay, diff and notice. No I/O. */
+package org.mailrewind.replay;

@@ -1,0 +1,2 @@
+/** The transport between nodes. */
+package org.mailrewind.rpc;

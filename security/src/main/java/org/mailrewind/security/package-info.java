@@ -1,0 +1,2 @@
+/** Password hashes, certificates, TLS and listeners. */
+package org.mailrewind.security;

@@ -1,0 +1,2 @@
+/** Node configuration and wiring. */
+package org.mailrewind.server;

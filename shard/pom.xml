@@ -1,0 +1,47 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.mailrewind</groupId>
+    <artifactId>mailrewind</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>mailrewind-shard</artifactId>
+  <description>The shard state machine, request handling, replay and cutover workers.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-raft</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-replay</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-sieve</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>

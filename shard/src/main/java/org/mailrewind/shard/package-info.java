@@ -1,0 +1,2 @@
+/** The shard state machine, request handling, replay and cutover workers. */
+package org.mailrewind.shard;

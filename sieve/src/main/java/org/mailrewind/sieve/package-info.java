@@ -1,0 +1,2 @@
+/** The Sieve filter compiler and evaluator. No I/O. */
+package org.mailrewind.sieve;

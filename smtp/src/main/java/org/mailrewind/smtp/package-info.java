@@ -1,0 +1,2 @@
+/** SMTP and LMTP sessions. */
+package org.mailrewind.smtp;

@@ -1,0 +1,2 @@
+/** The RocksDB layout of a shard replica. */
+package org.mailrewind.store;
