@@ -1,0 +1,101 @@
+package org.mailrewind.client;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds one email that passes through a front-end: in the heap up to one upload chunk, and beyond that in an unlinked
+ * file. The file is never synced, so its writes go to the page cache. Not thread-safe. File errors are thrown as {@link
+ * UncheckedIOException}.
+ */
+public final class EmailSpool implements AutoCloseable {
+    private final Path directory;
+    private byte[] heapBytes = new byte[0];
+    private int sizeBytes;
+    private @Nullable FileChannel file;
+    private @Nullable Arena mappings;
+
+    public EmailSpool(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Appends and consumes the remaining bytes of {@code data}. */
+    public void append(ByteBuffer data) {
+        int newSize = Math.addExact(sizeBytes, data.remaining());
+        if (newSize <= EmailUploader.CHUNK_SIZE_BYTES) {
+            if (newSize > heapBytes.length) {
+                heapBytes = Arrays.copyOf(heapBytes, Math.max(newSize, 2 * heapBytes.length));
+            }
+            data.get(heapBytes, sizeBytes, data.remaining());
+        } else {
+            try {
+                writeFully(openFile(), data);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot spool an email in " + directory, e);
+            }
+        }
+        sizeBytes = newSize;
+    }
+
+    public int getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Returns the bytes appended so far. The caller must not change them; access after {@link #close} throws. */
+    @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
+    public ByteBuffer getBytes() {
+        if (file == null) {
+            return ByteBuffer.wrap(heapBytes, 0, sizeBytes).slice();
+        }
+        if (mappings == null) {
+            mappings = Arena.ofShared();
+        }
+        try {
+            return file.map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, mappings)
+                    .asByteBuffer();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot map a spooled email in " + directory, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (mappings != null) {
+            mappings.close();
+            mappings = null;
+        }
+        if (file != null) {
+            try {
+                file.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot close a spooled email in " + directory, e);
+            }
+        }
+    }
+
+    private FileChannel openFile() throws IOException {
+        if (file == null) {
+            file = FileChannel.open(Files.createTempFile(directory, "spool", ".eml"), READ, WRITE, DELETE_ON_CLOSE);
+            writeFully(file, ByteBuffer.wrap(heapBytes, 0, sizeBytes));
+            heapBytes = new byte[0];
+        }
+        return file;
+    }
+
+    private static void writeFully(FileChannel channel, ByteBuffer data) throws IOException {
+        while (data.hasRemaining()) {
+            channel.write(data);
+        }
+    }
+}

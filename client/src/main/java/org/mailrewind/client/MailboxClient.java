@@ -1,0 +1,16 @@
+package org.mailrewind.client;
+
+import java.util.concurrent.CompletableFuture;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+
+/** Executes front-end requests on the shard that owns the mailbox. Thread-safe and non-blocking. */
+public interface MailboxClient {
+    /**
+     * Sends {@code request} to the shard's leader, retrying for up to 2 seconds. A write applies at most once.
+     *
+     * <p>The future may complete on an event loop. It fails with {@link RefusedException} or {@link
+     * UnavailableException}, so a response never has a {@code failure}.
+     */
+    CompletableFuture<MailboxResponse> call(MailboxRequest request);
+}
