@@ -1,0 +1,161 @@
+package org.mailrewind.raft;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.rpc.NodeAddress;
+
+/** A single replica without a log or a network, for unit tests and simulations of a state machine. */
+public final class LocalRaftGroup<A, R> implements RaftGroup<A, R> {
+    private final String id;
+    private final NodeAddress address;
+    private final StateMachine<A, R> stateMachine;
+    private final Executor applyExecutor;
+    private volatile long appliedIndex;
+    private volatile long term;
+    private volatile boolean leader;
+
+    /**
+     * Creates a follower; call {@link #startLeadership()} next.
+     *
+     * @param applyExecutor runs its tasks one at a time and in order
+     */
+    public LocalRaftGroup(String id, NodeAddress address, StateMachine<A, R> stateMachine, Executor applyExecutor) {
+        this.id = id;
+        this.address = address;
+        this.stateMachine = stateMachine;
+        this.applyExecutor = applyExecutor;
+        this.appliedIndex = stateMachine.getAppliedIndex();
+    }
+
+    /** Becomes the leader of the next term. */
+    public CompletableFuture<Void> startLeadership() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    long nextTerm = term + 1;
+                    term = nextTerm;
+                    leader = true;
+                    stateMachine.onLeaderStart(nextTerm);
+                },
+                applyExecutor);
+    }
+
+    /** Becomes a follower; later proposals fail with {@code NOT_LEADER}. */
+    public CompletableFuture<Void> stopLeadership() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    leader = false;
+                    stateMachine.onLeaderStop();
+                },
+                applyExecutor);
+    }
+
+    @Override
+    public String id() {
+        return id;
+    }
+
+    @Override
+    public CompletableFuture<R> propose(ByteString command, @Nullable A attachment) {
+        return CompletableFuture.supplyAsync(() -> applyCommand(command, attachment), applyExecutor);
+    }
+
+    private R applyCommand(ByteString command, @Nullable A attachment) {
+        checkLeader();
+        long index = appliedIndex + 1;
+        R result = stateMachine.apply(index, command, attachment);
+        try {
+            stateMachine.endBatch(index);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        appliedIndex = index;
+        return result;
+    }
+
+    private void checkLeader() {
+        if (!leader) {
+            throw new RaftException(RaftException.Reason.NOT_LEADER, address + " does not lead group " + id);
+        }
+    }
+
+    @Override
+    public CompletableFuture<R> proposeEssential(ByteString command, @Nullable A attachment) {
+        return propose(command, attachment);
+    }
+
+    @Override
+    public CompletableFuture<Void> readBarrier() {
+        return CompletableFuture.runAsync(this::checkLeader, applyExecutor);
+    }
+
+    @Override
+    public boolean isLeader() {
+        return leader;
+    }
+
+    @Override
+    public Optional<NodeAddress> getLeader() {
+        return leader ? Optional.of(address) : Optional.empty();
+    }
+
+    @Override
+    public long getTerm() {
+        return term;
+    }
+
+    @Override
+    public GroupStatus getStatus() {
+        GroupStatus.Role role = leader ? GroupStatus.Role.LEADER : GroupStatus.Role.FOLLOWER;
+        long index = appliedIndex;
+        return new GroupStatus(
+                id,
+                role,
+                term,
+                getLeader(),
+                false,
+                List.of(),
+                List.of(address),
+                List.of(),
+                term,
+                index,
+                index,
+                index,
+                List.of());
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(NodeAddress target) {
+        return changeReplicas(List.of(target));
+    }
+
+    @Override
+    public CompletableFuture<Void> changeReplicas(List<NodeAddress> replicas) {
+        if (!replicas.equals(List.of(address))) {
+            throw new IllegalArgumentException("a local group has the single replica " + address + ", not " + replicas);
+        }
+        return readBarrier();
+    }
+
+    @Override
+    public CompletableFuture<Void> forceRecover() {
+        return leader ? readBarrier() : startLeadership();
+    }
+
+    /** Completes at once, because there is no log to cut. */
+    @Override
+    public CompletableFuture<Void> checkpoint() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Stops leading, because there is no peer to rebuild from. */
+    @Override
+    public void reportCorruption(Throwable cause) {
+        stopLeadership();
+    }
+}

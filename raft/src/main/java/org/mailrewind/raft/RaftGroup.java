@@ -1,0 +1,81 @@
+package org.mailrewind.raft;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.rpc.NodeAddress;
+
+/**
+ * This node's replica of one Raft group. Thread-safe; no method blocks.
+ *
+ * <p>Futures fail only with {@link RaftException}. They complete on the apply thread or an I/O thread, so their
+ * callbacks must not block.
+ *
+ * @param <A> the attachment of a proposal
+ * @param <R> the result of applying a command
+ */
+public interface RaftGroup<A, R> {
+    /** The largest command. Commands above 256 KiB delay their group and should be rare. */
+    int MAX_COMMAND_BYTES = 8 << 20;
+
+    /** Returns the identifier passed to {@link RaftNode#startGroup}. */
+    String id();
+
+    /**
+     * Appends a command. The future completes once the command is synced on a quorum and applied here. Proposals made
+     * in order by one thread apply in that order, if they apply.
+     *
+     * @param attachment passed to {@link StateMachine#apply} on this replica only
+     * @throws IllegalArgumentException if {@code command} is empty or exceeds {@link #MAX_COMMAND_BYTES}
+     */
+    CompletableFuture<R> propose(ByteString command, @Nullable A attachment);
+
+    /** Like {@link #propose}, but may use the disk reserve: for commands that free space or serve a read. */
+    CompletableFuture<R> proposeEssential(ByteString command, @Nullable A attachment);
+
+    /**
+     * Completes once the local state contains every entry committed before this call, so that a read made afterwards
+     * is linearizable. Only the leader serves it. It uses no lease: concurrent calls share one quorum round trip.
+     */
+    CompletableFuture<Void> readBarrier();
+
+    /** Returns whether this replica believes that it is the serving leader. Only {@link #readBarrier} proves it. */
+    boolean isLeader();
+
+    /** Returns the leader as far as this replica knows, which may be this node. */
+    Optional<NodeAddress> getLeader();
+
+    /** Returns the latest term that this replica has seen. */
+    long getTerm();
+
+    /** Returns a point-in-time description of this replica. */
+    GroupStatus getStatus();
+
+    /** Hands leadership to the voter {@code target}. Leader only. Completes when {@code target} is the leader. */
+    CompletableFuture<Void> transferLeadership(NodeAddress target);
+
+    /**
+     * Changes the membership to {@code replicas}. Leader only, and idempotent: after a failure, repeat it on the
+     * current leader.
+     *
+     * <p>Each new replica needs {@link RaftNode#startGroup} on its node. It joins as a learner and becomes a voter once
+     * it has caught up, which takes as long as the data needs; only then are the other replicas removed. A leader that
+     * is not in {@code replicas} removes itself last. A call with another list supersedes this one.
+     */
+    CompletableFuture<Void> changeReplicas(List<NodeAddress> replicas);
+
+    /**
+     * Overrides the recovery fence and makes this replica the only voter, for a group whose other voters are lost for
+     * good. <b>Acknowledged entries that this replica lacks are lost.</b> Call it on the survivor with the highest
+     * (lastLogTerm, lastLogIndex), then {@link #changeReplicas}. Completes when this replica leads.
+     */
+    CompletableFuture<Void> forceRecover();
+
+    /** Writes a checkpoint now and cuts the log. Checkpoints also happen by themselves as the log grows. */
+    CompletableFuture<Void> checkpoint();
+
+    /** Takes this replica out of service at once and rebuilds its state: see {@link StateMachine#reset()}. */
+    void reportCorruption(Throwable cause);
+}

@@ -1,0 +1,43 @@
+package org.mailrewind.raft;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.mailrewind.rpc.NodeAddress;
+
+/**
+ * The Raft replicas of one process, which share a write-ahead log and an RPC port. Thread-safe. The lifecycle methods
+ * block on disk I/O, so they must not be called from an I/O thread or an apply thread.
+ */
+public interface RaftNode extends AutoCloseable {
+    /** Returns this node's identity in every group. */
+    NodeAddress address();
+
+    /**
+     * Starts this node's replica of a group, from its data on disk if there is any. Does not wait for a leader.
+     *
+     * @param groupId a letter followed by up to 63 letters, digits, hyphens or underscores
+     * @param initialVoters the voters with which the group was first created, the same list on each of them; the first
+     *     is the preferred first leader. Ignored if the replica has data. Empty for a replica that joins an existing
+     *     group through {@link RaftGroup#changeReplicas}. Passing the original list on an emptied disk is safe.
+     * @throws IllegalStateException if the group is already running on this node
+     */
+    <A, R> RaftGroup<A, R> startGroup(String groupId, List<NodeAddress> initialVoters, StateMachine<A, R> stateMachine)
+            throws IOException;
+
+    /**
+     * Stops a replica, after handing over leadership if it leads. On return the state machine receives no more calls.
+     * Does nothing if the group is not running.
+     */
+    void stopGroup(String groupId);
+
+    /** Stops a replica and deletes its log, vote and checkpoints. The state machine's storage is the caller's. */
+    void deleteGroup(String groupId) throws IOException;
+
+    /** Returns the groups that have data on this node, running or not. */
+    Set<String> listGroups();
+
+    /** Stops all groups as {@link #stopGroup} does. Close the RPC server and client afterwards. */
+    @Override
+    void close();
+}

@@ -1,0 +1,77 @@
+package org.mailrewind.raft;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one group on one node.
+ *
+ * <p>All methods are called one at a time, each call happening-before the next (the "apply thread"). An exception
+ * from any method but {@link #writeCheckpoint} takes the replica out of service: see {@link #reset()}. A command that
+ * is merely invalid must therefore produce a result, not an exception.
+ *
+ * <p>The caller of {@link RaftNode#startGroup} opens the underlying storage beforehand, and closes it after
+ * {@link RaftNode#stopGroup}.
+ *
+ * @param <A> the attachment of a proposal, typically the parsed command
+ * @param <R> the result of applying a command
+ */
+public interface StateMachine<A, R> {
+    /**
+     * Returns the index of the last entry that the state contains; entries up to it are not applied again.
+     *
+     * <p>Called at start and after {@link #installCheckpoint}. A persistent store returns the {@code lastIndex} that
+     * it wrote atomically with its last surviving batch. An in-memory state may always return 0, in which case the
+     * latest local checkpoint is installed at start.
+     */
+    long getAppliedIndex();
+
+    /**
+     * Applies one committed command, deterministically. Indexes increase, with gaps for Raft's own entries.
+     *
+     * @param attachment the object passed to {@link RaftGroup#propose}, or null on any replica but the proposing one
+     * @return the value of the proposer's future, which completes after {@link #endBatch}
+     */
+    R apply(long index, ByteString command, @Nullable A attachment);
+
+    /**
+     * Ends a run of {@link #apply} calls. On return, their effects must be visible to readers on other threads; they
+     * need not be durable. Proposals and read barriers complete only afterwards. No other method is called between
+     * an {@code apply} and its {@code endBatch}.
+     */
+    default void endBatch(long lastIndex) throws IOException {}
+
+    /** This replica leads {@code term} and has applied every entry of earlier terms. */
+    default void onLeaderStart(long term) {}
+
+    /** Ends the leadership that {@link #onLeaderStart} announced. */
+    default void onLeaderStop() {}
+
+    /**
+     * Writes the state into {@code directory}, which does not exist yet and is on the same file system as the log.
+     *
+     * <p>The checkpoint consists of regular files directly in the directory, and they must never change afterwards
+     * (hard links to immutable files are ideal). The caller syncs and checksums them. The work may continue on another
+     * thread while entries apply, and may then include later whole batches, provided that {@link #getAppliedIndex()}
+     * says so after an install. Once the future completes, the log up to the current entry may be deleted. A failure
+     * is logged and the checkpoint is attempted again later.
+     */
+    CompletableFuture<Void> writeCheckpoint(Path directory) throws IOException;
+
+    /**
+     * Replaces the state with a checkpoint, written here or on a peer, whose checksums are verified. The files must
+     * stay unchanged, so copy or hard-link them. If the process crashes meanwhile, the next start must find the old
+     * state, the new state or an empty one.
+     */
+    void installCheckpoint(Path directory) throws IOException;
+
+    /**
+     * Discards all state, so that {@link #getAppliedIndex()} returns 0. Called after an exception from another method
+     * or {@link RaftGroup#reportCorruption}; the state is then rebuilt from a verified checkpoint and the log, from
+     * peers if necessary.
+     */
+    void reset() throws IOException;
+}

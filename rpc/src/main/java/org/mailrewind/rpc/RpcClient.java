@@ -1,0 +1,25 @@
+package org.mailrewind.rpc;
+
+import com.google.protobuf.MessageLite;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Calls methods on other nodes. Connections are opened on demand and shared. Thread-safe. */
+public interface RpcClient extends AutoCloseable {
+    /** The largest serialized request or response. */
+    int MAX_MESSAGE_BYTES = 64 << 20;
+
+    /**
+     * Sends {@code request} at most once. Never blocks and never throws.
+     *
+     * <p>The future completes within {@code timeout}, usually on an I/O thread, so its callbacks must not block. It
+     * fails only with {@link RpcException}. A call to a frozen peer fails before its timeout, as soon as the
+     * connection's liveness probe expires; a long poll on a healthy peer does not.
+     */
+    <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+            NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout);
+
+    /** Closes all connections and fails the outstanding calls. */
+    @Override
+    void close();
+}
