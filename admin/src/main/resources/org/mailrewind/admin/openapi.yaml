@@ -1,0 +1,611 @@
+openapi: 3.1.0
+info:
+  title: Mailrewind admin API
+  version: "1"
+  description: |
+    Every storage node serves this API and gives the same answers. Times are RFC 3339 in UTC. A read-only token may
+    call every GET except those marked "admin token", and POST /api/v1/filters/test.
+
+    Send a random `Idempotency-Key` with each mutating request. After a 503 or a lost connection, repeat the request
+    with the same key on any node: it takes effect once.
+security: [{bearer: []}]
+paths:
+  /healthz:
+    get: {summary: The process is running, security: [], responses: {"200": {description: OK}}}
+  /readyz:
+    get:
+      summary: The node is ready for traffic
+      security: []
+      responses: {"200": {description: Ready}, "503": {description: Not ready}}
+  /metrics:
+    get: {summary: This node's metrics in the Prometheus text format, responses: {"200": {description: OK}}}
+  /api/v1/openapi.yaml:
+    get: {summary: This file, security: [], responses: {"200": {description: OK}}}
+  /api/v1/identity:
+    get:
+      summary: The caller's token
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {properties: {name: {type: string}, read_only: {type: boolean}}}}}}
+
+  /api/v1/cluster:
+    get:
+      summary: Cluster status. It asks every node directly, so it works without the coordinator.
+      responses: {"200": {$ref: "#/components/responses/ClusterStatus"}}
+  /api/v1/cluster/nodes:
+    post:
+      summary: Add a storage node. Replicas move to it in the background.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              required: [name, rpc_address]
+              properties: {name: {type: string}, rpc_address: {type: string}, zone: {type: string}}
+      responses: {"200": {$ref: "#/components/responses/ClusterStatus"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/cluster/nodes/{name}/drain:
+    post:
+      summary: Move every replica off a node. Its `membership` becomes `drained` when none is left.
+      responses: {"200": {$ref: "#/components/responses/ClusterStatus"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/cluster/nodes/{name}:
+    delete:
+      summary: Forget a drained storage node or a stopped front-end
+      responses: {"200": {$ref: "#/components/responses/ClusterStatus"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/cluster/force-recover:
+    post:
+      summary: Restart every leaderless group from its most complete reachable replica. Acknowledged writes can be lost.
+      description: Without `accept_data_loss` nothing changes, and the response shows what would be done.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              properties:
+                groups: {type: array, items: {type: string}, description: "Shard numbers or `coordinator`; default: all leaderless groups"}
+                accept_data_loss: {type: boolean}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                properties:
+                  applied: {type: boolean}
+                  risk: {type: string}
+                  groups:
+                    type: array
+                    items: {properties: {group: {type: string}, survivor: {type: string}, unreachable: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/mailboxes:
+    get:
+      summary: List mailboxes and aliases, one page at a time
+      parameters: [{name: domain, in: query, schema: {type: string}}, {$ref: "#/components/parameters/Page"}]
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                properties:
+                  mailboxes: {type: array, items: {$ref: "#/components/schemas/Mailbox"}}
+                  next_page: {type: [string, "null"]}
+    post:
+      summary: Create up to 10,000 mailboxes. Existing ones stay as they are.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              properties:
+                mailboxes:
+                  type: array
+                  items:
+                    required: [address, password]
+                    properties:
+                      address: {type: string}
+                      password: {type: string, description: "`{SCHEME}value`; `{PLAIN}` is hashed before it is stored"}
+                      quota_bytes: {type: integer}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {properties: {created: {type: integer}, existing: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/mailboxes/{address}:
+    get:
+      summary: One mailbox, with its folders
+      responses: {"200": {$ref: "#/components/responses/Mailbox"}, default: {$ref: "#/components/responses/Error"}}
+    patch:
+      summary: Set the password or the quota (0 removes it)
+      requestBody: {content: {application/json: {schema: {properties: {password: {type: string}, quota_bytes: {type: integer}}}}}}
+      responses: {"200": {$ref: "#/components/responses/Mailbox"}, default: {$ref: "#/components/responses/Error"}}
+    delete:
+      summary: Delete a mailbox. Undoable.
+      responses: {"200": {$ref: "#/components/responses/Operation"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/mailboxes/{address}/history:
+    get:
+      summary: The mailbox's verbs, oldest first, one page at a time
+      parameters: [{$ref: "#/components/parameters/Page"}]
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {properties: {verbs: {type: array, items: {$ref: "#/components/schemas/Verb"}}, next_page: {type: [string, "null"]}}}
+  /api/v1/mailboxes/{address}/folders:
+    post:
+      summary: "Import: create a folder unless it exists, with the source's UIDVALIDITY and UIDNEXT"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              required: [name]
+              properties: {name: {type: string}, uid_validity: {type: integer}, uid_next: {type: integer}, subscribed: {type: boolean}}
+      responses: {"200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Folder"}}}}}
+  /api/v1/mailboxes/{address}/messages:
+    get:
+      summary: "Export (admin token): a folder's messages in UID order, one page at a time"
+      parameters: [{name: folder, in: query, required: true, schema: {type: string}}, {$ref: "#/components/parameters/Page"}]
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                properties:
+                  messages:
+                    type: array
+                    items:
+                      properties:
+                        uid: {type: integer}
+                        email_id: {type: string}
+                        flags: {type: array, items: {type: string}}
+                        internal_date: {type: string}
+                        size_bytes: {type: integer}
+                  next_page: {type: [string, "null"]}
+    post:
+      summary: "Import: store one email, unfiltered. A repeated `source_id` is acknowledged but not stored."
+      parameters:
+        - {name: folder, in: query, required: true, schema: {type: string}}
+        - {name: source_id, in: query, required: true, schema: {type: string}, description: Identifies the message in its source}
+        - {name: flags, in: query, schema: {type: string}, description: "IMAP flags, separated by spaces"}
+        - {name: internal_date, in: query, schema: {type: string}}
+        - {name: uid, in: query, schema: {type: integer}}
+      requestBody: {content: {message/rfc822: {}}}
+      responses: {"200": {description: OK, content: {application/json: {schema: {properties: {uid: {type: [integer, "null"]}}}}}}}
+  /api/v1/mailboxes/{address}/emails/{email_id}:
+    get:
+      summary: "Export (admin token): an email's bytes"
+      responses: {"200": {description: OK, content: {message/rfc822: {}}}}
+  /api/v1/aliases/{alias}:
+    put:
+      summary: Deliver an address to a mailbox
+      requestBody: {content: {application/json: {schema: {required: [mailbox], properties: {mailbox: {type: string}}}}}}
+      responses: {"200": {description: OK, content: {application/json: {schema: {properties: {alias: {type: string}, mailbox: {type: string}}}}}}}
+    delete:
+      summary: Remove an alias
+      responses: {"200": {description: OK, content: {application/json: {schema: {properties: {alias: {type: string}}}}}}}
+
+  /api/v1/purges:
+    post:
+      summary: Remove old messages from a folder. Undoable.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              required: [folder, older_than]
+              properties: {folder: {type: string}, older_than: {type: string, examples: [30d, 0s]}, mailbox: {type: string}}
+      responses: {"200": {$ref: "#/components/responses/Operation"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/operations:
+    get:
+      summary: Purges and mailbox deletions, oldest first
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {properties: {operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}}}}}}
+  /api/v1/operations/{operation_id}:
+    get:
+      summary: One operation
+      parameters: [{$ref: "#/components/parameters/Wait"}]
+      responses: {"200": {$ref: "#/components/responses/Operation"}, default: {$ref: "#/components/responses/Error"}}
+
+  /api/v1/filters:
+    get:
+      summary: Every filter version, oldest first, with its verdict counts
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {properties: {active_version: {type: integer}, filters: {type: array, items: {$ref: "#/components/schemas/Filter"}}}}
+    post:
+      summary: Validate a Sieve script and activate it. 200 means active on every shard.
+      requestBody: {content: {application/json: {schema: {required: [source], properties: {source: {type: string}}}}}}
+      responses: {"200": {$ref: "#/components/responses/Filter"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/filters/{version}:
+    get:
+      summary: One filter version, with its `source`
+      responses: {"200": {$ref: "#/components/responses/Filter"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/filters/test:
+    post:
+      summary: What a script would have done to the deliveries after a point
+      requestBody:
+        content:
+          application/json:
+            schema: {required: [source, since], properties: {source: {type: string}, since: {$ref: "#/components/schemas/Point"}}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                properties:
+                  deliveries: {type: integer}
+                  changed: {type: integer}
+                  verdict_changes: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/deliveries:
+    get:
+      summary: Delivery counts by time, filter version and verdict
+      parameters:
+        - {name: since, in: query, schema: {type: string, default: 24h}, description: A time or a duration ago}
+        - {name: until, in: query, schema: {type: string}}
+        - {name: bucket, in: query, schema: {type: string, default: 1m}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                properties:
+                  bucket_seconds: {type: integer}
+                  counts:
+                    type: array
+                    items: {properties: {time: {type: string}, filter_version: {type: integer}, folder: {type: [string, "null"]}, count: {type: integer}}}
+  /api/v1/trace:
+    get:
+      summary: Find deliveries and what happened to them, newest first
+      parameters:
+        - {name: message_id, in: query, schema: {type: string}}
+        - {name: sender, in: query, schema: {type: string}}
+        - {name: recipient, in: query, schema: {type: string}}
+        - {name: since, in: query, schema: {type: string}, description: A time or a duration ago}
+        - {name: until, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {properties: {messages: {type: array, items: {$ref: "#/components/schemas/Trace"}}, truncated: {type: boolean}}}
+  /api/v1/snapshots:
+    get:
+      summary: Every snapshot, oldest first
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {properties: {snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}}}}}}
+    post:
+      summary: Name the present state. 200 means recorded on every shard.
+      requestBody: {content: {application/json: {schema: {required: [name], properties: {name: {type: string}}}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/audit:
+    get:
+      summary: Operator actions, newest first
+      parameters: [{name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}]
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                properties:
+                  entries:
+                    type: array
+                    items: {properties: {time: {type: string}, actor: {type: string}, client_address: {type: string}, action: {type: string}, detail: {type: string}}}
+
+  /api/v1/undos:
+    get:
+      summary: Every undo, oldest first
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {properties: {undos: {type: array, items: {$ref: "#/components/schemas/Undo"}}}}}}}
+  /api/v1/undo:
+    get:
+      summary: The latest undo. Before any undo, `id` and `state` are null.
+      parameters: [{$ref: "#/components/parameters/UndoId"}, {$ref: "#/components/parameters/Wait"}]
+      responses: {"200": {$ref: "#/components/responses/Undo"}}
+  /api/v1/undo/rewind:
+    post:
+      summary: Open an undo. It returns once the shards have fixed their positions.
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Rewind"}}}}
+      responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/undo/run:
+    post:
+      summary: Rewind, repair, replay and, unless `commit` is false, commit. The cluster drives it; poll GET /api/v1/undo.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              allOf: [{$ref: "#/components/schemas/Rewind"}, {$ref: "#/components/schemas/Repair"}]
+              properties: {commit: {type: boolean, default: true}}
+      responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/undo/repair:
+    post:
+      summary: Set or replace the whole repair. The state returns to `rewound`.
+      parameters: [{$ref: "#/components/parameters/UndoId"}]
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}}
+      responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/undo/replay:
+    post:
+      summary: Start the replay, or retry the mailboxes that failed in it
+      parameters: [{$ref: "#/components/parameters/UndoId"}]
+      requestBody: {content: {application/json: {schema: {properties: {skip: {type: array, items: {type: string}}}}}}}
+      responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/undo/commit:
+    post:
+      summary: Start the cutover, or retry the mailboxes that failed in it. Mailboxes in `skip` keep their old timeline.
+      parameters: [{$ref: "#/components/parameters/UndoId"}]
+      requestBody: {content: {application/json: {schema: {properties: {skip: {type: array, items: {type: string}}}}}}}
+      responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/undo/abort:
+    post:
+      summary: Discard an undo whose commit has not started
+      parameters: [{$ref: "#/components/parameters/UndoId"}]
+      responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/undo/pause:
+    post:
+      summary: Stop the replay or cutover workers between mailboxes
+      parameters: [{$ref: "#/components/parameters/UndoId"}]
+      responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/undo/resume:
+    post:
+      summary: Continue a paused undo
+      parameters: [{$ref: "#/components/parameters/UndoId"}]
+      responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/undo/verify:
+    post:
+      summary: Start replaying the latest committed undo again. The result is in `verification`.
+      parameters: [{$ref: "#/components/parameters/UndoId"}]
+      responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/undo/report:
+    get:
+      summary: What the cutover will change, or changed. With `mailbox`, the response is that mailbox's `changes.json`.
+      parameters: [{$ref: "#/components/parameters/UndoId"}, {name: mailbox, in: query, schema: {type: string}}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Report"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/undo/inspect:
+    get:
+      summary: One mailbox at the rewind point, live, and on the new timeline, with the fields of its `changes.json`
+      parameters: [{$ref: "#/components/parameters/UndoId"}, {name: mailbox, in: query, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                properties:
+                  mailbox: {type: string}
+                  undo_id: {type: string}
+                  changes: {type: array}
+                  folders: {type: array}
+                  snapshot: {$ref: "#/components/schemas/Timeline"}
+                  live: {$ref: "#/components/schemas/Timeline"}
+                  repaired: {$ref: "#/components/schemas/Timeline"}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+  parameters:
+    Page: {name: page, in: query, schema: {type: string}, description: The previous response's `next_page`}
+    UndoId: {name: id, in: query, schema: {type: string, examples: [u7]}, description: "Default: the latest undo"}
+    Wait: {name: wait_ms, in: query, schema: {type: integer, maximum: 30000}, description: Delays the response while `running` is true}
+  responses:
+    Error:
+      description: |
+        400 `invalid_argument`, 401 `unauthenticated`, 403 `forbidden`, 404 `not_found`, 409 `conflict`, 413 `too_large`,
+        500 `internal`, 503 `unavailable` (retry with the same Idempotency-Key).
+      content:
+        application/json:
+          schema:
+            properties:
+              error: {type: string, description: The cause and the next step}
+              code: {type: string}
+              line: {type: integer, description: Of a Sieve error}
+              column: {type: integer}
+    ClusterStatus: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}}
+    Mailbox: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Mailbox"}}}}
+    Filter: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Filter"}}}}
+    Operation: {description: "OK. While `running`, the cluster continues by itself.", content: {application/json: {schema: {$ref: "#/components/schemas/Operation"}}}}
+    Undo: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Undo"}}}}
+  schemas:
+    Point:
+      type: string
+      description: An RFC 3339 time, a duration ago (`6h`, `1h30m`), `snapshot:NAME` or `filter:VERSION`
+    ClusterStatus:
+      properties:
+        healthy: {type: boolean, description: Every shard has a leader and all replicas are caught up}
+        serving: {type: boolean, description: Every shard and the coordinator have a leader}
+        cluster_id: {type: string}
+        coordinator_leader: {type: [string, "null"]}
+        shard_count: {type: integer}
+        moving_shards: {type: integer}
+        leaderless_shards: {type: array, items: {type: integer}}
+        degraded_shards: {type: array, items: {type: integer}}
+        problems: {type: array, items: {type: string}, description: Each names its cause and the next step}
+        nodes:
+          type: array
+          items:
+            properties:
+              name: {type: string}
+              role: {enum: [storage, frontend]}
+              state: {enum: [up, down]}
+              membership: {enum: [active, draining, drained, dead]}
+              zone: {type: string}
+              rpc_address: {type: string}
+              pid: {type: [integer, "null"]}
+              data_directory: {type: [string, "null"]}
+              admin_port: {type: integer}
+              imap_port: {type: integer}
+              smtp_port: {type: integer}
+              lmtp_port: {type: integer}
+              coordinator: {type: boolean, description: Holds a coordinator replica}
+              replicas: {type: integer}
+              leaders: {type: integer}
+              leader_shards: {type: array, items: {type: integer}}
+              clock_offset_ms: {type: integer, description: Relative to the node that answers}
+              client_latency: {properties: {requests: {type: integer}, p50_ms: {type: number}, p99_ms: {type: number}, max_ms: {type: number}}}
+    Mailbox:
+      properties:
+        address: {type: string}
+        alias_of: {type: [string, "null"]}
+        deleted: {type: boolean}
+        quota_bytes: {type: integer}
+        used_bytes: {type: integer}
+        message_count: {type: integer}
+        shard: {type: integer}
+        folders: {type: array, items: {$ref: "#/components/schemas/Folder"}}
+        subscriptions: {type: array, items: {type: string}}
+    Folder:
+      properties:
+        name: {type: string}
+        uid_validity: {type: integer}
+        uid_next: {type: integer}
+        message_count: {type: integer}
+        unseen_count: {type: integer}
+        size_bytes: {type: integer}
+    Verb:
+      properties:
+        position: {type: integer}
+        time: {type: string}
+        verb: {type: string}
+        client_address: {type: [string, "null"]}
+        operation_id: {type: [string, "null"]}
+        email_ids: {type: array, items: {type: string}}
+        description: {type: string}
+    Trace:
+      properties:
+        mailbox: {type: string}
+        email_id: {type: string}
+        time: {type: string}
+        sender: {type: string}
+        recipient: {type: string}
+        message_id: {type: string}
+        subject: {type: string}
+        verdict: {type: array, description: Empty for discard, items: {properties: {folder: {type: string}, flags: {type: array, items: {type: string}}}}}
+        filter_version: {type: integer}
+        duplicate: {type: boolean}
+        folders: {type: array, items: {type: string}, description: The folders that hold the email now}
+        events: {type: array, items: {$ref: "#/components/schemas/Verb"}}
+    Operation:
+      properties:
+        operation_id: {type: string, examples: [op3]}
+        kind: {enum: [purge, delete-mailbox]}
+        time: {type: string}
+        actor: {type: string}
+        mailbox: {type: [string, "null"]}
+        folder: {type: [string, "null"]}
+        received_before: {type: [string, "null"]}
+        running: {type: boolean}
+        messages_removed: {type: integer}
+        error: {type: [string, "null"]}
+        rewind_point: {type: string, description: A rewind point from which this operation can be cancelled}
+        cancelled_by: {type: array, items: {type: string}}
+    Filter:
+      properties:
+        version: {type: integer}
+        time: {type: [string, "null"], description: "Null for version 0, the built-in filter"}
+        actor: {type: [string, "null"]}
+        undo_id: {type: [string, "null"], description: The undo whose repair this is}
+        active: {type: boolean}
+        source: {type: string}
+        verdicts: {type: array, items: {properties: {folder: {type: [string, "null"], description: Null for discard}, count: {type: integer}}}}
+    Snapshot:
+      properties: {name: {type: string}, time: {type: string}, actor: {type: string}, complete: {type: boolean}}
+    VerdictChange:
+      properties: {old_folder: {type: [string, "null"]}, new_folder: {type: [string, "null"]}, count: {type: integer}}
+    Rewind:
+      required: [to]
+      properties:
+        to: {$ref: "#/components/schemas/Point"}
+        mailboxes: {type: array, items: {type: string}, description: Limits the scope}
+        domains: {type: array, items: {type: string}, description: Limits the scope}
+    Repair:
+      properties:
+        filter: {type: string, description: Sieve source}
+        since: {$ref: "#/components/schemas/Point"}
+        until: {$ref: "#/components/schemas/Point"}
+        cancel_operations: {type: array, items: {type: string}}
+        cancel_clients: {type: array, items: {type: string}}
+        revert_undos: {type: array, items: {type: string}}
+    Undo:
+      properties:
+        id: {type: [string, "null"]}
+        state: {enum: [rewound, replaying, replayed, committing, committed, aborted, null]}
+        running: {type: boolean, description: "A phase is in progress. False while paused, or when only failed mailboxes remain."}
+        paused: {type: boolean}
+        error: {type: [string, "null"], description: Why the undo aborted or cannot continue}
+        actor: {type: string}
+        to: {type: string}
+        mailboxes: {type: array, items: {type: string}}
+        domains: {type: array, items: {type: string}}
+        repair: {$ref: "#/components/schemas/Repair"}
+        activated_filter_version: {type: [integer, "null"]}
+        started_at: {type: string}
+        finished_at: {type: [string, "null"]}
+        elapsed_seconds: {type: number}
+        verbs_replayed: {type: integer}
+        verbs_skipped: {type: integer}
+        verbs_total: {type: integer}
+        verbs_per_second: {type: number}
+        seconds_left: {type: [number, "null"], description: Of the current phase}
+        mailboxes_done: {type: integer}
+        mailboxes_total: {type: integer}
+        mailboxes_changed: {type: integer}
+        changes: {type: integer}
+        compensations: {type: integer}
+        shards_done: {type: integer}
+        shards_total: {type: integer}
+        blocked_shards: {type: array, items: {type: integer}, description: "Unreachable, or with only failed mailboxes left"}
+        failed_mailboxes: {type: array, items: {properties: {address: {type: string}, error: {type: string}}}}
+        skipped_mailboxes: {type: array, items: {type: string}}
+        nodes:
+          type: array
+          items:
+            properties:
+              name: {type: string}
+              shards_done: {type: integer}
+              shards_total: {type: integer}
+              mailboxes_done: {type: integer}
+              mailboxes_total: {type: integer}
+              verbs_replayed: {type: integer}
+        verification:
+          type: [object, "null"]
+          properties:
+            state: {enum: [running, passed, failed]}
+            mailboxes_done: {type: integer}
+            mailboxes_total: {type: integer}
+            mailboxes_different: {type: integer}
+            differences: {type: array, items: {properties: {address: {type: string}, changes: {type: integer}}}}
+    Report:
+      properties:
+        undo_id: {type: string}
+        state: {type: string}
+        complete: {type: boolean, description: False while the phase that computes the totals is unfinished}
+        verbs_replayed: {type: integer}
+        mailboxes_changed: {type: integer}
+        changes_total: {type: integer}
+        compensations: {type: integer}
+        folder_changes: {type: integer}
+        totals:
+          type: array
+          items:
+            properties:
+              change: {enum: [restored, removed, moved, flags]}
+              from_folder: {type: [string, "null"]}
+              to_folder: {type: [string, "null"]}
+              reason: {type: string}
+              count: {type: integer}
+              compensations: {type: integer}
+        verdict_changes: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}
+        most_changed: {type: array, items: {properties: {address: {type: string}, changes: {type: integer}, compensations: {type: integer}}}}
+    Timeline:
+      type: array
+      items:
+        properties:
+          name: {type: string}
+          message_count: {type: integer}
+          messages: {type: array, items: {properties: {email_id: {type: string}, subject: {type: string}, flags: {type: array, items: {type: string}}}}}
