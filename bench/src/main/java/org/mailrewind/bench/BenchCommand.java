@@ -1,0 +1,7 @@
+package org.mailrewind.bench;
+
+import picocli.CommandLine.Command;
+
+/** The parent of the benchmark commands. */
+@Command(name = "bench", description = "Measure a cluster under generated load.")
+public final class BenchCommand {}

@@ -1,0 +1,62 @@
+package org.mailrewind.bench.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The output of {@code cluster status}. */
+public record ClusterStatus(boolean healthy, List<Node> nodes) {
+    /** One node, with every field that the command printed for it. */
+    public record Node(JsonNode json) {
+        public String getName() {
+            return json.required("name").asText();
+        }
+
+        public boolean isUp() {
+            return json.required("state").asText().equals("up");
+        }
+
+        public long getPid() {
+            return json.required("pid").asLong();
+        }
+
+        public Path getDataDirectory() {
+            return Path.of(json.required("data_directory").asText());
+        }
+
+        /** Returns the address of a listener: {@code imap}, {@code smtp}, {@code lmtp} or {@code rpc}. */
+        public InetSocketAddress getAddress(String protocol) {
+            return new InetSocketAddress(
+                    json.required("host").asText(),
+                    json.required(protocol + "_port").asInt());
+        }
+    }
+
+    static ClusterStatus parse(JsonNode json) {
+        return new ClusterStatus(
+                json.required("healthy").asBoolean(),
+                json.required("nodes").valueStream().map(Node::new).toList());
+    }
+
+    public List<Node> getFrontends() {
+        return listRole("frontend");
+    }
+
+    public List<Node> getStorageNodes() {
+        return listRole("storage");
+    }
+
+    public Node getNode(String name) {
+        return nodes.stream()
+                .filter(node -> node.getName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("The cluster has no node named " + name));
+    }
+
+    private List<Node> listRole(String role) {
+        return nodes.stream()
+                .filter(node -> node.json().required("role").asText().equals(role))
+                .toList();
+    }
+}

@@ -1,0 +1,109 @@
+package org.mailrewind.bench.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs {@code bin/mailrewind} commands against one cluster. Thread-safe. */
+public final class CommandLineClient {
+    private static final String LAUNCHER_PROPERTY = "mailrewind.launcher";
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final Path cluster;
+    private final Duration timeout;
+
+    /**
+     * Creates a client without contacting the cluster.
+     *
+     * @param cluster the value of {@code --cluster}
+     * @param timeout how long one command may run before it is killed
+     */
+    public CommandLineClient(Path cluster, Duration timeout) {
+        this.cluster = cluster;
+        this.timeout = timeout;
+    }
+
+    /** Returns a builder for the launcher with these arguments and no {@code --cluster}. It never rebuilds. */
+    public static ProcessBuilder buildLauncherProcess(List<String> arguments) {
+        String launcher = System.getProperty(LAUNCHER_PROPERTY);
+        if (launcher == null) {
+            throw new IllegalStateException("The system property " + LAUNCHER_PROPERTY
+                    + " is not set. Start this program with bin/mailrewind.");
+        }
+        List<String> command = new ArrayList<>(List.of(launcher));
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command);
+        builder.environment().put("MAILREWIND_SKIP_BUILD", "1");
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        return builder;
+    }
+
+    /** Runs a process with an empty stdin to its end, whatever its exit status. */
+    public static CommandResult capture(ProcessBuilder builder, Duration timeout) throws IOException {
+        // Files instead of pipes: a node that inherits a pipe would keep it open after the command has ended.
+        Path stdout = Files.createTempFile("mailrewind-", ".stdout");
+        Path stderr = Files.createTempFile("mailrewind-", ".stderr");
+        Process process = builder.redirectOutput(stdout.toFile())
+                .redirectError(stderr.toFile())
+                .start();
+        try {
+            process.getOutputStream().close();
+            if (!process.waitFor(timeout)) {
+                throw new IOException("`" + String.join(" ", builder.command()) + "` did not end within "
+                        + timeout.toSeconds() + " s: " + Files.readString(stderr));
+            }
+            return new CommandResult(process.exitValue(), Files.readString(stdout), Files.readString(stderr));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("Interrupted while running " + builder.command());
+        } finally {
+            process.destroy();
+            Files.delete(stdout);
+            Files.delete(stderr);
+        }
+    }
+
+    public Path getCluster() {
+        return cluster;
+    }
+
+    /** Returns a builder for a command on this cluster, for a caller that controls the process itself. */
+    public ProcessBuilder buildProcess(String... arguments) {
+        List<String> withCluster = new ArrayList<>(List.of("--cluster", cluster.toString()));
+        withCluster.addAll(List.of(arguments));
+        return buildLauncherProcess(withCluster);
+    }
+
+    /** Runs a command exactly as given and returns its result, whatever its exit status. */
+    public CommandResult execute(String... arguments) throws IOException {
+        return capture(buildProcess(arguments), timeout);
+    }
+
+    /**
+     * Runs a command with {@code --json} and parses its output.
+     *
+     * @throws IOException if the exit status is not 0
+     */
+    public JsonNode run(String... arguments) throws IOException {
+        ProcessBuilder builder = buildProcess(arguments);
+        builder.command().add("--json");
+        CommandResult result = capture(builder, timeout);
+        if (result.exitStatus() != 0) {
+            throw new IOException(
+                    "`mailrewind " + String.join(" ", arguments) + "` exited with status " + result.exitStatus() + ": "
+                            + result.stderr().strip() + " " + result.stdout().strip());
+        }
+        return JSON.readTree(result.stdout());
+    }
+
+    /** Runs {@code cluster status}. */
+    public ClusterStatus getStatus() throws IOException {
+        return ClusterStatus.parse(run("cluster", "status"));
+    }
+}
