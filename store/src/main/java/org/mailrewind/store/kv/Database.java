@@ -1,0 +1,174 @@
+package org.mailrewind.store.kv;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The rows of one replica. Its directory holds numbered generations, of which the highest is current. Installing a
+ * checkpoint renames a complete new generation into place, so a crash leaves the old or the new one, and no reader of
+ * the old one has to be waited for.
+ */
+public final class Database implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Database.class);
+    private static final long CLOSE_TIMEOUT_SECONDS = 30;
+
+    private final StorageEngine engine;
+    private final Path directory;
+    private long generationNumber;
+    private volatile Generation generation;
+
+    /** Opens or creates the database. One that is corrupt is replaced by an empty one, which Raft then rebuilds. */
+    public Database(StorageEngine engine, Path directory) throws IOException {
+        this.engine = engine;
+        this.directory = Files.createDirectories(directory);
+        List<Path> entries = listDirectory(directory);
+        generationNumber = entries.stream()
+                .map(entry -> entry.getFileName().toString())
+                .filter(name -> name.matches("\\d+"))
+                .mapToLong(Long::parseLong)
+                .max()
+                .orElse(1);
+        Path current = directory.resolve(Long.toString(generationNumber));
+        for (Path entry : entries) {
+            if (!entry.equals(current)) {
+                deleteRecursively(entry);
+            }
+        }
+        generation = openOrDiscard(engine, current);
+    }
+
+    private static Generation openOrDiscard(StorageEngine engine, Path path) throws IOException {
+        try {
+            return new Generation(engine, path);
+        } catch (StorageException e) {
+            if (e.getKind() != StorageException.Kind.CORRUPT) {
+                throw new IOException("cannot open " + path + ": " + e.getMessage(), e);
+            }
+            LOG.error("The database in {} is corrupt; rebuilding it from a checkpoint and the log", path, e);
+            deleteRecursively(path);
+            return new Generation(engine, path);
+        }
+    }
+
+    /** Returns a view for a request. */
+    public Snapshot openSnapshot() {
+        return new Snapshot(generation, false);
+    }
+
+    /** Returns a view for a background job, whose scans of history, headers and bodies bypass the block cache. */
+    public Snapshot openBulkSnapshot() {
+        return new Snapshot(generation, true);
+    }
+
+    /** Returns the writer. Only one may be open, and it must be opened again after {@link #install} or {@link #clear}. */
+    public WriteBuffer openWriteBuffer() {
+        return new WriteBuffer(generation);
+    }
+
+    /** Flushes, and hard-links the files into {@code target}, which must not exist. Writes may continue meanwhile. */
+    public void writeCheckpoint(Path target) {
+        Generation current = generation;
+        current.acquire();
+        try (Checkpoint checkpoint = Checkpoint.create(current.rocks)) {
+            checkpoint.createCheckpoint(target.toString());
+        } catch (RocksDBException e) {
+            throw StorageException.of(e);
+        } finally {
+            current.release();
+        }
+    }
+
+    /** Replaces all rows with those of a checkpoint, whose files stay unchanged. Open snapshots start to fail. */
+    public void install(Path checkpoint) throws IOException {
+        replaceWith(listDirectory(checkpoint));
+    }
+
+    /** Deletes all rows. Open snapshots start to fail. */
+    public void clear() throws IOException {
+        replaceWith(List.of());
+    }
+
+    private synchronized void replaceWith(List<Path> files) throws IOException {
+        Path temporary = directory.resolve("installing");
+        deleteRecursively(temporary);
+        Files.createDirectory(temporary);
+        for (Path file : files) {
+            String name = file.getFileName().toString();
+            if (name.endsWith(".sst") || name.endsWith(".blob")) {
+                Files.createLink(temporary.resolve(name), file);
+            } else {
+                sync(Files.copy(file, temporary.resolve(name)));
+            }
+        }
+        sync(temporary);
+        generationNumber++;
+        Path next = Files.move(temporary, directory.resolve(Long.toString(generationNumber)));
+        sync(directory);
+        Generation previous = generation;
+        try {
+            generation = new Generation(engine, next);
+        } finally {
+            previous.retire(true);
+        }
+    }
+
+    /** Returns the size of the family's table and blob files. */
+    public long getFileSizeBytes(Family family) {
+        Generation current = generation;
+        current.acquire();
+        try {
+            return current.rocks.getLongProperty(current.getHandle(family), "rocksdb.live-sst-files-size")
+                    + current.rocks.getLongProperty(current.getHandle(family), "rocksdb.live-blob-file-size");
+        } catch (RocksDBException e) {
+            throw StorageException.of(e);
+        } finally {
+            current.release();
+        }
+    }
+
+    /** Flushes and closes the files once every snapshot and the write buffer are closed. */
+    @Override
+    public void close() {
+        generation
+                .retire(false)
+                .orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(_ -> {
+                    LOG.warn("A snapshot of {} is still open {} s after close", directory, CLOSE_TIMEOUT_SECONDS);
+                    return null;
+                })
+                .join();
+    }
+
+    /** Deletes a file or a directory tree, if it exists. */
+    public static void deleteRecursively(Path path) throws IOException {
+        if (Files.exists(path)) {
+            try (Stream<Path> tree = Files.walk(path)) {
+                for (Path entry : tree.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.deleteIfExists(entry);
+                }
+            }
+        }
+    }
+
+    private static List<Path> listDirectory(Path path) throws IOException {
+        try (Stream<Path> entries = Files.list(path)) {
+            return entries.toList();
+        }
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

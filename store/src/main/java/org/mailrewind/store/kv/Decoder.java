@@ -1,0 +1,94 @@
+package org.mailrewind.store.kv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** Reads what {@link Encoder} wrote. */
+public final class Decoder {
+    private final byte[] bytes;
+    private int offset;
+
+    public Decoder(byte[] bytes) {
+        this(bytes, 0);
+    }
+
+    public Decoder(byte[] bytes, int offset) {
+        this.bytes = bytes;
+        this.offset = offset;
+    }
+
+    public boolean hasRemaining() {
+        return offset < bytes.length;
+    }
+
+    public int getOffset() {
+        return offset;
+    }
+
+    public void skip(int byteCount) {
+        offset += byteCount;
+    }
+
+    public int readByte() {
+        return bytes[offset++] & 0xFF;
+    }
+
+    public boolean readBoolean() {
+        return readByte() != 0;
+    }
+
+    public long readFixed() {
+        return readBigEndian(Long.BYTES);
+    }
+
+    public long readOrdered() {
+        return readBigEndian(readByte());
+    }
+
+    public long readVarint() {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = bytes[offset++];
+            value |= (long) (next & 0x7F) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+    }
+
+    public int readInt() {
+        return Math.toIntExact(readVarint());
+    }
+
+    public long readSigned() {
+        long value = readVarint();
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    public byte[] readBytes() {
+        int length = readInt();
+        offset += length;
+        return Arrays.copyOfRange(bytes, offset - length, offset);
+    }
+
+    public byte[] readRemaining() {
+        byte[] rest = Arrays.copyOfRange(bytes, offset, bytes.length);
+        offset = bytes.length;
+        return rest;
+    }
+
+    public String readString() {
+        int length = readInt();
+        offset += length;
+        return new String(bytes, offset - length, length, UTF_8);
+    }
+
+    private long readBigEndian(int byteCount) {
+        long value = 0;
+        for (int i = 0; i < byteCount; i++) {
+            value = value << Byte.SIZE | readByte();
+        }
+        return value;
+    }
+}

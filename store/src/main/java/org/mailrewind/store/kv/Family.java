@@ -1,0 +1,25 @@
+package org.mailrewind.store.kv;
+
+/** The column families. They differ in access pattern, and so in block size, filters and compression. */
+public enum Family {
+    /** Shard-level rows. */
+    META("default"),
+    /** Live mailbox state, read by key. */
+    STATE("state"),
+    /** Verbs in log order per mailbox, read by range. */
+    HISTORY("history"),
+    /** Header blocks in delivery order per mailbox, so that a header filter never reads a body. */
+    HEADERS("headers"),
+    /** Bodies and uploaded chunks. Large values are kept in blob files, which compaction does not rewrite. */
+    BODIES("bodies");
+
+    private final String rocksName;
+
+    Family(String rocksName) {
+        this.rocksName = rocksName;
+    }
+
+    String getRocksName() {
+        return rocksName;
+    }
+}

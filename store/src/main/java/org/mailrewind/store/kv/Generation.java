@@ -1,0 +1,183 @@
+package org.mailrewind.store.kv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One open RocksDB directory. Using a closed native handle crashes the JVM, so users hold a reference, and the last
+ * one closes it.
+ */
+final class Generation {
+    private static final Logger LOG = LoggerFactory.getLogger(Generation.class);
+
+    final RocksDB rocks;
+    private final Path directory;
+    private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private volatile boolean retired;
+    private volatile boolean deleteOnClose;
+
+    Generation(StorageEngine engine, Path directory) {
+        this.directory = directory;
+        List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Family.values())
+                .map(family -> new ColumnFamilyDescriptor(
+                        family.getRocksName().getBytes(UTF_8), engine.getFamilyOptions(family)))
+                .toList();
+        try {
+            rocks = RocksDB.open(engine.getDatabaseOptions(), directory.toString(), descriptors, handles);
+        } catch (RocksDBException e) {
+            throw StorageException.of(e);
+        }
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The handles are in declaration order; the ordinal is never stored.
+    ColumnFamilyHandle getHandle(Family family) {
+        return handles.get(family.ordinal());
+    }
+
+    void acquire() {
+        checkInService();
+        if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+            throw createClosedException();
+        }
+    }
+
+    void release() {
+        if (referenceCount.decrementAndGet() > 0) {
+            return;
+        }
+        handles.forEach(ColumnFamilyHandle::close);
+        rocks.close();
+        try {
+            if (deleteOnClose) {
+                Database.deleteRecursively(directory);
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot delete {}; the next start deletes it", directory, e);
+        }
+        closed.complete(null);
+    }
+
+    /** Makes every later read fail, and drops the owner's reference. The future completes when the files are closed. */
+    synchronized CompletableFuture<Void> retire(boolean deleteFiles) {
+        if (!retired) {
+            deleteOnClose = deleteFiles;
+            retired = true;
+            release();
+        }
+        return closed;
+    }
+
+    void checkInService() {
+        if (retired) {
+            throw createClosedException();
+        }
+    }
+
+    private StorageException createClosedException() {
+        return new StorageException(StorageException.Kind.CLOSED, "the database in " + directory + " is closed", null);
+    }
+
+    byte @Nullable [] get(ReadOptions options, Family family, byte[] key) {
+        checkInService();
+        try {
+            return rocks.get(getHandle(family), options, key);
+        } catch (RocksDBException e) {
+            throw StorageException.of(e);
+        }
+    }
+
+    Cursor scan(ReadOptions options, Family family, byte[] from, byte[] to) {
+        acquire();
+        return new RocksCursor(options, family, from, to);
+    }
+
+    private final class RocksCursor implements Cursor {
+        private final Slice upperBound;
+        private final ReadOptions options;
+        private final RocksIterator iterator;
+        private final byte[] from;
+        private boolean started;
+        private boolean valid;
+        private boolean released;
+
+        RocksCursor(ReadOptions baseOptions, Family family, byte[] from, byte[] to) {
+            this.from = from;
+            // The bound stops the iterator from stepping over the tombstones beyond the range.
+            upperBound = new Slice(to);
+            options = new ReadOptions(baseOptions).setIterateUpperBound(upperBound);
+            iterator = rocks.newIterator(getHandle(family), options);
+        }
+
+        @Override
+        public boolean next() {
+            checkInService();
+            if (!started) {
+                started = true;
+                iterator.seek(from);
+            } else if (valid) {
+                iterator.next();
+            } else {
+                return false;
+            }
+            valid = iterator.isValid();
+            if (!valid) {
+                try {
+                    iterator.status();
+                } catch (RocksDBException e) {
+                    throw StorageException.of(e);
+                }
+            }
+            return valid;
+        }
+
+        @Override
+        public byte[] key() {
+            checkValid();
+            return iterator.key();
+        }
+
+        @Override
+        public byte[] value() {
+            checkValid();
+            return iterator.value();
+        }
+
+        private void checkValid() {
+            if (!valid) {
+                throw new IllegalStateException("the cursor is not on a row");
+            }
+        }
+
+        @Override
+        public void close() {
+            if (!released) {
+                released = true;
+                started = true;
+                valid = false;
+                iterator.close();
+                options.close();
+                upperBound.close();
+                release();
+            }
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package org.mailrewind.store.kv;
+
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+
+/**
+ * The rows as of one committed batch. Any number of threads may read it; close it after they have finished. It keeps
+ * overwritten rows on disk, so it should not stay open for more than seconds.
+ */
+public final class Snapshot implements RowReader, AutoCloseable {
+    private final Generation generation;
+    private final org.rocksdb.Snapshot rocksSnapshot;
+    private final ReadOptions cachedOptions;
+    private final ReadOptions scanOptions;
+    private volatile boolean closed;
+
+    Snapshot(Generation generation, boolean bulk) {
+        generation.acquire();
+        this.generation = generation;
+        rocksSnapshot = generation.rocks.getSnapshot();
+        cachedOptions = new ReadOptions().setSnapshot(rocksSnapshot);
+        scanOptions = bulk ? new ReadOptions(cachedOptions).setFillCache(false) : cachedOptions;
+    }
+
+    @Override
+    public byte @Nullable [] get(Family family, byte[] key) {
+        checkOpen();
+        return generation.get(family == Family.BODIES ? scanOptions : cachedOptions, family, key);
+    }
+
+    @Override
+    public Cursor scan(Family family, byte[] from, byte[] to) {
+        checkOpen();
+        return generation.scan(family == Family.STATE ? cachedOptions : scanOptions, family, from, to);
+    }
+
+    /** Scans without adding any block to the cache, if this snapshot was opened for bulk reads. */
+    public Cursor scanUncached(Family family, byte[] from, byte[] to) {
+        checkOpen();
+        return generation.scan(scanOptions, family, from, to);
+    }
+
+    private void checkOpen() {
+        if (closed) {
+            throw new IllegalStateException("the snapshot is closed");
+        }
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            scanOptions.close();
+            cachedOptions.close();
+            generation.rocks.releaseSnapshot(rocksSnapshot);
+            generation.release();
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package org.mailrewind.store.kv;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBufferManager;
+
+/** The RocksDB options and memory that all databases of one node share. Close it after them. */
+public final class StorageEngine implements AutoCloseable {
+    private static final long KIB = 1024;
+    private static final long MIB = 1024 * KIB;
+
+    private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
+    private final Map<Family, ColumnFamilyOptions> familyOptions = new EnumMap<>(Family.class);
+    private final Cache blockCache;
+    private final DBOptions databaseOptions;
+
+    /**
+     * @param memoryBytes the native memory for cached blocks, indexes, filters and write buffers together
+     * @param backgroundThreadCount the flush and compaction threads, which all databases of the process share
+     */
+    public StorageEngine(long memoryBytes, int backgroundThreadCount) {
+        RocksDB.loadLibrary();
+        blockCache = own(new LRUCache(memoryBytes, 4, false, 0.3));
+        long writeBufferBytes = memoryBytes / 2;
+        databaseOptions = own(new DBOptions())
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                // The Raft log is the only write-ahead log, so a crash must leave all families at one batch boundary.
+                .setAtomicFlush(true)
+                .setWriteBufferManager(own(new WriteBufferManager(writeBufferBytes, blockCache)))
+                // The manager flushes whichever database writes next, so one database must not take the whole budget.
+                .setDbWriteBufferSize(Math.clamp(writeBufferBytes / 8, 8 * MIB, 256 * MIB))
+                .setMaxBackgroundJobs(Math.max(2, backgroundThreadCount))
+                // Replay reads files front to back, and relies on the kernel's read-ahead.
+                .setAdviseRandomOnOpen(false)
+                // Steady write-back keeps flushes from delaying the log's fsync.
+                .setBytesPerSync(MIB)
+                .setAllowFAllocate(false)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setMaxOpenFiles(2048)
+                .setMaxManifestFileSize(16 * MIB)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(4 * MIB)
+                .setKeepLogFileNum(2);
+        for (Family family : Family.values()) {
+            familyOptions.put(family, createFamilyOptions(family));
+        }
+    }
+
+    private ColumnFamilyOptions createFamilyOptions(Family family) {
+        long blockSizeBytes = switch (family) {
+            case META, STATE -> 4 * KIB;
+            case HISTORY, BODIES -> 16 * KIB;
+            case HEADERS -> 32 * KIB;
+        };
+        BlockBasedTableConfig table = new BlockBasedTableConfig()
+                .setBlockCache(blockCache)
+                .setBlockSize(blockSizeBytes)
+                .setFilterPolicy(own(new BloomFilter(10)))
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinTopLevelIndexAndFilter(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+        ColumnFamilyOptions options = own(new ColumnFamilyOptions())
+                .setTableFormatConfig(table)
+                .setWriteBufferSize(128 * MIB)
+                .setArenaBlockSize(128 * KIB)
+                .setMaxWriteBufferNumber(4)
+                .setLevel0SlowdownWritesTrigger(32)
+                .setLevel0StopWritesTrigger(48)
+                .setMaxBytesForLevelBase(128 * MIB)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                // Only the state is searched for keys that are absent.
+                .setOptimizeFiltersForHits(family != Family.STATE);
+        // The apply thread waits for META and STATE blocks, and LZ4 decompresses them several times faster.
+        if (family != Family.META && family != Family.STATE) {
+            options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                    .setBottommostCompressionOptions(
+                            own(new CompressionOptions()).setLevel(1).setEnabled(true));
+        }
+        if (family == Family.BODIES) {
+            options.setEnableBlobFiles(true)
+                    .setMinBlobSize(2 * KIB)
+                    .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+                    .setEnableBlobGarbageCollection(true)
+                    .setBlobGarbageCollectionAgeCutoff(0.1)
+                    .setBlobGarbageCollectionForceThreshold(0.5);
+        }
+        return options;
+    }
+
+    private <T extends AbstractNativeReference> T own(T nativeObject) {
+        nativeObjects.add(nativeObject);
+        return nativeObject;
+    }
+
+    DBOptions getDatabaseOptions() {
+        return databaseOptions;
+    }
+
+    ColumnFamilyOptions getFamilyOptions(Family family) {
+        return Objects.requireNonNull(familyOptions.get(family));
+    }
+
+    /** Returns the native memory in use for cached blocks and write buffers, or 0 once closed. */
+    public synchronized long getMemoryUsageBytes() {
+        return nativeObjects.isEmpty() ? 0 : blockCache.getUsage();
+    }
+
+    @Override
+    public synchronized void close() {
+        nativeObjects.reversed().forEach(AbstractNativeReference::close);
+        nativeObjects.clear();
+    }
+}

@@ -1,0 +1,166 @@
+package org.mailrewind.store.kv;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The latest rows of a database, for its single writing thread. Writes collect in the heap, where repeated writes of a
+ * key coalesce, and reach RocksDB as one sorted atomic batch.
+ */
+public final class WriteBuffer implements Rows, AutoCloseable {
+    /** A new value, or null for a deletion. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy per write would be wasteful.
+    private record Write(byte[] key, byte @Nullable [] value) {}
+
+    private record Rollback(
+            Family family, Write write, @Nullable Write replaced) {}
+
+    private final Generation generation;
+    private final ReadOptions readOptions = new ReadOptions();
+    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final List<NavigableMap<byte[], Write>> writesByFamily = new ArrayList<>();
+    private final List<Rollback> sinceSavepoint = new ArrayList<>();
+    private long sizeBytes;
+
+    WriteBuffer(Generation generation) {
+        generation.acquire();
+        this.generation = generation;
+        for (int i = 0; i < Family.values().length; i++) {
+            writesByFamily.add(new TreeMap<>(Arrays::compareUnsigned));
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(Family family, byte[] key) {
+        Write write = getWrites(family).get(key);
+        return write != null ? write.value() : generation.get(readOptions, family, key);
+    }
+
+    @Override
+    public Cursor scan(Family family, byte[] from, byte[] to) {
+        Cursor committed = generation.scan(readOptions, family, from, to);
+        if (Arrays.compareUnsigned(from, to) >= 0) {
+            return committed;
+        }
+        List<Write> writes = List.copyOf(getWrites(family).subMap(from, to).values());
+        return writes.isEmpty() ? committed : new MergingCursor(committed, new WriteCursor(writes));
+    }
+
+    @Override
+    public void put(Family family, byte[] key, byte[] value) {
+        add(family, new Write(key, value));
+        sizeBytes += value.length;
+    }
+
+    @Override
+    public void delete(Family family, byte[] key) {
+        add(family, new Write(key, null));
+    }
+
+    private void add(Family family, Write write) {
+        sinceSavepoint.add(new Rollback(family, write, getWrites(family).put(write.key(), write)));
+        sizeBytes += write.key().length;
+    }
+
+    /** Marks the state that {@link #rollBack} returns to. */
+    public void setSavepoint() {
+        sinceSavepoint.clear();
+    }
+
+    /** Discards the writes since the last savepoint or commit. */
+    public void rollBack() {
+        for (Rollback rollback : sinceSavepoint.reversed()) {
+            if (rollback.replaced() == null) {
+                getWrites(rollback.family()).remove(rollback.write().key());
+            } else {
+                getWrites(rollback.family()).put(rollback.write().key(), rollback.replaced());
+            }
+        }
+        sinceSavepoint.clear();
+    }
+
+    /** Returns an upper bound of the bytes that await {@link #commit}. */
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Makes the writes visible to new snapshots, atomically. They are durable after the next flush or checkpoint. */
+    public void commit() {
+        generation.checkInService();
+        try (WriteBatch batch = new WriteBatch((int) Math.min(sizeBytes + sizeBytes / 4, 8 << 20))) {
+            for (Family family : Family.values()) {
+                for (Map.Entry<byte[], Write> entry : getWrites(family).entrySet()) {
+                    byte[] value = entry.getValue().value();
+                    if (value == null) {
+                        batch.delete(generation.getHandle(family), entry.getKey());
+                    } else {
+                        batch.put(generation.getHandle(family), entry.getKey(), value);
+                    }
+                }
+            }
+            generation.rocks.write(writeOptions, batch);
+        } catch (RocksDBException e) {
+            throw StorageException.of(e);
+        }
+        writesByFamily.forEach(Map::clear);
+        sinceSavepoint.clear();
+        sizeBytes = 0;
+    }
+
+    @SuppressWarnings("EnumOrdinal") // An array lookup on the hottest path; the ordinal is never stored.
+    private NavigableMap<byte[], Write> getWrites(Family family) {
+        return writesByFamily.get(family.ordinal());
+    }
+
+    /** Discards uncommitted writes. */
+    @Override
+    public void close() {
+        if (readOptions.isOwningHandle()) {
+            readOptions.close();
+            writeOptions.close();
+            generation.release();
+        }
+    }
+
+    private static final class WriteCursor implements MergingCursor.Overlay {
+        private final List<Write> writes;
+        private int index = -1;
+
+        WriteCursor(List<Write> writes) {
+            this.writes = writes;
+        }
+
+        @Override
+        public boolean next() {
+            return ++index < writes.size();
+        }
+
+        @Override
+        public boolean isDeletion() {
+            return writes.get(index).value() == null;
+        }
+
+        @Override
+        public byte[] key() {
+            return writes.get(index).key();
+        }
+
+        @Override
+        public byte[] value() {
+            return Objects.requireNonNull(writes.get(index).value());
+        }
+
+        @Override
+        public void close() {}
+    }
+}
