@@ -1,0 +1,181 @@
+package org.mailrewind.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.net.InetAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.apache.commons.codec.digest.HmacAlgorithms;
+import org.apache.commons.codec.digest.HmacUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies passwords on its own threads. Thread-safe.
+ *
+ * <p>Guessing is throttled per pair of client and login, so failures never lock out another login, or the same login
+ * from another client. Hashing runs first for the clients with the fewest failed and pending attempts, so a flood
+ * queues behind everyone else. Results are cached by a keyed digest that covers the stored hash, so a password change
+ * takes effect at once.
+ */
+public final class LoginVerifier implements AutoCloseable {
+    /** The outcome of one attempt. */
+    public enum Result {
+        ACCEPTED,
+        REJECTED,
+        /** The password was not checked. The client may retry later. */
+        THROTTLED
+    }
+
+    static final int FREE_FAILURE_COUNT = 10;
+    static final Duration FAILURE_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration MAX_DELAY = Duration.ofSeconds(6);
+    private static final int MAX_PASSWORD_CHARS = 1024;
+    private static final int MAX_CACHE_ENTRIES = 500_000;
+    /** A client with no failed or pending attempt is admitted up to twice this bound. */
+    private static final int MAX_QUEUED_HASHES = 20_000;
+
+    private record Attempter(IpNetwork client, String login) {}
+
+    private record HashTask(int penalty, Runnable action) implements Runnable, Comparable<HashTask> {
+        @Override
+        public void run() {
+            action.run();
+        }
+
+        @Override
+        public int compareTo(HashTask other) {
+            return Integer.compare(penalty, other.penalty);
+        }
+    }
+
+    private final AsyncCache<String, Boolean> results = Caffeine.newBuilder()
+            .maximumSize(MAX_CACHE_ENTRIES)
+            .expireAfterWrite(Duration.ofHours(1))
+            .buildAsync();
+    /** For each attempter, the time at which its failures will have been paid off at one per interval. */
+    private final Cache<Attempter, Long> payoffNanos = createPenaltyCache();
+
+    private final Cache<IpNetwork, AtomicInteger> penalties = createPenaltyCache();
+    private final byte[] cacheKey = new byte[32];
+    /** Verified in place of a missing mailbox's hash, so that response time does not reveal which mailboxes exist. */
+    private final String decoyHash =
+            PasswordHashes.hashPassword(UUID.randomUUID().toString());
+
+    private final ThreadPoolExecutor executor;
+    private final LongSupplier nanoClock;
+    private final MeterRegistry registry;
+
+    public LoginVerifier(int threadCount, MeterRegistry registry) {
+        this(threadCount, registry, System::nanoTime);
+    }
+
+    LoginVerifier(int threadCount, MeterRegistry registry, LongSupplier nanoClock) {
+        this.registry = registry;
+        this.nanoClock = nanoClock;
+        new SecureRandom().nextBytes(cacheKey);
+        executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new PriorityBlockingQueue<>(),
+                Thread.ofPlatform().name("login-verifier-", 0).daemon().factory());
+    }
+
+    /**
+     * Checks {@code password} without blocking. The future completes on an arbitrary thread.
+     *
+     * @param login the case-folded address
+     * @param storedHash null if the mailbox does not exist
+     */
+    public CompletableFuture<Result> verifyLogin(
+            String login, String password, @Nullable String storedHash, InetAddress clientAddress) {
+        Attempter attempter = new Attempter(IpNetwork.ofClient(clientAddress), login);
+        CompletableFuture<Result> result = password.length() > MAX_PASSWORD_CHARS
+                ? CompletableFuture.completedFuture(Result.REJECTED)
+                : scheduleAttempt(attempter, password, storedHash == null ? decoyHash : storedHash);
+        return result.thenApply(outcome -> {
+            registry.counter("mailrewind.logins", "result", outcome.name().toLowerCase(Locale.ROOT))
+                    .increment();
+            return outcome;
+        });
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    /** Charges the attempt before it runs, so that parallel guesses are throttled like sequential ones. */
+    private synchronized CompletableFuture<Result> scheduleAttempt(Attempter attempter, String password, String hash) {
+        long now = nanoClock.getAsLong();
+        Long payoff = payoffNanos.getIfPresent(attempter);
+        long debtNanos = payoff == null ? 0 : Math.max(0, payoff - now);
+        long delayNanos = debtNanos - (FREE_FAILURE_COUNT - 1) * FAILURE_INTERVAL.toNanos();
+        if (delayNanos > MAX_DELAY.toNanos()) {
+            return CompletableFuture.completedFuture(Result.THROTTLED);
+        }
+        String key =
+                new HmacUtils(HmacAlgorithms.HMAC_SHA_256, cacheKey).hmacHex((hash + "\0" + password).getBytes(UTF_8));
+        CompletableFuture<Boolean> verified = results.getIfPresent(key);
+        // A repeated password, such as parallel logins of one client, is free unless it is known to be wrong.
+        boolean charged = verified == null || !verified.getNow(true);
+        if (verified == null) {
+            AtomicInteger penalty = penalties.get(attempter.client(), _ -> new AtomicInteger());
+            if (executor.getQueue().size() >= MAX_QUEUED_HASHES * (penalty.get() == 0 ? 2 : 1)) {
+                return CompletableFuture.completedFuture(Result.THROTTLED);
+            }
+            verified = submitHash(penalty, password, hash);
+            results.put(key, verified);
+        }
+        if (charged) {
+            payoffNanos.put(attempter, now + debtNanos + FAILURE_INTERVAL.toNanos());
+        }
+        CompletableFuture<Result> result = verified.thenApply(accepted -> {
+            if (accepted && charged) {
+                refundAttempt(attempter);
+            }
+            return accepted ? Result.ACCEPTED : Result.REJECTED;
+        });
+        return delayNanos <= 0
+                ? result
+                : result.thenApplyAsync(
+                        outcome -> outcome, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS));
+    }
+
+    private synchronized void refundAttempt(Attempter attempter) {
+        payoffNanos.asMap().computeIfPresent(attempter, (_, payoff) -> payoff - FAILURE_INTERVAL.toNanos());
+    }
+
+    private CompletableFuture<Boolean> submitHash(AtomicInteger penalty, String password, String hash) {
+        int priority = penalty.getAndIncrement();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    boolean accepted = PasswordHashes.verifyPassword(password, hash);
+                    if (accepted) {
+                        penalty.decrementAndGet();
+                    }
+                    return accepted;
+                },
+                action -> executor.execute(new HashTask(priority, action)));
+    }
+
+    private static <K, V> Cache<K, V> createPenaltyCache() {
+        return Caffeine.newBuilder()
+                .maximumSize(MAX_CACHE_ENTRIES)
+                .expireAfterWrite(Duration.ofMinutes(15))
+                .build();
+    }
+}

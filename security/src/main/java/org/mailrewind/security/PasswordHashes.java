@@ -1,0 +1,199 @@
+package org.mailrewind.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.codec.digest.Crypt;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
+import org.bouncycastle.crypto.generators.OpenBSDBCrypt;
+import org.bouncycastle.crypto.generators.PKCS5S2ParametersGenerator;
+import org.bouncycastle.crypto.params.Argon2Parameters;
+import org.bouncycastle.crypto.params.KeyParameter;
+
+/** Creates and verifies password hashes in Dovecot's {@code {SCHEME}hash} format. Hashing blocks for milliseconds. */
+public final class PasswordHashes {
+    // journal/passwords.md gives the measurements behind the cost of a new hash.
+    private static final int NEW_MEMORY_KIB = 4096;
+    private static final int NEW_ITERATIONS = 3;
+    private static final int SALT_BYTES = 16;
+    private static final int DIGEST_BYTES = 32;
+
+    // An imported hash chooses its own cost. These bounds keep one login from exhausting a front-end.
+    private static final int MAX_ARGON2_MEMORY_KIB = 256 * 1024;
+    private static final int MAX_ARGON2_ITERATIONS = 64;
+    private static final int MAX_ARGON2_LANES = 64;
+    private static final int MAX_BCRYPT_COST = 16;
+    private static final int MAX_ROUNDS = 5_000_000;
+
+    private static final Pattern SCHEME = Pattern.compile("\\{([A-Za-z0-9._-]{1,32})}(.*)", Pattern.DOTALL);
+    private static final Pattern ARGON2 = Pattern.compile(
+            "\\$argon2(id|i)\\$v=19\\$m=(\\d{1,9}),t=(\\d{1,9}),p=(\\d{1,9})\\$([A-Za-z0-9+/]{11,128})\\$([A-Za-z0-9+/]{22,128})");
+    private static final Pattern BCRYPT = Pattern.compile("\\$2[aby]\\$(\\d\\d)\\$[./A-Za-z0-9]{53}");
+    private static final Pattern SHA_CRYPT = Pattern.compile(
+            "\\$(?:5(?=.*\\$.{43}$)|6(?=.*\\$.{86}$))\\$(?:rounds=(\\d{1,9})\\$)?[./A-Za-z0-9]{1,16}\\$[./A-Za-z0-9]+");
+    private static final Pattern PBKDF2 = Pattern.compile("\\$1\\$([^$]{1,128})\\$(\\d{1,9})\\$(\\p{XDigit}{40})");
+    private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]{44,256}={0,2}");
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private PasswordHashes() {}
+
+    /** Returns an ARGON2ID hash of {@code password} with a random salt. */
+    public static String hashPassword(String password) {
+        byte[] salt = new byte[SALT_BYTES];
+        RANDOM.nextBytes(salt);
+        Argon2Parameters parameters = new Argon2Parameters.Builder(Argon2Parameters.ARGON2_id)
+                .withMemoryAsKB(NEW_MEMORY_KIB)
+                .withIterations(NEW_ITERATIONS)
+                .withSalt(salt)
+                .build();
+        Base64.Encoder base64 = Base64.getEncoder().withoutPadding();
+        return "{ARGON2ID}$argon2id$v=19$m=" + NEW_MEMORY_KIB + ",t=" + NEW_ITERATIONS + ",p=1$"
+                + base64.encodeToString(salt) + "$"
+                + base64.encodeToString(computeArgon2(parameters, password.getBytes(UTF_8), DIGEST_BYTES));
+    }
+
+    /** Whether {@code field} is {@code {PLAIN}password} or one of Dovecot's synonyms for it. */
+    public static boolean isPlaintext(String field) {
+        Matcher matcher = SCHEME.matcher(field);
+        return matcher.matches()
+                && switch (matcher.group(1).toUpperCase(Locale.ROOT)) {
+                    case "PLAIN", "CLEAR", "CLEARTEXT" -> true;
+                    default -> false;
+                };
+    }
+
+    /** Returns the value to store for a password field: a new hash for plaintext, otherwise the validated field. */
+    public static String toStoredHash(String field) {
+        validateField(field);
+        return isPlaintext(field) ? hashPassword(field.substring(field.indexOf('}') + 1)) : field;
+    }
+
+    /**
+     * Checks the syntax and cost of a password field without hashing.
+     *
+     * @throws IllegalArgumentException with a message that contains no part of the password
+     */
+    public static void validateField(String field) {
+        if (!isPlaintext(field)) {
+            parseHash(field);
+        } else if (field.indexOf('}') == field.length() - 1) {
+            throw new IllegalArgumentException("the password is empty");
+        }
+    }
+
+    /** Compares in constant time. Throws {@link IllegalArgumentException} if {@code storedHash} is unsupported. */
+    public static boolean verifyPassword(String password, String storedHash) {
+        return parseHash(storedHash).test(password.getBytes(UTF_8));
+    }
+
+    private static Predicate<byte[]> parseHash(String field) {
+        Matcher matcher = SCHEME.matcher(field);
+        boolean hasScheme = matcher.matches();
+        if (!hasScheme && !field.startsWith("$")) {
+            throw new IllegalArgumentException("the password has no {SCHEME} prefix; write {PLAIN} before plaintext");
+        }
+        String scheme = hasScheme ? matcher.group(1).toUpperCase(Locale.ROOT) : "CRYPT";
+        String hash = hasScheme ? matcher.group(2) : field;
+        return switch (scheme) {
+            case "ARGON2ID", "ARGON2I", "ARGON2" -> parseArgon2(matchHash(ARGON2, scheme, hash));
+            case "BLF-CRYPT" -> parseBcrypt(matchHash(BCRYPT, scheme, hash));
+            case "SHA512-CRYPT", "SHA256-CRYPT" -> parseShaCrypt(matchHash(SHA_CRYPT, scheme, hash));
+            case "CRYPT" ->
+                hash.startsWith("$2")
+                        ? parseBcrypt(matchHash(BCRYPT, scheme, hash))
+                        : parseShaCrypt(matchHash(SHA_CRYPT, scheme, hash));
+            case "SSHA256" -> parseSaltedDigest("SHA-256", matchHash(BASE64, scheme, hash));
+            case "SSHA512" -> parseSaltedDigest("SHA-512", matchHash(BASE64, scheme, hash));
+            case "PBKDF2" -> parsePbkdf2(matchHash(PBKDF2, scheme, hash));
+            default ->
+                throw new IllegalArgumentException(
+                        "the password scheme " + scheme
+                                + " is not supported; use ARGON2ID, BLF-CRYPT, SHA512-CRYPT, PBKDF2, SSHA256, SSHA512 or PLAIN");
+        };
+    }
+
+    private static Predicate<byte[]> parseArgon2(Matcher hash) {
+        Argon2Parameters parameters = new Argon2Parameters.Builder(
+                        hash.group(1).equals("id") ? Argon2Parameters.ARGON2_id : Argon2Parameters.ARGON2_i)
+                .withMemoryAsKB(parseCost("Argon2 memory in KiB", hash.group(2), 8, MAX_ARGON2_MEMORY_KIB))
+                .withIterations(parseCost("Argon2 iteration count", hash.group(3), 1, MAX_ARGON2_ITERATIONS))
+                .withParallelism(parseCost("Argon2 lane count", hash.group(4), 1, MAX_ARGON2_LANES))
+                .withSalt(Base64.getDecoder().decode(hash.group(5)))
+                .build();
+        byte[] expected = Base64.getDecoder().decode(hash.group(6));
+        return password -> MessageDigest.isEqual(expected, computeArgon2(parameters, password, expected.length));
+    }
+
+    private static Predicate<byte[]> parseBcrypt(Matcher hash) {
+        parseCost("bcrypt cost", hash.group(1), 4, MAX_BCRYPT_COST);
+        return password -> OpenBSDBCrypt.checkPassword(hash.group(), password);
+    }
+
+    private static Predicate<byte[]> parseShaCrypt(Matcher hash) {
+        if (hash.group(1) != null) {
+            parseCost("SHA-crypt round count", hash.group(1), 1000, MAX_ROUNDS);
+        }
+        return password -> MessageDigest.isEqual(
+                hash.group().getBytes(UTF_8),
+                Crypt.crypt(password, hash.group()).getBytes(UTF_8));
+    }
+
+    private static Predicate<byte[]> parsePbkdf2(Matcher hash) {
+        int roundCount = parseCost("PBKDF2 round count", hash.group(2), 1, MAX_ROUNDS);
+        byte[] expected = HexFormat.of().parseHex(hash.group(3));
+        return password -> {
+            PKCS5S2ParametersGenerator hmacSha1 = new PKCS5S2ParametersGenerator();
+            hmacSha1.init(password, hash.group(1).getBytes(UTF_8), roundCount);
+            return MessageDigest.isEqual(
+                    expected, ((KeyParameter) hmacSha1.generateDerivedParameters(expected.length * 8)).getKey());
+        };
+    }
+
+    /** The encoded value is the digest of password and salt, followed by the salt. */
+    private static Predicate<byte[]> parseSaltedDigest(String algorithm, Matcher hash) {
+        byte[] decoded = Base64.getDecoder().decode(hash.group());
+        int digestBytes = DigestUtils.getDigest(algorithm).getDigestLength();
+        if (decoded.length <= digestBytes) {
+            throw new IllegalArgumentException("the salted " + algorithm + " hash is too short");
+        }
+        return password -> {
+            MessageDigest digest = DigestUtils.getDigest(algorithm);
+            digest.update(password);
+            digest.update(decoded, digestBytes, decoded.length - digestBytes);
+            return MessageDigest.isEqual(Arrays.copyOf(decoded, digestBytes), digest.digest());
+        };
+    }
+
+    private static byte[] computeArgon2(Argon2Parameters parameters, byte[] password, int digestBytes) {
+        Argon2BytesGenerator generator = new Argon2BytesGenerator();
+        generator.init(parameters);
+        byte[] digest = new byte[digestBytes];
+        generator.generateBytes(password, digest);
+        return digest;
+    }
+
+    private static Matcher matchHash(Pattern pattern, String scheme, String hash) {
+        Matcher matcher = pattern.matcher(hash);
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException("the password is not a valid " + scheme + " hash");
+        }
+        return matcher;
+    }
+
+    private static int parseCost(String name, String digits, int minimum, int maximum) {
+        int value = Integer.parseInt(digits);
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException("the " + name + " " + value + " is outside " + minimum + ".." + maximum);
+        }
+        return value;
+    }
+}

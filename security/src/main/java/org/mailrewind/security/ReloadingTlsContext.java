@@ -1,0 +1,103 @@
+package org.mailrewind.security;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A TLS context that follows its PEM files: a handshake after they change uses the new content. While the files are
+ * unreadable or the key does not match the certificate, as in the middle of a renewal, the previous context stays.
+ */
+public final class ReloadingTlsContext implements Supplier<SslContext> {
+    private static final Logger LOG = LoggerFactory.getLogger(ReloadingTlsContext.class);
+
+    private interface ContextFactory {
+        SslContextBuilder createBuilder(Identity identity) throws IOException;
+    }
+
+    private record Loaded(SslContext context, Instant expiry) {}
+
+    private final List<Path> files;
+    private final ContextFactory factory;
+    private List<FileTime> modificationTimes;
+    private Loaded loaded;
+
+    private ReloadingTlsContext(List<Path> files, ContextFactory factory) throws IOException {
+        this.files = files;
+        this.factory = factory;
+        modificationTimes = readModificationTimes();
+        loaded = loadContext();
+    }
+
+    public static ReloadingTlsContext forServer(Path certificateFile, Path keyFile) throws IOException {
+        return new ReloadingTlsContext(
+                List.of(certificateFile, keyFile),
+                identity -> SslContextBuilder.forServer(identity.key(), identity.chain()));
+    }
+
+    /** A server context that requires a client certificate issued by an authority in {@code authorityFile}. */
+    public static ReloadingTlsContext forMutualServer(Path certificateFile, Path keyFile, Path authorityFile)
+            throws IOException {
+        return new ReloadingTlsContext(
+                List.of(certificateFile, keyFile, authorityFile),
+                identity -> SslContextBuilder.forServer(identity.key(), identity.chain())
+                        .trustManager(Identity.readCertificates(authorityFile))
+                        .clientAuth(ClientAuth.REQUIRE));
+    }
+
+    /** A client context that verifies the host passed to {@code newHandler(allocator, host, port)}. */
+    public static ReloadingTlsContext forMutualClient(Path certificateFile, Path keyFile, Path authorityFile)
+            throws IOException {
+        return new ReloadingTlsContext(
+                List.of(certificateFile, keyFile, authorityFile),
+                identity -> SslContextBuilder.forClient()
+                        .keyManager(identity.key(), identity.chain())
+                        .trustManager(Identity.readCertificates(authorityFile)));
+    }
+
+    @Override
+    public synchronized SslContext get() {
+        try {
+            List<FileTime> currentTimes = readModificationTimes();
+            if (!currentTimes.equals(modificationTimes)) {
+                modificationTimes = currentTimes;
+                loaded = loadContext();
+                LOG.info("Reloaded {}, valid until {}", files.getFirst(), loaded.expiry());
+            }
+        } catch (IOException e) {
+            LOG.warn("Keeping the previous certificate: {}", e.toString());
+        }
+        return loaded.context();
+    }
+
+    /** The end of the validity period of the certificate that the next handshake presents. */
+    public synchronized Instant getExpiry() {
+        get();
+        return loaded.expiry();
+    }
+
+    private List<FileTime> readModificationTimes() throws IOException {
+        List<FileTime> times = new ArrayList<>();
+        for (Path file : files) {
+            times.add(Files.getLastModifiedTime(file));
+        }
+        return times;
+    }
+
+    private Loaded loadContext() throws IOException {
+        Identity identity = Identity.read(files.get(0), files.get(1));
+        X509Certificate certificate = identity.chain().getFirst();
+        return new Loaded(factory.createBuilder(identity).build(), Identity.getExpiry(certificate));
+    }
+}

@@ -1,0 +1,28 @@
+package org.mailrewind.security;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/** Creates files that only their owner can read. */
+public final class SecretFiles {
+    private static final int TOKEN_BYTES = 32;
+
+    private SecretFiles() {}
+
+    /** Creates {@code file} with mode 0600. Fails if it exists. */
+    public static void create(Path file, String content) throws IOException {
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(file, content);
+    }
+
+    /** Creates {@code file} with a random bearer token. */
+    public static void createToken(Path file) throws IOException {
+        byte[] token = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(token);
+        create(file, HexFormat.of().formatHex(token) + "\n");
+    }
+}
