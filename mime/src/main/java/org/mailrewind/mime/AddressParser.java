@@ -1,0 +1,200 @@
+package org.mailrewind.mime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A lenient single-pass parser for RFC 5322 address lists, including the obsolete forms of section 4.4. */
+final class AddressParser {
+    private static final int END = -1;
+
+    private final byte[] bytes;
+    private final int end;
+    private int index;
+
+    /** The token under construction, which is never longer than the input. */
+    private final byte[] token;
+
+    private int tokenLength;
+    private @Nullable String comment;
+
+    private AddressParser(ByteRange value) {
+        bytes = value.array();
+        index = value.start();
+        end = value.end();
+        token = new byte[value.length()];
+    }
+
+    static List<Address> parse(ByteRange value) {
+        return new AddressParser(value).parseList();
+    }
+
+    private List<Address> parseList() {
+        List<Address> addresses = new ArrayList<>(2);
+        String groupName = null;
+        List<Address.Mailbox> members = new ArrayList<>();
+        while (index < end) {
+            comment = null;
+            int start = index;
+            String phrase = readWords(false);
+            if (peek() == ':' && groupName == null) {
+                groupName = phrase;
+                index++;
+                continue;
+            }
+            Address.Mailbox mailbox = parseMailbox(start, phrase);
+            if (mailbox != null && groupName != null) {
+                members.add(mailbox);
+            } else if (mailbox != null) {
+                addresses.add(mailbox);
+            }
+            if (peek() == ';' && groupName != null) {
+                addresses.add(new Address.Group(groupName, List.copyOf(members)));
+                groupName = null;
+                members.clear();
+            }
+            if (peek() == ',' || peek() == ';' || index == start) {
+                index++;
+            }
+        }
+        if (groupName != null) {
+            addresses.add(new Address.Group(groupName, List.copyOf(members)));
+        }
+        return addresses;
+    }
+
+    private Address.@Nullable Mailbox parseMailbox(int start, String phrase) {
+        if (peek() == '<') {
+            return parseAngleAddress(phrase);
+        }
+        if (peek() != '@') {
+            return phrase.isEmpty() ? null : new Address.Mailbox(null, null, phrase, "");
+        }
+        index = start;
+        String localPart = readWords(true);
+        String domain = readDomain();
+        if (peek() == '<') {
+            // An unquoted address as the display name: "a@example.com <a@example.com>".
+            return parseAngleAddress(localPart + "@" + domain);
+        }
+        return new Address.Mailbox(comment, null, localPart, domain);
+    }
+
+    private Address.Mailbox parseAngleAddress(String phrase) {
+        index++;
+        String localPart = readWords(true);
+        String route = localPart.isEmpty() ? readRoute() : null;
+        if (route != null) {
+            localPart = readWords(true);
+        }
+        String domain = readDomain();
+        while (index < end && peek() != '>' && peek() != ',') {
+            index++;
+        }
+        if (peek() == '>') {
+            index++;
+        }
+        while (Bytes.isWhitespace(peek()) || peek() == '(') {
+            skipWhitespaceOrComment();
+        }
+        return new Address.Mailbox(phrase.isEmpty() ? comment : phrase, route, localPart, domain);
+    }
+
+    private @Nullable String readRoute() {
+        if (peek() != '@') {
+            return null;
+        }
+        int colon = index;
+        while (colon < end && bytes[colon] != ':' && bytes[colon] != '>' && bytes[colon] != '<') {
+            colon++;
+        }
+        if (colon == end || bytes[colon] != ':') {
+            return null;
+        }
+        String route = new String(bytes, index, colon - index, UTF_8).replace(" ", "");
+        index = colon + 1;
+        return route;
+    }
+
+    private String readDomain() {
+        if (peek() != '@') {
+            return "";
+        }
+        index++;
+        if (peek() != '[') {
+            return readWords(true);
+        }
+        int start = index;
+        index = Math.min(Bytes.find(bytes, index, end, ']') + 1, end);
+        return new String(bytes, start, index - start, UTF_8);
+    }
+
+    /**
+     * Reads atoms and quoted strings up to the next special character and joins them with single spaces.
+     *
+     * @param dotSeparated whether whitespace next to a dot is dropped, as in a local part or domain
+     */
+    private String readWords(boolean dotSeparated) {
+        tokenLength = 0;
+        boolean spacePending = false;
+        for (int next = peek(); !isSpecial(next); next = peek()) {
+            if (next == '(' || Bytes.isWhitespace(next)) {
+                skipWhitespaceOrComment();
+                spacePending = tokenLength > 0;
+                continue;
+            }
+            if (spacePending && !(dotSeparated && (next == '.' || token[tokenLength - 1] == '.'))) {
+                token[tokenLength++] = ' ';
+            }
+            spacePending = false;
+            index++;
+            if (next == '"') {
+                readQuotedString();
+            } else {
+                token[tokenLength++] = (byte) next;
+            }
+        }
+        return new String(token, 0, tokenLength, UTF_8);
+    }
+
+    private void readQuotedString() {
+        while (index < end) {
+            byte next = bytes[index++];
+            if (next == '"') {
+                return;
+            }
+            token[tokenLength++] = next == '\\' && index < end ? bytes[index++] : next;
+        }
+    }
+
+    private void skipWhitespaceOrComment() {
+        if (bytes[index++] != '(') {
+            return;
+        }
+        int start = index;
+        int depth = 1;
+        while (index < end && depth > 0) {
+            switch (bytes[index++]) {
+                case '(' -> depth++;
+                case ')' -> depth--;
+                case '\\' -> index = Math.min(index + 1, end);
+                default -> {}
+            }
+        }
+        String text = new String(bytes, start, index - start - (depth == 0 ? 1 : 0), UTF_8).strip();
+        comment = text.isEmpty() ? comment : text;
+    }
+
+    private int peek() {
+        return index < end ? bytes[index] & 0xFF : END;
+    }
+
+    private static boolean isSpecial(int value) {
+        return switch (value) {
+            case END, '<', '>', '@', ',', ';', ':' -> true;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,94 @@
+package org.mailrewind.mime;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** Byte searches that examine eight bytes per step, and ASCII classification. Ranges are {@code [from, to)}. */
+public final class Bytes {
+    private static final VarHandle ARRAY_WORD =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle BUFFER_WORD =
+            MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long ONE_PER_BYTE = 0x0101010101010101L;
+    private static final long LOW_SEVEN_BITS = 0x7F7F7F7F7F7F7F7FL;
+
+    private Bytes() {}
+
+    /** Returns the first index of the ASCII character {@code target}, or {@code to} if it is absent. */
+    public static int find(byte[] bytes, int from, int to, char target) {
+        int index = from;
+        for (; index <= to - Long.BYTES; index += Long.BYTES) {
+            long matches = markMatches((long) ARRAY_WORD.get(bytes, index), target);
+            if (matches != 0) {
+                return index + (Long.numberOfTrailingZeros(matches) >>> 3);
+            }
+        }
+        while (index < to && bytes[index] != target) {
+            index++;
+        }
+        return index;
+    }
+
+    /** Returns the first index of the ASCII character {@code target}, or {@code to} if it is absent. */
+    public static int find(ByteBuffer bytes, int from, int to, char target) {
+        int index = from;
+        for (; index <= to - Long.BYTES; index += Long.BYTES) {
+            long matches = markMatches((long) BUFFER_WORD.get(bytes, index), target);
+            if (matches != 0) {
+                return index + (Long.numberOfTrailingZeros(matches) >>> 3);
+            }
+        }
+        while (index < to && bytes.get(index) != target) {
+            index++;
+        }
+        return index;
+    }
+
+    /** Returns the first index of {@code first} directly followed by {@code second}, or {@code to}. */
+    static int findPair(ByteBuffer bytes, int from, int to, char first, char second) {
+        int index = from;
+        for (; index < to - Long.BYTES; index += Long.BYTES) {
+            long matches = markMatches((long) BUFFER_WORD.get(bytes, index), first)
+                    & markMatches((long) BUFFER_WORD.get(bytes, index + 1), second);
+            if (matches != 0) {
+                return index + (Long.numberOfTrailingZeros(matches) >>> 3);
+            }
+        }
+        for (; index < to - 1; index++) {
+            if (bytes.get(index) == first && bytes.get(index + 1) == second) {
+                return index;
+            }
+        }
+        return to;
+    }
+
+    static int count(ByteBuffer bytes, int from, int to, char target) {
+        int count = 0;
+        int index = from;
+        for (; index <= to - Long.BYTES; index += Long.BYTES) {
+            count += Long.bitCount(markMatches((long) BUFFER_WORD.get(bytes, index), target));
+        }
+        for (; index < to; index++) {
+            count += bytes.get(index) == target ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Sets the high bit of each byte of {@code word} that equals {@code target} and clears all other bits. */
+    private static long markMatches(long word, char target) {
+        long difference = word ^ (ONE_PER_BYTE * target);
+        return ~(((difference & LOW_SEVEN_BITS) + LOW_SEVEN_BITS) | difference | LOW_SEVEN_BITS);
+    }
+
+    /** Folds only A to Z. */
+    public static byte toLowerCase(byte value) {
+        return value >= 'A' && value <= 'Z' ? (byte) (value | 0x20) : value;
+    }
+
+    /** True for space, tab, CR and LF. */
+    public static boolean isWhitespace(int value) {
+        return value == ' ' || value == '\t' || value == '\r' || value == '\n';
+    }
+}

@@ -1,0 +1,91 @@
+package org.mailrewind.mime;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes RFC 2047 encoded words ({@code =?charset?B?text?=}). A malformed word stays as it is. */
+final class EncodedWords {
+    private record Word(int start, int end, String charset, ByteRange content) {}
+
+    private EncodedWords() {}
+
+    /** Returns UTF-8; a value without encoded words is returned without copying. */
+    static ByteRange decode(ByteRange value) {
+        byte[] input = value.array();
+        Word word = findWord(input, value.start(), value.end());
+        if (word == null) {
+            return value;
+        }
+        ByteArrayOutputStream output = new ByteArrayOutputStream(value.length());
+        // Senders split multi-byte characters between words, so adjacent words in one charset are converted together.
+        ByteArrayOutputStream run = new ByteArrayOutputStream();
+        output.write(input, value.start(), word.start() - value.start());
+        while (word != null) {
+            append(run, word.content());
+            Word next = findWord(input, word.end(), value.end());
+            int gapEnd = next == null ? value.end() : next.start();
+            boolean adjacent = next != null && isBlank(input, word.end(), gapEnd);
+            if (next == null || !adjacent || !next.charset().equalsIgnoreCase(word.charset())) {
+                append(output, Charsets.convertToUtf8(ByteRange.of(run.toByteArray()), word.charset()));
+                run.reset();
+            }
+            if (!adjacent) {
+                output.write(input, word.end(), gapEnd - word.end());
+            }
+            word = next;
+        }
+        return ByteRange.of(output.toByteArray());
+    }
+
+    private static @Nullable Word findWord(byte[] input, int from, int to) {
+        for (int mark = Bytes.find(input, from + 1, to, '?'); mark < to; mark = Bytes.find(input, mark + 1, to, '?')) {
+            Word word = input[mark - 1] == '=' ? parseWord(input, mark - 1, to) : null;
+            if (word != null) {
+                return word;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable Word parseWord(byte[] input, int start, int to) {
+        int charsetEnd = Bytes.find(input, start + 2, to, '?');
+        int textStart = charsetEnd + 3;
+        if (textStart >= to || input[textStart - 1] != '?') {
+            return null;
+        }
+        int textEnd = Bytes.find(input, textStart, to, '?');
+        byte encoding = Bytes.toLowerCase(input[charsetEnd + 1]);
+        if (textEnd + 1 >= to || input[textEnd + 1] != '=' || (encoding != 'b' && encoding != 'q')) {
+            return null;
+        }
+        // RFC 2231 5 allows a language after the charset: "utf-8*en".
+        int languageMark = Bytes.find(input, start + 2, charsetEnd, '*');
+        String charset = new String(input, start + 2, languageMark - start - 2, ISO_8859_1);
+        ByteRange text = new ByteRange(input, textStart, textEnd);
+        return new Word(
+                start, textEnd + 2, charset, encoding == 'b' ? TransferDecoder.decodeBase64(text) : decodeQ(text));
+    }
+
+    private static ByteRange decodeQ(ByteRange text) {
+        byte[] bytes = text.toByteArray();
+        for (int index = 0; index < bytes.length; index++) {
+            bytes[index] = bytes[index] == '_' ? (byte) ' ' : bytes[index];
+        }
+        return TransferDecoder.decodeQuotedPrintable(ByteRange.of(bytes));
+    }
+
+    private static boolean isBlank(byte[] input, int from, int to) {
+        for (int index = from; index < to; index++) {
+            if (!Bytes.isWhitespace(input[index])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static void append(ByteArrayOutputStream output, ByteRange bytes) {
+        output.write(bytes.array(), bytes.start(), bytes.length());
+    }
+}

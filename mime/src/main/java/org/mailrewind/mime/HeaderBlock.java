@@ -1,0 +1,94 @@
+package org.mailrewind.mime;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The header fields of an email or MIME part (RFC 5322 2.2). Immutable; each lookup scans the raw bytes. */
+public final class HeaderBlock {
+    private final ByteRange bytes;
+
+    private HeaderBlock(ByteRange bytes) {
+        this.bytes = bytes;
+    }
+
+    /** Views the header block at the start of {@code email}, which may also hold the body. */
+    public static HeaderBlock of(byte[] email) {
+        return new HeaderBlock(ByteRange.of(email));
+    }
+
+    /**
+     * Views the header block at the position of {@code email}, which may also hold the body. If the buffer has no
+     * accessible array, the header block alone is copied. The position does not change.
+     */
+    public static HeaderBlock of(ByteBuffer email) {
+        return new HeaderBlock(
+                ByteRange.of(email.hasArray() ? email : email.duplicate().limit(findEnd(email))));
+    }
+
+    /** Returns the buffer index after the blank line that ends the header block, or the limit if there is none. */
+    public static int findEnd(ByteBuffer email) {
+        int limit = email.limit();
+        int lineStart = email.position();
+        while (lineStart < limit) {
+            int lineFeed = Bytes.find(email, lineStart, limit, '\n');
+            if (lineFeed < limit && isBlankLine(email, lineStart, lineFeed)) {
+                return lineFeed + 1;
+            }
+            lineStart = lineFeed + 1;
+        }
+        return limit;
+    }
+
+    static boolean isBlankLine(ByteBuffer email, int lineStart, int lineFeed) {
+        return lineFeed == lineStart || (lineFeed == lineStart + 1 && email.get(lineStart) == '\r');
+    }
+
+    public HeaderCursor openCursor() {
+        return new HeaderCursor(bytes);
+    }
+
+    public List<HeaderField> getFields() {
+        List<HeaderField> fields = new ArrayList<>();
+        for (HeaderCursor cursor = openCursor(); cursor.advance(); ) {
+            fields.add(cursor.getField());
+        }
+        return fields;
+    }
+
+    public @Nullable HeaderField findFirst(String name) {
+        for (HeaderCursor cursor = openCursor(); cursor.advance(); ) {
+            if (cursor.hasName(name)) {
+                return cursor.getField();
+            }
+        }
+        return null;
+    }
+
+    public List<HeaderField> findAll(String name) {
+        List<HeaderField> fields = new ArrayList<>();
+        for (HeaderCursor cursor = openCursor(); cursor.advance(); ) {
+            if (cursor.hasName(name)) {
+                fields.add(cursor.getField());
+            }
+        }
+        return fields;
+    }
+
+    /** Returns the decoded text of the first field named {@code name}. */
+    public @Nullable String findText(String name) {
+        HeaderField field = findFirst(name);
+        return field == null ? null : field.decodeText();
+    }
+
+    /** Returns the Message-ID with its angle brackets and without comments, or null if it is absent or empty. */
+    public @Nullable String findMessageId() {
+        HeaderField field = findFirst("Message-ID");
+        String value = field == null ? "" : field.getValue();
+        int open = value.indexOf('<');
+        int close = value.indexOf('>', open + 1);
+        String id = open >= 0 && close >= 0 ? value.substring(open, close + 1) : value;
+        return id.isEmpty() || id.equals("<>") ? null : id;
+    }
+}

@@ -1,0 +1,121 @@
+package org.mailrewind.mime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.OffsetDateTime;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One header field, as a view of the raw bytes. 8-bit bytes are read as UTF-8 (RFC 6532). No method throws. */
+public final class HeaderField {
+    /** Structured parsers ignore the rest of a longer value, which bounds the objects that one field can produce. */
+    public static final int MAX_STRUCTURED_VALUE_BYTES = 1 << 20;
+
+    private final byte[] bytes;
+    private final int start;
+    private final int nameEnd;
+    private final int valueStart;
+    private final int end;
+
+    HeaderField(byte[] bytes, int start, int nameEnd, int valueStart, int end) {
+        this.bytes = bytes;
+        this.start = start;
+        this.nameEnd = nameEnd;
+        this.valueStart = valueStart;
+        this.end = end;
+    }
+
+    public String getName() {
+        return new String(bytes, start, nameEnd - start, UTF_8);
+    }
+
+    /** Compares the name with an ASCII name, ignoring letter case. */
+    public boolean hasName(String name) {
+        return equalsIgnoreCase(bytes, start, nameEnd, name);
+    }
+
+    /** Returns the whole field as received, with its line ending. */
+    public byte[] getRawBytes() {
+        return Arrays.copyOfRange(bytes, start, end);
+    }
+
+    /** Returns the value without line breaks and surrounding whitespace. A single-line value is not copied. */
+    public ByteRange unfoldValue() {
+        int from = valueStart;
+        int to = end;
+        while (from < to && Bytes.isWhitespace(bytes[from])) {
+            from++;
+        }
+        while (to > from && Bytes.isWhitespace(bytes[to - 1])) {
+            to--;
+        }
+        int lineFeed = Bytes.find(bytes, from, to, '\n');
+        if (lineFeed == to) {
+            return new ByteRange(bytes, from, to);
+        }
+        byte[] unfolded = new byte[to - from];
+        int length = 0;
+        while (from < to) {
+            int lineEnd = lineFeed < to && bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
+            System.arraycopy(bytes, from, unfolded, length, lineEnd - from);
+            length += lineEnd - from;
+            from = lineFeed + 1;
+            lineFeed = Bytes.find(bytes, from, to, '\n');
+        }
+        return new ByteRange(unfolded, 0, length);
+    }
+
+    /** Returns a copy of the unfolded value. Encoded words stay encoded. */
+    public byte[] getValueBytes() {
+        return unfoldValue().toByteArray();
+    }
+
+    /** Returns the unfolded value. Encoded words stay encoded. */
+    public String getValue() {
+        return unfoldValue().toString();
+    }
+
+    /** Returns the unfolded value as UTF-8 with RFC 2047 encoded words decoded. */
+    public ByteRange decodeValue() {
+        return EncodedWords.decode(unfoldValue());
+    }
+
+    /** Returns the unfolded value with RFC 2047 encoded words decoded. */
+    public String decodeText() {
+        return decodeValue().toString();
+    }
+
+    public List<Address> parseAddresses() {
+        return AddressParser.parse(getStructuredValue());
+    }
+
+    /** Returns the date with the offset that the field gives, or null if the value is not a date. */
+    public @Nullable OffsetDateTime parseDate() {
+        return DateParser.parse(getStructuredValue().toString());
+    }
+
+    /** Parses a value such as Content-Type or Content-Disposition. */
+    public ParameterizedValue parseParameterizedValue() {
+        return ParameterizedValue.parse(getStructuredValue());
+    }
+
+    private ByteRange getStructuredValue() {
+        ByteRange value = unfoldValue();
+        return new ByteRange(
+                value.array(), value.start(), value.start() + Math.min(value.length(), MAX_STRUCTURED_VALUE_BYTES));
+    }
+
+    static boolean equalsIgnoreCase(byte[] bytes, int from, int to, String name) {
+        if (to - from != name.length()) {
+            return false;
+        }
+        for (int index = 0; index < name.length(); index++) {
+            char expected = name.charAt(index);
+            if (expected > 0x7F || Bytes.toLowerCase(bytes[from + index]) != Bytes.toLowerCase((byte) expected)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

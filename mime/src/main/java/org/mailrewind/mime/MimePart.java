@@ -1,0 +1,163 @@
+package org.mailrewind.mime;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A node of an email's MIME tree (RFC 2045, RFC 2046). Offsets are indexes of the parsed buffer, which must not change
+ * while the tree is in use. Immutable and thread-safe. Every input has a tree; no method throws on broken MIME.
+ */
+public final class MimePart {
+    /** A container nested deeper is reported as an application/octet-stream leaf. */
+    public static final int MAX_DEPTH = 100;
+
+    /** After this many parts, the rest of the email belongs to the last one. */
+    public static final int MAX_PART_COUNT = 10_000;
+
+    /** How a part contains others. */
+    public enum Kind {
+        /** Has no children. */
+        LEAF,
+        /** Has at least one child; a multipart without delimiters gets an empty text/plain child. */
+        MULTIPART,
+        /** An unencoded message/rfc822 or message/global, whose only child is the enclosed email. */
+        MESSAGE
+    }
+
+    private final ByteBuffer email;
+    private final PartHeader header;
+    private final int end;
+    private final List<MimePart> children;
+    private final int preambleEnd;
+    private final int epilogueStart;
+
+    MimePart(
+            ByteBuffer email, PartHeader header, int end, List<MimePart> children, int preambleEnd, int epilogueStart) {
+        this.email = email;
+        this.header = header;
+        this.end = end;
+        this.children = children;
+        this.preambleEnd = preambleEnd;
+        this.epilogueStart = epilogueStart;
+    }
+
+    /** Scans the remaining bytes of {@code email} once. Bodies are not copied, and the position does not change. */
+    public static MimePart parse(ByteBuffer email) {
+        return new MimeScanner(email.duplicate()).scanEmail();
+    }
+
+    public Kind kind() {
+        return header.kind();
+    }
+
+    public HeaderBlock headers() {
+        return header.fields();
+    }
+
+    public int headerStart() {
+        return header.start();
+    }
+
+    /** The index after the blank line that ends the header block. */
+    public int bodyStart() {
+        return header.end();
+    }
+
+    /** The index after the body. The line break before a boundary delimiter is not part of the body. */
+    public int end() {
+        return end;
+    }
+
+    /** Lower case. A missing or invalid Content-Type has the default of RFC 2045 5.2 and RFC 2046 5.1.5. */
+    public String type() {
+        return header.type();
+    }
+
+    /** Lower case. */
+    public String subtype() {
+        return header.subtype();
+    }
+
+    /** The Content-Type parameters as written; no default charset is added. */
+    public List<ParameterizedValue.Parameter> parameters() {
+        return header.contentType().parameters();
+    }
+
+    /** Lower case; {@code 7bit} if absent. */
+    public String transferEncoding() {
+        return header.transferEncoding();
+    }
+
+    public List<MimePart> children() {
+        return children;
+    }
+
+    /** Returns this part and its descendants in the order of their offsets. */
+    public List<MimePart> flatten() {
+        List<MimePart> parts = new ArrayList<>();
+        collectParts(parts);
+        return parts;
+    }
+
+    private void collectParts(List<MimePart> parts) {
+        parts.add(this);
+        for (MimePart child : children) {
+            child.collectParts(parts);
+        }
+    }
+
+    /** Counts the line feeds in the encoded body. */
+    public int countBodyLines() {
+        return Bytes.count(email, bodyStart(), end, '\n');
+    }
+
+    /** Returns a view of the header block, with its blank line. */
+    public ByteBuffer getHeaderBytes() {
+        return slice(headerStart(), bodyStart());
+    }
+
+    /** Returns a view of the encoded body. */
+    public ByteBuffer getBody() {
+        return slice(bodyStart(), end);
+    }
+
+    /** Returns a view of a multipart's bytes before its first delimiter; empty for other kinds. */
+    public ByteBuffer getPreamble() {
+        return slice(bodyStart(), preambleEnd);
+    }
+
+    /** Returns a view of a multipart's bytes after its closing delimiter; empty for other kinds. */
+    public ByteBuffer getEpilogue() {
+        return slice(epilogueStart, end);
+    }
+
+    /** Whether {@link #decodeContent} understands the transfer encoding. */
+    public boolean hasKnownEncoding() {
+        return switch (transferEncoding()) {
+            case "7bit", "8bit", "binary", "base64", "quoted-printable" -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns the body without its transfer encoding. A container, or an unknown encoding, gives {@link #getBody}. */
+    public ByteBuffer decodeContent() {
+        return switch (kind() == Kind.LEAF ? transferEncoding() : "binary") {
+            case "base64" ->
+                TransferDecoder.decodeBase64(ByteRange.of(getBody())).toBuffer();
+            case "quoted-printable" ->
+                TransferDecoder.decodeQuotedPrintable(ByteRange.of(getBody())).toBuffer();
+            default -> getBody();
+        };
+    }
+
+    /** Returns the decoded content as UTF-8. Content in an absent or unknown charset is not converted. */
+    public ByteBuffer decodeText() {
+        String charset = header.contentType().findParameter("charset");
+        return Charsets.convertToUtf8(ByteRange.of(decodeContent()), charset).toBuffer();
+    }
+
+    private ByteBuffer slice(int from, int to) {
+        return email.slice(from, to - from);
+    }
+}

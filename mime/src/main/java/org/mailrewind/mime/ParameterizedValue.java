@@ -1,0 +1,45 @@
+package org.mailrewind.mime;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.james.mime4j.stream.NameValuePair;
+import org.apache.james.mime4j.stream.ParserCursor;
+import org.apache.james.mime4j.stream.RawBody;
+import org.apache.james.mime4j.stream.RawFieldParser;
+import org.apache.james.mime4j.util.ByteArrayBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field value of the form {@code value; name=value; ...} (RFC 2045 5.1), without quotes and comments. Parameters keep
+ * their order and letter case. RFC 2231 continuations and encodings stay as they are, which is how IMAP reports them.
+ */
+public record ParameterizedValue(String value, List<Parameter> parameters) {
+    /** Further parameters are ignored. */
+    public static final int MAX_PARAMETER_COUNT = 128;
+
+    /** One {@code name=value} pair. */
+    public record Parameter(String name, String value) {}
+
+    static ParameterizedValue parse(ByteRange field) {
+        RawBody body = RawFieldParser.DEFAULT.parseRawBody(
+                new ByteArrayBuffer(field.toByteArray(), true), new ParserCursor(0, field.length()));
+        List<Parameter> parameters = new ArrayList<>();
+        for (NameValuePair pair : body.getParams()) {
+            if (!pair.getName().isEmpty() && parameters.size() < MAX_PARAMETER_COUNT) {
+                parameters.add(new Parameter(pair.getName(), Objects.requireNonNullElse(pair.getValue(), "")));
+            }
+        }
+        return new ParameterizedValue(body.getValue(), List.copyOf(parameters));
+    }
+
+    /** Returns the value of the first parameter named {@code name}, ignoring letter case. */
+    public @Nullable String findParameter(String name) {
+        for (Parameter parameter : parameters) {
+            if (parameter.name().equalsIgnoreCase(name)) {
+                return parameter.value();
+            }
+        }
+        return null;
+    }
+}

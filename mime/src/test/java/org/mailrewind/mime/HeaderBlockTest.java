@@ -1,0 +1,103 @@
+package org.mailrewind.mime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.time.OffsetDateTime;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.mime.Address.Group;
+import org.mailrewind.mime.Address.Mailbox;
+import org.mailrewind.mime.ParameterizedValue.Parameter;
+
+class HeaderBlockTest {
+    private static HeaderField parseField(String value) {
+        return HeaderBlock.of(("X: " + value + "\r\n").getBytes(UTF_8)).findFirst("x");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\r\n", "\n"})
+    void unfoldsFieldsAndStopsAtBlankLine(String lineEnding) {
+        String header = "no colon\nSUBJECT : one\n two \nTo:\nto: b\n\n".replace("\n", lineEnding);
+        ByteBuffer email =
+                ByteBuffer.wrap(("??" + header + "Body: x").getBytes(UTF_8)).position(2);
+
+        assertThat(HeaderBlock.findEnd(email)).isEqualTo(2 + header.length());
+        for (ByteBuffer buffer : List.of(email, email.asReadOnlyBuffer())) {
+            HeaderBlock block = HeaderBlock.of(buffer);
+            assertThat(block.getFields()).map(HeaderField::getName).containsExactly("SUBJECT", "To", "to");
+            assertThat(block.findText("Subject")).isEqualTo("one two");
+            assertThat(block.findAll("TO")).map(HeaderField::getValue).containsExactly("", "b");
+            assertThat(block.findFirst("To").getRawBytes()).asString(UTF_8).isEqualTo("To:" + lineEnding);
+        }
+    }
+
+    @Test
+    void headerWithoutBlankLineEndsAtLimit() {
+        byte[] email = "A: b\r\nC: d".getBytes(UTF_8);
+        assertThat(HeaderBlock.findEnd(ByteBuffer.wrap(email))).isEqualTo(email.length);
+        assertThat(HeaderBlock.of(email).findText("c")).isEqualTo("d");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            =?utf-8?q?caf=C3=A9_au?= lait                 | café au lait
+            =?ISO-8859-1?B?Y2Fm6Q==?=  =?utf-8*en?Q?_x?=  | café x
+            =?utf-16be?q?=00?= =?UTF-16BE?q?=E9?=         | é
+            =?unknown?q?abc?=                             | abc
+            =?utf-8?x?abc?= why? =?                       | =?utf-8?x?abc?= why? =?
+            Grüße                                         | Grüße
+            """)
+    void decodesEncodedWords(String value, String expected) {
+        assertThat(parseField(value).decodeText()).isEqualTo(expected);
+    }
+
+    @Test
+    void parsesAddressLists() {
+        String value = "\"Doe, J \\\"x\\\"\" <j@a.example>, b . c@a.example (Bé), Team: <@r1,@r2:m@x>, n@[::1];,"
+                + " Empty:;, local, p@q <r@s>, <>";
+        assertThat(parseField(value).parseAddresses())
+                .containsExactly(
+                        new Mailbox("Doe, J \"x\"", null, "j", "a.example"),
+                        new Mailbox("Bé", null, "b.c", "a.example"),
+                        new Group(
+                                "Team",
+                                List.of(new Mailbox(null, "@r1,@r2", "m", "x"), new Mailbox(null, null, "n", "[::1]"))),
+                        new Group("Empty", List.of()),
+                        new Mailbox(null, null, "local", ""),
+                        new Mailbox("p@q", null, "r", "s"),
+                        new Mailbox(null, null, "", ""));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Sat, 24 Mar 2007 23:00:00 +0200        | 2007-03-24T23:00+02:00
+            Thu,  7 Jan 2027 01:02:03 -0000 (UTC)  | 2027-01-07T01:02:03Z
+            7 jan 99 01:02 EST                     | 1999-01-07T01:02-05:00
+            Mon, 7 Jan 2027 01:02:03 GMT           | 2027-01-07T01:02:03Z
+            7 Jan 2027 01:02:03                    | 2027-01-07T01:02:03Z
+            yesterday                              |
+            """)
+    void parsesDates(String value, OffsetDateTime expected) {
+        assertThat(parseField(value).parseDate()).isEqualTo(expected);
+    }
+
+    @Test
+    void parsesParameters() {
+        assertThat(parseField("Text/Plain (c); Name=\"é; \\\"b\\\"\";\r\n x*0=1;")
+                        .parseParameterizedValue())
+                .isEqualTo(new ParameterizedValue(
+                        "Text/Plain", List.of(new Parameter("Name", "é; \"b\""), new Parameter("x*0", "1"))));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"(c) <a@b> (d), <a@b>", "a@b, a@b", "<>,", "'',"})
+    void findsMessageId(String value, String expected) {
+        assertThat(HeaderBlock.of(("Message-Id: " + value).getBytes(UTF_8)).findMessageId())
+                .isEqualTo(expected);
+    }
+}

@@ -1,0 +1,119 @@
+package org.mailrewind.mime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MimePartTest {
+    private static MimePart parse(String email) {
+        byte[] bytes = email.getBytes(UTF_8);
+        return MimePart.parse(ByteBuffer.allocateDirect(bytes.length).put(bytes).flip());
+    }
+
+    private static String decode(ByteBuffer bytes) {
+        return UTF_8.decode(bytes).toString();
+    }
+
+    private static List<String> listTypes(MimePart root) {
+        return root.flatten().stream()
+                .map(part -> part.type() + "/" + part.subtype())
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\r\n", "\n"})
+    void scansNestedPartsWhoseBoundariesShareAPrefix(String lineEnding) {
+        MimePart root = parse("""
+                Content-Type: Multipart/Mixed; boundary=b
+
+                preamble
+                --b
+                Content-Type: text/plain; charset=iso-8859-1
+                Content-Transfer-Encoding: Quoted-Printable
+
+                caf=E9 =
+                1=2
+                --b
+                Content-Type: message/rfc822
+
+                Content-Type: multipart/alternative; boundary="b2"
+
+                --b2
+
+                line 1
+                line 2
+
+                --b2--
+                --b--
+                epilogue""".replace("\n", lineEnding));
+
+        assertThat(listTypes(root))
+                .containsExactly(
+                        "multipart/mixed", "text/plain", "message/rfc822", "multipart/alternative", "text/plain");
+        assertThat(decode(root.getPreamble())).isEqualTo("preamble");
+        assertThat(decode(root.getEpilogue())).isEqualTo("epilogue");
+        assertThat(decode(root.children().getFirst().decodeText())).isEqualTo("café 1=2");
+        MimePart inner = root.flatten().getLast();
+        assertThat(decode(inner.getBody())).isEqualTo("line 1" + lineEnding + "line 2" + lineEnding);
+        assertThat(inner.countBodyLines()).isEqualTo(2);
+    }
+
+    @Test
+    void outerDelimiterEndsUnclosedInnerMultipartAndHeaderBlock() {
+        MimePart root = parse("""
+                Content-Type: multipart/digest; boundary=outer
+
+                --outer
+                Content-Type: multipart/mixed; boundary=inner
+
+                --inner
+                Content-Type: image/png
+                --outer
+
+                Subject: enclosed
+
+                text""");
+        assertThat(listTypes(root))
+                .containsExactly("multipart/digest", "multipart/mixed", "image/png", "message/rfc822", "text/plain");
+        assertThat(decode(root.flatten().getLast().getBody())).isEqualTo("text");
+    }
+
+    @Test
+    void multipartWithoutDelimitersHasOneEmptyChild() {
+        MimePart root = parse("Content-Type: multipart/mixed\r\n\r\ntext");
+        assertThat(listTypes(root)).containsExactly("multipart/mixed", "text/plain");
+        assertThat(decode(root.getBody())).isEqualTo("text");
+        assertThat(decode(root.children().getFirst().getBody())).isEmpty();
+    }
+
+    @Test
+    void boundsDepthAndPartCount() {
+        MimePart deep = parse("Content-Type: message/rfc822\r\n\r\n".repeat(100_000));
+        assertThat(listTypes(deep)).hasSize(MimePart.MAX_DEPTH + 1).endsWith("application/octet-stream");
+
+        MimePart wide = parse("Content-Type: multipart/mixed; boundary=b\r\n\r\n" + "--b\r\n\r\nx\r\n".repeat(100_000));
+        assertThat(wide.flatten()).hasSize(MimePart.MAX_PART_COUNT);
+        assertThat(wide.children().getLast().end()).isEqualTo(wide.end());
+    }
+
+    @Test
+    void decodesBase64OfEveryLengthAndLineWidth() {
+        Random random = new Random(1);
+        for (int length = 0; length < 200; length++) {
+            byte[] content = new byte[length];
+            random.nextBytes(content);
+            String encoded =
+                    Base64.getEncoder().encodeToString(content).replaceAll(".{" + (1 + length % 9) + "}", "$0\r\n");
+            assertThat(parse("Content-Transfer-Encoding: base64\r\n\r\n" + encoded)
+                            .decodeContent())
+                    .isEqualTo(ByteBuffer.wrap(content));
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package org.mailrewind.sieve;
+
+import java.nio.ByteBuffer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * What a script can observe about one delivery. Buffers are read from position to limit and left unchanged.
+ *
+ * @param sender the envelope sender without angle brackets; empty for the null sender
+ * @param recipient the envelope recipient as the sender gave it, with any {@code +tag}
+ * @param sizeBytes the size of the whole email
+ * @param headers the header block, optionally followed by the body; not copied if it has an accessible array
+ * @param email supplies the whole email; called at most once, and only when a {@code body} test is reached
+ * @param folderExists answers {@code mailboxexists}
+ */
+public record SieveInput(
+        String sender,
+        String recipient,
+        long sizeBytes,
+        ByteBuffer headers,
+        Supplier<ByteBuffer> email,
+        Predicate<String> folderExists) {}
