@@ -1,0 +1,58 @@
+package org.mailrewind.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.text.Normalizer;
+import java.util.Locale;
+
+/**
+ * The address of a mailbox or an alias, which is also its login name.
+ *
+ * @param value the address; the constructor folds it to lower case and Unicode NFC
+ */
+public record Address(String value) implements Comparable<Address> {
+    /** RFC 5321 4.5.3.1.3, without the angle brackets. */
+    public static final int MAX_LENGTH_BYTES = 254;
+
+    private static final String SPECIAL_CHARACTERS = "()<>[]:;\\,\"";
+
+    /** @throws IllegalArgumentException unless the value has the unquoted form {@code local@domain} */
+    public Address {
+        value = Normalizer.normalize(value.toLowerCase(Locale.ROOT), Normalizer.Form.NFC);
+        if (value.getBytes(UTF_8).length > MAX_LENGTH_BYTES) {
+            throw new IllegalArgumentException("an address must not exceed " + MAX_LENGTH_BYTES + " bytes");
+        }
+        for (int index = 0; index < value.length(); index++) {
+            char character = value.charAt(index);
+            if (Character.isISOControl(character)
+                    || Character.isSpaceChar(character)
+                    || Character.getType(character) == Character.FORMAT
+                    || SPECIAL_CHARACTERS.indexOf(character) >= 0) {
+                throw new IllegalArgumentException(String.format(
+                        Locale.ROOT, "an address must not contain U+%04X, found at index %d", (int) character, index));
+            }
+        }
+        int separatorIndex = value.indexOf('@');
+        if (separatorIndex < 1 || separatorIndex == value.length() - 1 || separatorIndex != value.lastIndexOf('@')) {
+            throw new IllegalArgumentException("the address '" + value + "' must have the form local@domain");
+        }
+    }
+
+    public String getLocalPart() {
+        return value.substring(0, value.indexOf('@'));
+    }
+
+    public String getDomain() {
+        return value.substring(value.indexOf('@') + 1);
+    }
+
+    @Override
+    public int compareTo(Address other) {
+        return value.compareTo(other.value);
+    }
+
+    @Override
+    public String toString() {
+        return value;
+    }
+}

@@ -1,0 +1,155 @@
+package org.mailrewind.model;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A mailbox in the heap, for tests and tools. It checks the preconditions of {@link MailboxState}. */
+public final class InMemoryMailbox implements MailboxState {
+    private final Map<MessageId, Message> messages = new HashMap<>();
+    private final Map<String, Set<MessageId>> folders = new TreeMap<>();
+    private final Set<String> subscriptions = new TreeSet<>();
+    private final Set<EmailId> discardedEmails = new HashSet<>();
+    private boolean deleted;
+    private long lastUndo;
+
+    /** Creates a mailbox with only the permanent folders. */
+    public InMemoryMailbox() {
+        FolderNames.PERMANENT.forEach(this::createFolder);
+    }
+
+    /** Returns the messages in ascending order of id. */
+    public List<Message> listMessages() {
+        return List.copyOf(new TreeMap<>(messages).values());
+    }
+
+    public Set<String> getFolderNames() {
+        return Collections.unmodifiableSet(folders.keySet());
+    }
+
+    public Set<String> getSubscriptions() {
+        return Collections.unmodifiableSet(subscriptions);
+    }
+
+    public Set<EmailId> getDiscardedEmails() {
+        return Collections.unmodifiableSet(discardedEmails);
+    }
+
+    @Override
+    public @Nullable Message getMessage(MessageId id) {
+        return messages.get(id);
+    }
+
+    @Override
+    public void putMessage(Message message) {
+        Set<MessageId> destination = getFolder(message.folder());
+        Message previous = messages.put(message.id(), message);
+        if (previous != null) {
+            getFolder(previous.folder()).remove(message.id());
+        }
+        destination.add(message.id());
+    }
+
+    @Override
+    public void removeMessage(MessageId id) {
+        Message previous = messages.remove(id);
+        if (previous == null) {
+            throw new IllegalStateException("message " + id + " does not exist");
+        }
+        getFolder(previous.folder()).remove(id);
+    }
+
+    @Override
+    public Collection<MessageId> listMessageIds(String folder) {
+        return List.copyOf(getFolder(folder));
+    }
+
+    @Override
+    public boolean hasFolder(String name) {
+        return folders.containsKey(name);
+    }
+
+    @Override
+    public void createFolder(String name) {
+        if (folders.putIfAbsent(name, new TreeSet<>()) != null) {
+            throw new IllegalStateException("folder " + name + " exists");
+        }
+    }
+
+    @Override
+    public void renameFolder(String source, String destination) {
+        createFolder(destination);
+        mergeFolder(source, destination);
+    }
+
+    @Override
+    public void removeFolder(String name) {
+        if (!getFolder(name).isEmpty()) {
+            throw new IllegalStateException("folder " + name + " is not empty");
+        }
+        folders.remove(name);
+    }
+
+    @Override
+    public boolean isSubscribed(String name) {
+        return subscriptions.contains(name);
+    }
+
+    @Override
+    public void setSubscribed(String name, boolean subscribed) {
+        setMembership(subscriptions, name, subscribed);
+    }
+
+    @Override
+    public boolean isDiscarded(EmailId id) {
+        return discardedEmails.contains(id);
+    }
+
+    @Override
+    public void setDiscarded(EmailId id, boolean discarded) {
+        setMembership(discardedEmails, id, discarded);
+    }
+
+    @Override
+    public boolean isDeleted() {
+        return deleted;
+    }
+
+    @Override
+    public void setDeleted(boolean deleted) {
+        this.deleted = deleted;
+    }
+
+    @Override
+    public long getLastUndo() {
+        return lastUndo;
+    }
+
+    @Override
+    public void setLastUndo(long undo) {
+        lastUndo = undo;
+    }
+
+    private Set<MessageId> getFolder(String name) {
+        Set<MessageId> ids = folders.get(name);
+        if (ids == null) {
+            throw new IllegalStateException("folder " + name + " does not exist");
+        }
+        return ids;
+    }
+
+    private static <T> void setMembership(Set<T> set, T element, boolean member) {
+        if (member) {
+            set.add(element);
+        } else {
+            set.remove(element);
+        }
+    }
+}

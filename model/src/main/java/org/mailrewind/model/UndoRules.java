@@ -1,0 +1,115 @@
+package org.mailrewind.model;
+
+import java.util.List;
+import org.mailrewind.model.proto.FlagOperation;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.SetFlags;
+import org.mailrewind.model.proto.Target;
+import org.mailrewind.model.proto.Verdict;
+
+/**
+ * The decisions that arise when a verb meets another state than its client observed, numbered as in
+ * docs/undo-rules.md. No method changes state. Tests override one method at a time to show that the property test
+ * detects the loss of each rule.
+ */
+public class UndoRules {
+    /** Rule 1: a missing target folder means INBOX, unless any target names it with {@code :create}. */
+    public String resolveTarget(Target target, Verdict verdict, MailboxState state) {
+        String folder = FolderNames.normalize(target.getFolder());
+        if (state.hasFolder(folder)) {
+            return folder;
+        }
+        for (Target other : verdict.getTargetsList()) {
+            if (other.getCreate() && FolderNames.normalize(other.getFolder()).equals(folder)) {
+                return folder;
+            }
+        }
+        return FolderNames.INBOX;
+    }
+
+    /**
+     * Rule 1: a folder that got a message live keeps its ordinal, so that later verbs name the same message. The
+     * others take the lowest free ordinals.
+     */
+    public int[] assignOrdinals(List<String> folders, List<String> liveFolders) {
+        int[] ordinals = new int[folders.size()];
+        int freeOrdinal = 0;
+        for (int index = 0; index < ordinals.length; index++) {
+            ordinals[index] = liveFolders.indexOf(folders.get(index));
+            if (ordinals[index] < 0) {
+                while (freeOrdinal < liveFolders.size() && folders.contains(liveFolders.get(freeOrdinal))) {
+                    freeOrdinal++;
+                }
+                ordinals[index] = freeOrdinal++;
+            }
+        }
+        return ordinals;
+    }
+
+    /** Rule 2: a verb that does not remove messages first reinstates a missing one, because a client has seen it. */
+    public boolean reinstatesMissingMessage() {
+        return true;
+    }
+
+    /** Rule 3: flagging or answering a message that is displaced into Junk or Trash returns it. */
+    public boolean returnsAfterSetFlags(Message message, NamedMessage named, SetFlags setFlags) {
+        return addsAny(setFlags, Flags.FLAGGED | Flags.ANSWERED)
+                && isDisplaced(message, named)
+                && FolderNames.isJunkOrTrash(message.folder());
+    }
+
+    /** Rule 4: the user's destination wins over the folder that the repair chose. */
+    public String chooseMoveDestination(Message message, NamedMessage named, String destination) {
+        return destination;
+    }
+
+    /** Rule 5: a source that is displaced into the copy's destination returns, or that folder would hold it twice. */
+    public boolean returnsAfterCopy(Message source, NamedMessage named, String destination) {
+        return isDisplaced(source, named) && source.folder().equals(destination);
+    }
+
+    /** Rule 6: emptying Junk is no decision about the good mail that a fault had put there. */
+    public boolean isProtected(Message message, NamedMessage named, long lastUndo) {
+        return isDisplaced(message, named)
+                && !named.getObservedFolder().equals(FolderNames.INBOX)
+                && !FolderNames.isJunkOrTrash(message.folder())
+                && !isHandled(message, named, lastUndo);
+    }
+
+    /** Rule 6: a user who has copied or read the displaced message since the last cutover has decided about it. */
+    public boolean isHandled(Message message, NamedMessage named, long lastUndo) {
+        int marks = Handling.getMarks(message.handling(), lastUndo);
+        return (marks & Handling.COPIED) != 0 || ((marks & Handling.OPENED) != 0 && named.getBodyShown());
+    }
+
+    /** Rule 7: an expunge removes only a message that has \Deleted on this timeline. */
+    public boolean isExpunged(FlagSet flags) {
+        return Flags.hasAny(flags, Flags.DELETED);
+    }
+
+    /** Rule 8: where the messages go that are in a deleted folder without the user's knowledge. */
+    public String getOrphanDestination() {
+        return FolderNames.INBOX;
+    }
+
+    /** Rule 9: returns the folder for a message that must go to {@code destination}; a missing one is then created. */
+    public String resolveDestination(String destination, MailboxState state) {
+        return destination;
+    }
+
+    /** Rule 10: a retention run removes only the messages that are still in the folder that it examined. */
+    public boolean isPurged(Message message, NamedMessage named) {
+        return !isDisplaced(message, named);
+    }
+
+    public static boolean isDisplaced(Message message, NamedMessage named) {
+        return !message.folder().equals(named.getObservedFolder());
+    }
+
+    /** A replacing write counts as adding each flag that it lists. */
+    static boolean addsAny(SetFlags setFlags, int systemBits) {
+        return setFlags.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE
+                && Flags.hasAny(setFlags.getFlags(), systemBits);
+    }
+}

@@ -1,0 +1,45 @@
+package org.mailrewind.model;
+
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.Verb;
+
+/** Classifies verbs. */
+public final class Verbs {
+    private Verbs() {}
+
+    /** Returns the id of the email that the delivery at {@code position} files. */
+    public static EmailId getEmailId(long position, Deliver deliver) {
+        return new EmailId(deliver.getRepeatOf() == 0 ? position : deliver.getRepeatOf());
+    }
+
+    /** Returns whether a mail client issues the verb, which makes the messages that it names or creates seen. */
+    public static boolean isClientVerb(Verb verb) {
+        return switch (verb.getActionCase()) {
+            case APPEND,
+                    FETCH,
+                    SET_FLAGS,
+                    COPY,
+                    MOVE,
+                    EXPUNGE,
+                    CREATE_FOLDER,
+                    RENAME_FOLDER,
+                    DELETE_FOLDER,
+                    SUBSCRIBE -> true;
+            case DELIVER, PURGE, DELETE_MAILBOX, CUTOVER, FOLLOW_UP, ACTION_NOT_SET -> false;
+        };
+    }
+
+    public static boolean isCancellable(Verb verb) {
+        return (isClientVerb(verb) && !verb.hasFetch()) || verb.hasPurge() || verb.hasDeleteMailbox();
+    }
+
+    /** Returns the name that operators see, such as {@code SetFlags}. */
+    public static String getName(Verb verb) {
+        return verb.getActionCase() == Verb.ActionCase.ACTION_NOT_SET
+                ? "Unknown"
+                : Verb.getDescriptor()
+                        .findFieldByNumber(verb.getActionCase().getNumber())
+                        .getMessageType()
+                        .getName();
+    }
+}
