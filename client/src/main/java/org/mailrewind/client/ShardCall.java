@@ -1,0 +1,58 @@
+package org.mailrewind.client;
+
+import com.google.protobuf.MessageLite;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.Failure;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcMethod;
+
+/** One request and the state of its attempts. The mutable fields are guarded by the {@link ShardRoute}'s lock. */
+final class ShardCall<Q extends MessageLite, R extends MessageLite> {
+    final CompletableFuture<R> result = new CompletableFuture<>();
+    final long deadlineNanos;
+
+    /** After this time without an answer, the route checks whether another replica leads. */
+    final long suspectNanos;
+
+    /** The write's request sequence, or zero. */
+    final long sequence;
+
+    /** The node of the latest attempt; null while the call waits for a leader or a retry. */
+    @Nullable NodeAddress target;
+
+    /** Attempts that are unanswered or ended without a known outcome. */
+    int unresolvedAttemptCount;
+
+    String lastError = "it has no leader";
+
+    private final RpcMethod<Q, R> method;
+    private final Q request;
+    private final Function<R, @Nullable Failure> failureOf;
+
+    ShardCall(
+            RpcMethod<Q, R> method,
+            Q request,
+            Function<R, @Nullable Failure> failureOf,
+            long sequence,
+            long suspectNanos,
+            long deadlineNanos) {
+        this.method = method;
+        this.request = request;
+        this.failureOf = failureOf;
+        this.sequence = sequence;
+        this.suspectNanos = suspectNanos;
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    CompletableFuture<R> send(RpcClient rpc, NodeAddress node, long nowNanos) {
+        return rpc.call(node, method, request, Duration.ofNanos(Math.max(1, deadlineNanos - nowNanos)));
+    }
+
+    @Nullable Failure findFailure(R response) {
+        return failureOf.apply(response);
+    }
+}

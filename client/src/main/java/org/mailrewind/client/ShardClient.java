@@ -1,0 +1,152 @@
+package org.mailrewind.client;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.RequestId;
+import org.mailrewind.client.proto.ShardMap;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+
+/** Routes requests to shard leaders by the latest shard map, and retries them across leader changes. */
+public final class ShardClient implements MailboxClient, ControlClient, AutoCloseable {
+    /** How long a mailbox request waits for its shard, retries included. */
+    public static final Duration MAILBOX_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration MAILBOX_SUSPECT_DELAY = Duration.ofMillis(200);
+
+    /** Control requests include long polls and scans, so they are slow without a fault. */
+    private static final Duration CONTROL_SUSPECT_DELAY = Duration.ofMillis(1500);
+
+    private static final long TICK_INTERVAL_MS = 25;
+
+    private final long clientId = new SecureRandom().nextLong();
+    private final RpcClient rpc;
+    private final Timer readTimer;
+    private final Timer writeTimer;
+    private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("shard-client").daemon().factory());
+    private volatile List<ShardRoute> routes = List.of();
+    private long mapEpoch = -1;
+
+    /** Calls fail as unavailable until {@link #updateShardMap} has been called. */
+    public ShardClient(RpcClient rpc, MeterRegistry registry) {
+        this.rpc = rpc;
+        this.readTimer = registry.timer("mailrewind.shard.requests", "kind", "read");
+        this.writeTimer = registry.timer("mailrewind.shard.requests", "kind", "write");
+        ticker.scheduleWithFixedDelay(
+                () -> routes.forEach(ShardRoute::tick), TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Adopts {@code map} unless a map of the same or a higher epoch is in use. */
+    public synchronized void updateShardMap(ShardMap map) {
+        if (map.getEpoch() <= mapEpoch || map.getShardsCount() == 0) {
+            return;
+        }
+        List<ShardRoute> updated = new ArrayList<>(routes);
+        for (int shard = 0; shard < map.getShardsCount(); shard++) {
+            List<NodeAddress> replicas = map.getShards(shard).getReplicasList().stream()
+                    .map(NodeAddress::parse)
+                    .toList();
+            if (shard < updated.size()) {
+                updated.get(shard).setReplicas(replicas);
+            } else {
+                updated.add(new ShardRoute(shard, replicas, rpc, System::nanoTime));
+            }
+        }
+        mapEpoch = map.getEpoch();
+        routes = List.copyOf(updated);
+    }
+
+    public boolean hasShardMap() {
+        return !routes.isEmpty();
+    }
+
+    @Override
+    public CompletableFuture<MailboxResponse> call(MailboxRequest request) {
+        List<ShardRoute> knownRoutes = routes;
+        if (knownRoutes.isEmpty()) {
+            return failWithoutShardMap();
+        }
+        ShardRoute route =
+                knownRoutes.get(MailboxId.of(new Address(request.getAddress())).getShardIndex(knownRoutes.size()));
+        if (request.hasWatch()) {
+            return watch(route, request);
+        }
+        boolean write = isWrite(request);
+        RequestId requestId = write ? route.allocateRequestId(clientId) : RequestId.getDefaultInstance();
+        long start = System.nanoTime();
+        var call = new ShardCall<>(
+                ShardMethods.MAILBOX,
+                write ? request.toBuilder().setRequestId(requestId).build() : request,
+                response -> response.hasFailure() ? response.getFailure() : null,
+                requestId.getSequence(),
+                start + MAILBOX_SUSPECT_DELAY.toNanos(),
+                start + MAILBOX_TIMEOUT.toNanos());
+        Timer timer = write ? writeTimer : readTimer;
+        call.result.whenComplete((_, _) -> timer.record(System.nanoTime() - start, TimeUnit.NANOSECONDS));
+        route.start(call);
+        return call.result;
+    }
+
+    @Override
+    public CompletableFuture<ControlResponse> call(ControlRequest request, Duration timeout) {
+        List<ShardRoute> knownRoutes = routes;
+        if (knownRoutes.isEmpty()) {
+            return failWithoutShardMap();
+        }
+        long start = System.nanoTime();
+        var call = new ShardCall<>(
+                ShardMethods.CONTROL,
+                request,
+                response -> response.hasFailure() ? response.getFailure() : null,
+                0,
+                start + CONTROL_SUSPECT_DELAY.toNanos(),
+                start + timeout.toNanos());
+        knownRoutes.get(request.getShard()).start(call);
+        return call.result;
+    }
+
+    /** Stops retries and deadlines. Close it after the sessions that use it. */
+    @Override
+    public void close() {
+        ticker.shutdownNow();
+    }
+
+    /** A front-end holds one watch per idle connection, so routes do not track them. The caller polls on failure. */
+    private CompletableFuture<MailboxResponse> watch(ShardRoute route, MailboxRequest request) {
+        Duration timeout = MAILBOX_TIMEOUT.plusMillis(request.getWatch().getTimeoutMs());
+        CompletableFuture<MailboxResponse> result = new CompletableFuture<>();
+        rpc.call(route.getPresumedLeader(), ShardMethods.MAILBOX, request, timeout)
+                .whenComplete((response, error) -> {
+                    if (error == null && !response.hasFailure()) {
+                        result.complete(response);
+                    } else {
+                        result.completeExceptionally(new UnavailableException("the watch was interrupted", false));
+                    }
+                });
+        return result;
+    }
+
+    private static boolean isWrite(MailboxRequest request) {
+        return request.getOperationCase().getNumber() >= MailboxRequest.UPLOAD_CHUNK_FIELD_NUMBER;
+    }
+
+    private static <R> CompletableFuture<R> failWithoutShardMap() {
+        return CompletableFuture.failedFuture(
+                new UnavailableException("no storage node has sent the shard map yet", false));
+    }
+}

@@ -1,0 +1,64 @@
+package org.mailrewind.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.mailrewind.client.proto.GetShardMap;
+import org.mailrewind.client.proto.ShardMap;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+
+/** Keeps a shard map current by asking random storage nodes, so it does not depend on the coordinator. */
+public final class ShardMapPoller implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+    private final RpcClient rpc;
+    private final List<NodeAddress> seeds;
+    private final Consumer<ShardMap> listener;
+    private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("shard-map-poller").daemon().factory());
+    private volatile List<NodeAddress> nodes;
+    private volatile long epoch;
+
+    /** Starts polling {@code seeds} and every node of the latest map. {@code listener} gets each newer map. */
+    public ShardMapPoller(RpcClient rpc, List<NodeAddress> seeds, Consumer<ShardMap> listener) {
+        if (seeds.isEmpty()) {
+            throw new IllegalArgumentException("seeds must name at least one storage node");
+        }
+        this.rpc = rpc;
+        this.seeds = List.copyOf(seeds);
+        this.nodes = this.seeds;
+        this.listener = listener;
+        scheduler.scheduleWithFixedDelay(this::pollNode, 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void close() {
+        scheduler.shutdownNow();
+    }
+
+    private void pollNode() {
+        List<NodeAddress> candidates = nodes;
+        NodeAddress node = candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+        GetShardMap request = GetShardMap.newBuilder().setKnownEpoch(epoch).build();
+        rpc.call(node, ShardMethods.GET_SHARD_MAP, request, POLL_TIMEOUT).thenAccept(this::adoptMap);
+    }
+
+    private synchronized void adoptMap(ShardMap map) {
+        if (map.getEpoch() <= epoch) {
+            return;
+        }
+        epoch = map.getEpoch();
+        Stream<NodeAddress> replicas = map.getShardsList().stream()
+                .flatMap(placement -> placement.getReplicasList().stream())
+                .map(NodeAddress::parse);
+        nodes = Stream.concat(seeds.stream(), replicas).distinct().toList();
+        listener.accept(map);
+    }
+}

@@ -1,0 +1,247 @@
+package org.mailrewind.client;
+
+import com.google.protobuf.MessageLite;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.ConfirmLeader;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.Failure;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.RequestId;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcException;
+import org.mailrewind.rpc.TrafficClass;
+
+/**
+ * Gets the calls of one shard to its leader.
+ *
+ * <p>Calls never search for the leader themselves. When one fails or is slow, the route probes every replica with one
+ * small request, and sends the pending calls again to the replica that a quorum confirms. A frozen leader therefore
+ * costs no more than the election, and an outage causes no retry storm. Futures are completed and requests are sent
+ * outside the lock.
+ */
+final class ShardRoute {
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+
+    private final int shard;
+    private final RpcClient rpc;
+    private final LongSupplier nanoClock;
+
+    private final Set<ShardCall<?, ?>> pendingCalls = new LinkedHashSet<>();
+    private final LongLinkedOpenHashSet pendingSequences = new LongLinkedOpenHashSet();
+    private final Set<NodeAddress> probedNodes = new HashSet<>();
+    private List<NodeAddress> replicas;
+    private long lastSequence;
+
+    /** Null after the presumed leader has failed a call, until a probe succeeds. */
+    private @Nullable NodeAddress leader;
+
+    /** The latest leader that a replica named; it may be missing from a stale shard map. */
+    private @Nullable NodeAddress hintedLeader;
+
+    ShardRoute(int shard, List<NodeAddress> replicas, RpcClient rpc, LongSupplier nanoClock) {
+        this.shard = shard;
+        this.replicas = replicas;
+        this.rpc = rpc;
+        this.nanoClock = nanoClock;
+        this.leader = replicas.getFirst();
+    }
+
+    synchronized void setReplicas(List<NodeAddress> replicas) {
+        this.replicas = replicas;
+    }
+
+    synchronized NodeAddress getPresumedLeader() {
+        return leader != null ? leader : replicas.getFirst();
+    }
+
+    /** Returns the id of a new write, which the caller must pass to {@link #start} as a call. */
+    synchronized RequestId allocateRequestId(long clientId) {
+        pendingSequences.add(++lastSequence);
+        return RequestId.newBuilder()
+                .setClient(clientId)
+                .setSequence(lastSequence)
+                .setCompletedBelow(pendingSequences.firstLong())
+                .build();
+    }
+
+    void start(ShardCall<?, ?> call) {
+        NodeAddress node;
+        synchronized (this) {
+            pendingCalls.add(call);
+            node = leader;
+            if (node == null) {
+                return;
+            }
+            beginAttempt(call, node);
+        }
+        send(call, node);
+    }
+
+    /** Fails expired calls, retries refused ones, and probes if the leader is missing or slow. */
+    void tick() {
+        long now = nanoClock.getAsLong();
+        List<Runnable> actions = new ArrayList<>();
+        synchronized (this) {
+            if (pendingCalls.isEmpty()) {
+                return;
+            }
+            boolean leaderSuspect = leader == null;
+            for (ShardCall<?, ?> call : List.copyOf(pendingCalls)) {
+                if (now - call.deadlineNanos >= 0) {
+                    remove(call);
+                    UnavailableException failure = new UnavailableException(
+                            "shard " + shard + " is unavailable: " + call.lastError, call.unresolvedAttemptCount > 0);
+                    actions.add(() -> call.result.completeExceptionally(failure));
+                } else {
+                    leaderSuspect |= now - call.suspectNanos >= 0;
+                }
+            }
+            planRetries(actions);
+            if (leaderSuspect) {
+                planProbes(actions);
+            }
+        }
+        actions.forEach(Runnable::run);
+    }
+
+    private void planRetries(List<Runnable> actions) {
+        NodeAddress node = leader;
+        if (node == null) {
+            return;
+        }
+        for (ShardCall<?, ?> call : pendingCalls) {
+            if (!node.equals(call.target)) {
+                beginAttempt(call, node);
+                actions.add(() -> send(call, node));
+            }
+        }
+    }
+
+    private void planProbes(List<Runnable> actions) {
+        List<NodeAddress> candidates = new ArrayList<>(replicas);
+        if (hintedLeader != null) {
+            candidates.add(hintedLeader);
+        }
+        for (NodeAddress node : candidates) {
+            if (!node.equals(leader) && probedNodes.add(node)) {
+                actions.add(() -> probe(node));
+            }
+        }
+    }
+
+    private void probe(NodeAddress node) {
+        ControlRequest request = ControlRequest.newBuilder()
+                .setShard(shard)
+                .setConfirmLeader(ConfirmLeader.getDefaultInstance())
+                .build();
+        rpc.call(node, ShardMethods.CONTROL.withTrafficClass(TrafficClass.CONTROL), request, PROBE_TIMEOUT)
+                .whenComplete((response, _) -> finishProbe(node, response));
+    }
+
+    private void finishProbe(NodeAddress node, @Nullable ControlResponse response) {
+        List<Runnable> actions = new ArrayList<>();
+        synchronized (this) {
+            probedNodes.remove(node);
+            if (response != null && response.hasFailure()) {
+                recordHint(response.getFailure());
+            } else if (response != null) {
+                leader = node;
+                planRetries(actions);
+            }
+        }
+        actions.forEach(Runnable::run);
+    }
+
+    private static void beginAttempt(ShardCall<?, ?> call, NodeAddress node) {
+        call.target = node;
+        call.unresolvedAttemptCount++;
+        call.lastError = "no answer from " + node;
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> void send(ShardCall<Q, R> call, NodeAddress node) {
+        call.send(rpc, node, nanoClock.getAsLong()).whenComplete((response, error) -> {
+            Failure failure = error != null ? toFailure(error) : call.findFailure(response);
+            if (failure == null) {
+                remove(call);
+                call.result.complete(response);
+            } else {
+                handleFailure(call, node, failure);
+            }
+        });
+    }
+
+    private void handleFailure(ShardCall<?, ?> call, NodeAddress node, Failure failure) {
+        switch (failure.getCode()) {
+            case FAILURE_CODE_NOT_LEADER -> suspendCall(call, node, failure, false, true);
+            case FAILURE_CODE_OUTCOME_UNKNOWN -> suspendCall(call, node, failure, true, true);
+            case FAILURE_CODE_OVERLOADED, FAILURE_CODE_DISK_FULL -> suspendCall(call, node, failure, false, false);
+            case FAILURE_CODE_INTERNAL, UNRECOGNIZED -> {
+                remove(call);
+                call.result.completeExceptionally(
+                        new UnavailableException("shard " + shard + " failed: " + failure.getMessage(), true));
+            }
+            default -> {
+                remove(call);
+                call.result.completeExceptionally(new RefusedException(failure));
+            }
+        }
+    }
+
+    /** Leaves the call for the next tick or confirmed leader. Only the first loss of a leader probes at once. */
+    private void suspendCall(
+            ShardCall<?, ?> call, NodeAddress node, Failure failure, boolean outcomeUnknown, boolean leaderLost) {
+        List<Runnable> actions = new ArrayList<>();
+        synchronized (this) {
+            if (!outcomeUnknown) {
+                call.unresolvedAttemptCount--;
+            }
+            if (node.equals(call.target)) {
+                call.target = null;
+                call.lastError = failure.getMessage();
+            }
+            recordHint(failure);
+            if (leaderLost && node.equals(leader)) {
+                leader = null;
+                planProbes(actions);
+            }
+        }
+        actions.forEach(Runnable::run);
+    }
+
+    private void recordHint(Failure failure) {
+        if (!failure.getLeader().isEmpty()) {
+            hintedLeader = NodeAddress.parse(failure.getLeader());
+        }
+    }
+
+    private synchronized void remove(ShardCall<?, ?> call) {
+        pendingCalls.remove(call);
+        pendingSequences.remove(call.sequence);
+    }
+
+    private static Failure toFailure(Throwable error) {
+        RpcException cause = RpcException.findIn(error).orElseThrow();
+        FailureCode code =
+                switch (cause.reason()) {
+                    case OVERLOADED -> FailureCode.FAILURE_CODE_OVERLOADED;
+                    case TOO_LARGE -> FailureCode.FAILURE_CODE_LIMIT_EXCEEDED;
+                    case HANDLER_FAILED -> FailureCode.FAILURE_CODE_INTERNAL;
+                    case TIMEOUT, CONNECTION_LOST -> FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN;
+                    case UNREACHABLE, UNAUTHORIZED, UNKNOWN_METHOD -> FailureCode.FAILURE_CODE_NOT_LEADER;
+                };
+        return Failure.newBuilder()
+                .setCode(code)
+                .setMessage(String.valueOf(cause.getMessage()))
+                .build();
+    }
+}
