@@ -22,7 +22,8 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
     final long sequence;
 
     /** The node of the latest attempt; null while the call waits for a leader or a retry. */
-    @Nullable NodeAddress target;
+    @Nullable
+    NodeAddress target;
 
     /** Attempts that are unanswered or ended without a known outcome. */
     int unresolvedAttemptCount;
@@ -52,7 +53,8 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
         return rpc.call(node, method, request, Duration.ofNanos(Math.max(1, deadlineNanos - nowNanos)));
     }
 
-    @Nullable Failure findFailure(R response) {
+    @Nullable
+    Failure findFailure(R response) {
         return failureOf.apply(response);
     }
 }

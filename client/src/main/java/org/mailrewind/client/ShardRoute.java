@@ -231,14 +231,13 @@ final class ShardRoute {
 
     private static Failure toFailure(Throwable error) {
         RpcException cause = RpcException.findIn(error).orElseThrow();
-        FailureCode code =
-                switch (cause.reason()) {
-                    case OVERLOADED -> FailureCode.FAILURE_CODE_OVERLOADED;
-                    case TOO_LARGE -> FailureCode.FAILURE_CODE_LIMIT_EXCEEDED;
-                    case HANDLER_FAILED -> FailureCode.FAILURE_CODE_INTERNAL;
-                    case TIMEOUT, CONNECTION_LOST -> FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN;
-                    case UNREACHABLE, UNAUTHORIZED, UNKNOWN_METHOD -> FailureCode.FAILURE_CODE_NOT_LEADER;
-                };
+        FailureCode code = switch (cause.reason()) {
+            case OVERLOADED -> FailureCode.FAILURE_CODE_OVERLOADED;
+            case TOO_LARGE -> FailureCode.FAILURE_CODE_LIMIT_EXCEEDED;
+            case HANDLER_FAILED -> FailureCode.FAILURE_CODE_INTERNAL;
+            case TIMEOUT, CONNECTION_LOST -> FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN;
+            case UNREACHABLE, UNAUTHORIZED, UNKNOWN_METHOD -> FailureCode.FAILURE_CODE_NOT_LEADER;
+        };
         return Failure.newBuilder()
                 .setCode(code)
                 .setMessage(String.valueOf(cause.getMessage()))

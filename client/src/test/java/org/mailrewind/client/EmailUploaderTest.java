@@ -1,0 +1,52 @@
+package org.mailrewind.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.MailboxResponse;
+
+class EmailUploaderTest {
+    private static final int PREFIX_SIZE_BYTES = 10;
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, EmailUploader.CHUNK_SIZE_BYTES, EmailUploader.CHUNK_SIZE_BYTES + 1, 3_000_000})
+    void transfersASpooledEmailIntact(int sizeBytes, @TempDir Path directory) {
+        byte[] email = new byte[sizeBytes];
+        new Random(sizeBytes).nextBytes(email);
+        Map<Integer, ByteString> chunks = new TreeMap<>();
+        MailboxClient client = request -> {
+            chunks.put(
+                    request.getUploadChunk().getIndex(),
+                    request.getUploadChunk().getData());
+            return CompletableFuture.completedFuture(MailboxResponse.getDefaultInstance());
+        };
+
+        EmailContent content;
+        try (EmailSpool spool = new EmailSpool(directory)) {
+            for (int offset = PREFIX_SIZE_BYTES; offset < sizeBytes; offset += 5000) {
+                spool.append(ByteBuffer.wrap(email, offset, Math.min(5000, sizeBytes - offset)));
+            }
+            ByteBuffer prefix = ByteBuffer.wrap(email, 0, PREFIX_SIZE_BYTES);
+            content = EmailUploader.upload(client, "a@example.org", prefix, spool.getBytes())
+                    .join();
+        }
+
+        assertThat(content.hasData()).isEqualTo(sizeBytes <= EmailUploader.CHUNK_SIZE_BYTES);
+        assertThat(content.getSizeBytes()).isEqualTo(sizeBytes);
+        assertThat(content.getData()
+                        .concat(ByteString.copyFrom(chunks.values()))
+                        .toByteArray())
+                .isEqualTo(email);
+        assertThat(directory).isEmptyDirectory();
+    }
+}
