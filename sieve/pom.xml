@@ -15,5 +15,10 @@
       <artifactId>mailrewind-mime</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -40,7 +40,10 @@ public final class HeaderField {
         return Arrays.copyOfRange(bytes, start, end);
     }
 
-    /** Returns the value without line breaks and surrounding whitespace. A single-line value is not copied. */
+    /**
+     * Returns the value without surrounding whitespace. Each line break and the space or tab after it become one space.
+     * A single-line value is not copied.
+     */
     public ByteRange unfoldValue() {
         int from = valueStart;
         int to = end;
@@ -59,6 +62,9 @@ public final class HeaderField {
         while (from < to) {
             int lineEnd = lineFeed < to && bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
             System.arraycopy(bytes, from, unfolded, length, lineEnd - from);
+            if (length > 0) {
+                unfolded[length] = ' ';
+            }
             length += lineEnd - from;
             from = lineFeed + 1;
             lineFeed = Bytes.find(bytes, from, to, '\n');

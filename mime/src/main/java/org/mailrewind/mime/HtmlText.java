@@ -1,0 +1,207 @@
+package org.mailrewind.mime;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Reduces HTML to the text that a reader sees, for searching. Comments, scripts and style sheets are dropped, character
+ * references are decoded, and each run of whitespace becomes one space. A tag separates words unless it only styles
+ * them, so {@code fr<b>ee</b>} reads as "free".
+ */
+public final class HtmlText {
+    private static final int MAX_REFERENCE_LENGTH_BYTES = 10;
+    private static final long[] INLINE_TAGS = Set.of(
+                    "a", "abbr", "b", "big", "code", "em", "font", "i", "mark", "s", "small", "span", "strong", "sub",
+                    "sup", "u", "wbr")
+            .stream()
+            .mapToLong(HtmlText::packName)
+            .toArray();
+    private static final long SCRIPT = packName("script");
+    private static final long STYLE = packName("style");
+    private static final Map<String, Integer> NAMED_REFERENCES = buildNamedReferences();
+
+    private final byte[] input;
+    private final int end;
+    private int index;
+
+    /** Never longer than the input: every reference is at least as long as its UTF-8 encoding. */
+    private final byte[] output;
+
+    private int length;
+
+    private HtmlText(ByteRange html) {
+        input = html.array();
+        index = html.start();
+        end = html.end();
+        output = new byte[html.length()];
+    }
+
+    /** Both the input and the result are UTF-8. */
+    public static ByteRange extract(ByteRange html) {
+        return new HtmlText(html).extractText();
+    }
+
+    private ByteRange extractText() {
+        while (index < end) {
+            int markupStart = Bytes.find(input, index, end, '<');
+            while (index < markupStart) {
+                copyText(Bytes.find(input, index, markupStart, '&'));
+                if (index < markupStart) {
+                    decodeReference();
+                }
+            }
+            if (index < end) {
+                skipMarkup();
+            }
+        }
+        return new ByteRange(output, 0, endsWithSpace() ? Math.max(length - 1, 0) : length);
+    }
+
+    /** Branch-free, because spaces in prose are too frequent and irregular for the branch predictor. */
+    private void copyText(int textEnd) {
+        int outputIndex = length;
+        int afterSpace = endsWithSpace() ? 1 : 0;
+        for (int inputIndex = index; inputIndex < textEnd; inputIndex++) {
+            int octet = input[inputIndex] & 0xFF;
+            int isSpace = (octet - (' ' + 1)) >>> 31;
+            output[outputIndex] = (byte) (octet + (-isSpace & (' ' - octet)));
+            outputIndex += 1 - (isSpace & afterSpace);
+            afterSpace = isSpace;
+        }
+        length = outputIndex;
+        index = textEnd;
+    }
+
+    private void skipMarkup() {
+        boolean isEndTag = hasText(index, "</");
+        int nameStart = index + (isEndTag ? 2 : 1);
+        if (hasText(index, "<!--")) {
+            index = Math.min(findText(index + 2, "-->") + 3, end);
+        } else if (isLetter(nameStart) || hasText(index, "<!") || hasText(index, "<?")) {
+            long name = 0;
+            for (index = nameStart; isLetter(index); index++) {
+                name = name << Byte.SIZE | Bytes.toLowerCase(input[index]);
+            }
+            skipAttributes();
+            if (!isEndTag && (name == SCRIPT || name == STYLE)) {
+                index = findText(index, name == SCRIPT ? "</script" : "</style");
+            } else if (!isInlineTag(name)) {
+                appendSpace();
+            }
+        } else {
+            output[length++] = input[index++];
+        }
+    }
+
+    /** Moves past the tag's closing bracket; one inside a quoted attribute value does not count. */
+    private void skipAttributes() {
+        while (index < end && input[index] != '>') {
+            if (input[index++] == '=' && index < end && (input[index] == '"' || input[index] == '\'')) {
+                index = Bytes.find(input, index + 1, end, (char) input[index]) + 1;
+            }
+        }
+        index = Math.min(index + 1, end);
+    }
+
+    private void decodeReference() {
+        int limit = Math.min(end, index + MAX_REFERENCE_LENGTH_BYTES);
+        int semicolon = Bytes.find(input, index, limit, ';');
+        int codePoint = semicolon == limit
+                ? -1
+                : resolveReference(new String(input, index + 1, semicolon - index - 1, ISO_8859_1));
+        if (!Character.isValidCodePoint(codePoint)) {
+            output[length++] = input[index++];
+            return;
+        }
+        index = semicolon + 1;
+        if (codePoint <= ' ' || codePoint == 0xA0) {
+            appendSpace();
+        } else {
+            ByteRange encoded = ByteRange.of(Character.toString(codePoint));
+            System.arraycopy(encoded.array(), 0, output, length, encoded.length());
+            length += encoded.length();
+        }
+    }
+
+    /** Returns -1 for an unknown reference. */
+    private static int resolveReference(String name) {
+        if (!name.startsWith("#")) {
+            return NAMED_REFERENCES.getOrDefault(name, -1);
+        }
+        int radix = name.startsWith("#x") || name.startsWith("#X") ? 16 : 10;
+        int codePoint = -1;
+        for (int digitIndex = radix == 16 ? 2 : 1; digitIndex < name.length(); digitIndex++) {
+            int digit = Character.digit(name.charAt(digitIndex), radix);
+            if (digit < 0) {
+                return -1;
+            }
+            codePoint = Math.max(codePoint, 0) * radix + digit;
+        }
+        return codePoint;
+    }
+
+    private void appendSpace() {
+        if (!endsWithSpace()) {
+            output[length++] = ' ';
+        }
+    }
+
+    /** Also true for empty output, which drops leading whitespace. */
+    private boolean endsWithSpace() {
+        return length == 0 || output[length - 1] == ' ';
+    }
+
+    private boolean isLetter(int at) {
+        return at < end && Bytes.toLowerCase(input[at]) >= 'a' && Bytes.toLowerCase(input[at]) <= 'z';
+    }
+
+    private int findText(int from, String lowerCaseText) {
+        int start = Bytes.find(input, from, end, lowerCaseText.charAt(0));
+        while (start < end && !hasText(start, lowerCaseText)) {
+            start = Bytes.find(input, start + 1, end, lowerCaseText.charAt(0));
+        }
+        return start;
+    }
+
+    private boolean hasText(int start, String text) {
+        return HeaderField.equalsIgnoreCase(input, start, Math.min(end, start + text.length()), text);
+    }
+
+    private static boolean isInlineTag(long name) {
+        for (long tag : INLINE_TAGS) {
+            if (tag == name) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static long packName(String name) {
+        return name.chars().asLongStream().reduce(0, (packed, letter) -> packed << Byte.SIZE | letter);
+    }
+
+    private static Map<String, Integer> buildNamedReferences() {
+        Map<String, Integer> references = new HashMap<>();
+        List<String> latin1Names = List.of("""
+                nbsp iexcl cent pound curren yen brvbar sect uml copy ordf laquo not shy reg macr
+                deg plusmn sup2 sup3 acute micro para middot cedil sup1 ordm raquo frac14 frac12 frac34 iquest
+                Agrave Aacute Acirc Atilde Auml Aring AElig Ccedil Egrave Eacute Ecirc Euml Igrave Iacute Icirc Iuml
+                ETH Ntilde Ograve Oacute Ocirc Otilde Ouml times Oslash Ugrave Uacute Ucirc Uuml Yacute THORN szlig
+                agrave aacute acirc atilde auml aring aelig ccedil egrave eacute ecirc euml igrave iacute icirc iuml
+                eth ntilde ograve oacute ocirc otilde ouml divide oslash ugrave uacute ucirc uuml yacute thorn yuml
+                """.split("\\s"));
+        for (int offset = 0; offset < latin1Names.size(); offset++) {
+            references.put(latin1Names.get(offset), 0xA0 + offset);
+        }
+        List<String> names =
+                List.of("amp lt gt quot apos euro trade ndash mdash lsquo rsquo ldquo rdquo hellip bull".split(" "));
+        for (int offset = 0; offset < names.size(); offset++) {
+            references.put(names.get(offset), (int) "&<>\"'€™–—‘’“”…•".charAt(offset));
+        }
+        return Map.copyOf(references);
+    }
+}

@@ -1,0 +1,62 @@
+package org.mailrewind.sieve;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.mailrewind.mime.ByteRange;
+import org.mailrewind.mime.HtmlText;
+import org.mailrewind.mime.MimePart;
+
+/** The body transforms of RFC 5173 section 5. Each part is one value, so no match spans two parts. */
+interface BodySource extends ValueSource {
+    /** The undecoded body. */
+    record Raw() implements BodySource {
+        @Override
+        public List<ByteRange> extractValues(Evaluation evaluation) {
+            return List.of(ByteRange.of(evaluation.getParts().getFirst().getBody()));
+        }
+    }
+
+    /** The decoded text parts, with HTML reduced to its text. */
+    record Text() implements BodySource {
+        @Override
+        public List<ByteRange> extractValues(Evaluation evaluation) {
+            List<ByteRange> values = new ArrayList<>();
+            for (MimePart part : evaluation.getParts()) {
+                if (hasType(part, "text/html") || hasType(part, "application/xhtml+xml")) {
+                    values.add(HtmlText.extract(ByteRange.of(part.decodeText())));
+                } else if (hasType(part, "text")) {
+                    values.add(ByteRange.of(part.decodeText()));
+                }
+            }
+            return values;
+        }
+    }
+
+    /** The decoded parts that have one of the lower-case {@code types}. */
+    record Content(List<String> types) implements BodySource {
+        @Override
+        public List<ByteRange> extractValues(Evaluation evaluation) {
+            List<ByteRange> values = new ArrayList<>();
+            for (MimePart part : evaluation.getParts()) {
+                if (types.stream().noneMatch(type -> hasType(part, type))) {
+                    continue;
+                }
+                switch (part.kind()) {
+                    case LEAF -> values.add(ByteRange.of(part.decodeText()));
+                    case MESSAGE ->
+                        values.add(ByteRange.of(part.children().getFirst().getHeaderBytes()));
+                    case MULTIPART -> {
+                        values.add(ByteRange.of(part.getPreamble()));
+                        values.add(ByteRange.of(part.getEpilogue()));
+                    }
+                }
+            }
+            return values;
+        }
+    }
+
+    /** The empty string selects every part, and a type without a subtype selects all of its subtypes. */
+    private static boolean hasType(MimePart part, String type) {
+        return type.isEmpty() || type.equals(part.type()) || type.equals(part.type() + "/" + part.subtype());
+    }
+}

@@ -1,0 +1,143 @@
+package org.mailrewind.sieve;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.proto.FlagOperation;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.sieve.Token.Kind;
+
+/** Compiles the commands of a script by recursive descent. */
+final class CommandCompiler {
+    private final TokenReader reader;
+    private final TestCompiler tests;
+
+    CommandCompiler(TokenReader reader, TestCompiler tests) {
+        this.reader = reader;
+        this.tests = tests;
+    }
+
+    List<Command> compileScript() throws SieveSyntaxException {
+        while (reader.accept(Kind.IDENTIFIER, "require")) {
+            for (Token extension : reader.readStringList("an extension name in quotes")) {
+                reader.enableExtension(extension);
+            }
+            reader.readPunctuation(";");
+        }
+        List<Command> commands = compileCommands(0);
+        reader.read(Kind.END, "a command");
+        return commands;
+    }
+
+    private List<Command> compileCommands(int depth) throws SieveSyntaxException {
+        List<Command> commands = new ArrayList<>();
+        while (reader.peek().kind() != Kind.END && !reader.peek().isPunctuation("}")) {
+            if (reader.accept(Kind.IDENTIFIER, "if")) {
+                commands.add(compileIf(depth + 1));
+            } else {
+                commands.add(compileAction(reader.read(Kind.IDENTIFIER, "a command")));
+                reader.readPunctuation(";");
+            }
+        }
+        return List.copyOf(commands);
+    }
+
+    private Command compileIf(int depth) throws SieveSyntaxException {
+        List<Command.Branch> branches = new ArrayList<>();
+        do {
+            branches.add(new Command.Branch(tests.compileTest(depth), compileBlock(depth)));
+        } while (reader.accept(Kind.IDENTIFIER, "elsif"));
+        if (reader.accept(Kind.IDENTIFIER, "else")) {
+            branches.add(new Command.Branch(_ -> true, compileBlock(depth)));
+        }
+        return new Command.If(List.copyOf(branches));
+    }
+
+    private List<Command> compileBlock(int depth) throws SieveSyntaxException {
+        reader.readPunctuation("{");
+        List<Command> block = compileCommands(depth);
+        reader.readPunctuation("}");
+        return block;
+    }
+
+    private Command compileAction(Token name) throws SieveSyntaxException {
+        return switch (name.text()) {
+            case "stop" -> new Command.Stop();
+            case "discard" -> new Command.Discard();
+            case "keep", "fileinto" -> compileFileInto(name);
+            case "setflag" -> compileChangeFlags(name, FlagOperation.FLAG_OPERATION_REPLACE);
+            case "addflag" -> compileChangeFlags(name, FlagOperation.FLAG_OPERATION_ADD);
+            case "removeflag" -> compileChangeFlags(name, FlagOperation.FLAG_OPERATION_REMOVE);
+            case "require" -> throw name.createError("'require' must come before all other commands");
+            case "elsif", "else" -> throw name.createError(name.describe() + " must follow an 'if' or 'elsif' block");
+            case "redirect", "reject", "ereject", "vacation", "notify" ->
+                throw name.createError(name.describe()
+                        + " is not supported, because Mailrewind sends no mail; use fileinto or discard");
+            default ->
+                throw name.createError("unknown command " + name.describe() + "; the commands are if, keep,"
+                        + " fileinto, discard, stop, setflag, addflag and removeflag");
+        };
+    }
+
+    private Command compileFileInto(Token name) throws SieveSyntaxException {
+        boolean isKeep = name.text().equals("keep");
+        if (!isKeep) {
+            reader.checkExtension(name, "fileinto");
+        }
+        Set<String> tags = new HashSet<>();
+        FlagSet flags = null;
+        while (reader.peek().kind() == Kind.TAG) {
+            Token tag = reader.read(Kind.TAG, "a tag");
+            if (!tags.add(tag.text())) {
+                throw tag.createError(tag.describe() + " is given twice");
+            } else if (tag.text().equals(":flags")) {
+                reader.checkExtension(tag, "imap4flags");
+                flags = readFlags();
+            } else if (!isKeep && tag.text().equals(":create")) {
+                reader.checkExtension(tag, "mailbox");
+            } else if (!isKeep && tag.text().equals(":copy")) {
+                reader.checkExtension(tag, "copy");
+            } else {
+                throw tag.createError(name.describe() + " does not take " + tag.describe());
+            }
+        }
+        String folder = isKeep ? FolderNames.INBOX : readFolder();
+        return new Command.FileInto(folder, flags, tags.contains(":create"), tags.contains(":copy"));
+    }
+
+    private String readFolder() throws SieveSyntaxException {
+        Token folder = reader.read(Kind.STRING, "a folder name in quotes");
+        try {
+            return FolderNames.validate(folder.text());
+        } catch (IllegalArgumentException e) {
+            throw folder.createError("invalid folder " + folder.describe() + ": " + e.getMessage());
+        }
+    }
+
+    private Command compileChangeFlags(Token name, FlagOperation operation) throws SieveSyntaxException {
+        reader.checkExtension(name, "imap4flags");
+        return new Command.ChangeFlags(operation, readFlags());
+    }
+
+    private FlagSet readFlags() throws SieveSyntaxException {
+        Token first = reader.peek();
+        List<String> names = TestCompiler.splitFlags(reader.readStringList("a flag in quotes")).stream()
+                .filter(CommandCompiler::isSettableFlag)
+                .toList();
+        try {
+            return Flags.parse(names);
+        } catch (IllegalArgumentException e) {
+            throw first.createError("invalid flags: " + e.getMessage());
+        }
+    }
+
+    /** RFC 5232 section 2 has an interpreter ignore the flags that it cannot set. */
+    private static boolean isSettableFlag(String name) {
+        return Flags.isValidKeyword(name)
+                ? !name.equalsIgnoreCase(Flags.UNDO_NOTICE_KEYWORD)
+                : Flags.SYSTEM_NAMES.stream().anyMatch(name::equalsIgnoreCase);
+    }
+}

@@ -1,0 +1,140 @@
+package org.mailrewind.sieve;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.mailrewind.mime.ByteRange;
+import org.mailrewind.model.Flags;
+import org.mailrewind.sieve.MatchOptions.MatchType;
+
+/** Builds the conditions for logical operators and match types. */
+final class Conditions {
+    private Conditions() {}
+
+    static Condition anyOf(List<Condition> operands) {
+        return shortCircuit(operands, true);
+    }
+
+    static Condition allOf(List<Condition> operands) {
+        return shortCircuit(operands, false);
+    }
+
+    private static Condition shortCircuit(List<Condition> operands, boolean decidingValue) {
+        if (operands.size() == 1) {
+            return operands.getFirst();
+        }
+        Condition[] array = operands.toArray(Condition[]::new);
+        return evaluation -> {
+            for (Condition operand : array) {
+                if (operand.holds(evaluation) == decidingValue) {
+                    return decidingValue;
+                }
+            }
+            return !decidingValue;
+        };
+    }
+
+    /** Holds if a value of any source matches any key. Substring keys join the plan's shared searches. */
+    static Condition match(ScanPlan.Builder plan, List<ValueSource> sources, MatchOptions options, List<String> keys) {
+        int[] sourceIds = sources.stream().mapToInt(plan::addSource).toArray();
+        if (options.getMatchType() == MatchType.COUNT) {
+            return matchCount(sourceIds, createMatcher(options, keys));
+        }
+        List<ByteRange> substrings = new ArrayList<>();
+        List<String> otherKeys = new ArrayList<>();
+        for (String key : keys) {
+            if (options.getMatchType() == MatchType.CONTAINS) {
+                substrings.add(ByteRange.of(key));
+            } else if (options.getMatchType() == MatchType.MATCHES && key.matches("\\*[^*?\\\\]*+\\*")) {
+                substrings.add(ByteRange.of(key.substring(1, key.length() - 1)));
+            } else {
+                otherKeys.add(key);
+            }
+        }
+        Predicate<ByteRange> matcher = createMatcher(options, otherKeys);
+        List<Condition> conditions = new ArrayList<>();
+        for (int sourceId : Arrays.stream(sourceIds).distinct().toArray()) {
+            if (!substrings.isEmpty()) {
+                conditions.add(plan.addSubstringTest(sourceId, options.getCollation(), substrings));
+            }
+            if (!otherKeys.isEmpty()) {
+                conditions.add(evaluation -> matchesAny(evaluation.getValues(sourceId), matcher));
+            }
+        }
+        return anyOf(conditions);
+    }
+
+    /** {@code hasflag} reads state that commands change, so its values are never cached. */
+    static Condition matchFlags(MatchOptions options, List<String> keys) {
+        Predicate<ByteRange> matcher = createMatcher(options, keys);
+        boolean counts = options.getMatchType() == MatchType.COUNT;
+        return evaluation -> {
+            List<String> flags = Flags.toNames(evaluation.getFlags());
+            return counts
+                    ? matcher.test(ByteRange.of(Integer.toString(flags.size())))
+                    : flags.stream().map(ByteRange::of).anyMatch(matcher);
+        };
+    }
+
+    private static Condition matchCount(int[] sourceIds, Predicate<ByteRange> matcher) {
+        return evaluation -> {
+            long valueCount = 0;
+            for (int sourceId : sourceIds) {
+                valueCount += evaluation.getValues(sourceId).size();
+            }
+            return matcher.test(ByteRange.of(Long.toString(valueCount)));
+        };
+    }
+
+    private static boolean matchesAny(List<ByteRange> values, Predicate<ByteRange> matcher) {
+        for (int index = 0; index < values.size(); index++) {
+            if (matcher.test(values.get(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static Predicate<ByteRange> createMatcher(MatchOptions options, List<String> keyTexts) {
+        Collation collation = options.getCollation();
+        ByteRange[] keys =
+                keyTexts.stream().map(ByteRange::of).sorted(collation).toArray(ByteRange[]::new);
+        return switch (options.getMatchType()) {
+            case IS -> value -> Arrays.binarySearch(keys, value, collation) >= 0;
+            case VALUE, COUNT -> matchRelation(collation, options.getRelation(), keys);
+            case CONTAINS ->
+                matchPatterns(
+                        keyTexts.stream()
+                                .map(key -> "*" + key.replaceAll("[*?\\\\]", "\\\\$0") + "*")
+                                .toList(),
+                        collation);
+            case MATCHES -> matchPatterns(keyTexts, collation);
+        };
+    }
+
+    private static Predicate<ByteRange> matchRelation(Collation collation, IntPredicate relation, ByteRange[] keys) {
+        return value -> {
+            for (ByteRange key : keys) {
+                if (relation.test(collation.compare(value, key))) {
+                    return true;
+                }
+            }
+            return false;
+        };
+    }
+
+    private static Predicate<ByteRange> matchPatterns(List<String> keys, Collation collation) {
+        WildcardPattern[] patterns =
+                keys.stream().map(key -> new WildcardPattern(key, collation)).toArray(WildcardPattern[]::new);
+        return value -> {
+            for (WildcardPattern pattern : patterns) {
+                if (pattern.matches(value)) {
+                    return true;
+                }
+            }
+            return false;
+        };
+    }
+}

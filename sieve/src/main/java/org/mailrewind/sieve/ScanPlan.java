@@ -1,0 +1,128 @@
+package org.mailrewind.sieve;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.mailrewind.mime.ByteRange;
+import org.mailrewind.mime.HeaderCursor;
+
+/**
+ * Everything that a script reads, numbered so that an {@link Evaluation} caches it in arrays: a slot per header name,
+ * an id per value source, and one search for the substring tests that share a source and a comparator. Immutable.
+ */
+final class ScanPlan {
+    static final int NO_SLOT = -1;
+
+    private static final int NAME_BUCKET_COUNT = 64;
+
+    record Search(int sourceId, SubstringSearch automaton) {}
+
+    private final String[] headerNames;
+
+    /** The header slots by name length, modulo the bucket count. */
+    private final int[][] slotsByLength = new int[NAME_BUCKET_COUNT][0];
+
+    private final List<ValueSource> sources;
+    private final List<Search> searches;
+    private final boolean readsFolders;
+
+    private ScanPlan(Builder builder) {
+        headerNames = builder.headerSlots.keySet().toArray(String[]::new);
+        for (int slot = 0; slot < headerNames.length; slot++) {
+            int bucket = headerNames[slot].length() % NAME_BUCKET_COUNT;
+            int[] slots = Arrays.copyOf(slotsByLength[bucket], slotsByLength[bucket].length + 1);
+            slots[slots.length - 1] = slot;
+            slotsByLength[bucket] = slots;
+        }
+        sources = List.copyOf(builder.sourceIds.keySet());
+        searches = builder.searches.stream()
+                .map(search -> new Search(
+                        search.scope().sourceId(),
+                        new SubstringSearch(search.keysByTest(), search.scope().collation())))
+                .toList();
+        readsFolders = builder.readsFolders;
+    }
+
+    /** Returns the slot of the cursor's current field, or {@link #NO_SLOT} if the script never reads it. */
+    int findSlot(HeaderCursor cursor) {
+        for (int slot : slotsByLength[cursor.getNameLength() % NAME_BUCKET_COUNT]) {
+            if (cursor.hasName(headerNames[slot])) {
+                return slot;
+            }
+        }
+        return NO_SLOT;
+    }
+
+    int getSlotCount() {
+        return headerNames.length;
+    }
+
+    List<ValueSource> getSources() {
+        return sources;
+    }
+
+    List<Search> getSearches() {
+        return searches;
+    }
+
+    boolean readsBody() {
+        return sources.stream().anyMatch(BodySource.class::isInstance);
+    }
+
+    boolean readsFolders() {
+        return readsFolders;
+    }
+
+    /** Collects the plan while a script compiles. */
+    static final class Builder {
+        private record Scope(int sourceId, Collation collation) {}
+
+        private record PendingSearch(int id, Scope scope, List<List<ByteRange>> keysByTest) {}
+
+        private final Map<String, Integer> headerSlots = new LinkedHashMap<>();
+        private final Map<ValueSource, Integer> sourceIds = new LinkedHashMap<>();
+        private final List<PendingSearch> searches = new ArrayList<>();
+        private final Map<Scope, PendingSearch> latestSearches = new HashMap<>();
+        private long substringBytes;
+        private boolean readsFolders;
+
+        int addHeader(String lowerCaseName) {
+            return headerSlots.computeIfAbsent(lowerCaseName, _ -> headerSlots.size());
+        }
+
+        int addSource(ValueSource source) {
+            return sourceIds.computeIfAbsent(source, _ -> sourceIds.size());
+        }
+
+        Condition addSubstringTest(int sourceId, Collation collation, List<ByteRange> keys) {
+            Scope scope = new Scope(sourceId, collation);
+            PendingSearch search = latestSearches.get(scope);
+            if (search == null || search.keysByTest().size() == SubstringSearch.MAX_TEST_COUNT) {
+                search = new PendingSearch(searches.size(), scope, new ArrayList<>());
+                searches.add(search);
+                latestSearches.put(scope, search);
+            }
+            int searchId = search.id();
+            long testBit = 1L << search.keysByTest().size();
+            search.keysByTest().add(keys);
+            substringBytes += keys.stream().mapToLong(key -> key.length() + 1L).sum();
+            return evaluation -> (evaluation.runSearch(searchId) & testBit) != 0;
+        }
+
+        /** The size of the substring keys so far, counted once for each source that they are searched in. */
+        long getSubstringBytes() {
+            return substringBytes;
+        }
+
+        void markReadsFolders() {
+            readsFolders = true;
+        }
+
+        ScanPlan build() {
+            return new ScanPlan(this);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package org.mailrewind.sieve;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.mailrewind.sieve.Token.Kind;
+
+/** Reads the grammar elements that commands and tests share, and tracks the script's {@code require} list. */
+final class TokenReader {
+    private static final List<String> SUPPORTED_EXTENSIONS = List.of(
+            "body",
+            "comparator-i;ascii-casemap",
+            "comparator-i;ascii-numeric",
+            "comparator-i;octet",
+            "copy",
+            "envelope",
+            "fileinto",
+            "imap4flags",
+            "mailbox",
+            "relational",
+            "subaddress");
+
+    private final Lexer lexer;
+    private final Set<String> extensions = new HashSet<>();
+    private Token next;
+
+    TokenReader(String source) throws SieveSyntaxException {
+        lexer = new Lexer(source);
+        next = lexer.readToken();
+    }
+
+    Token peek() {
+        return next;
+    }
+
+    /** Consumes the next token if it has this kind and text. */
+    boolean accept(Kind kind, String text) throws SieveSyntaxException {
+        boolean matches = next.kind() == kind && next.text().equals(text);
+        if (matches) {
+            next = lexer.readToken();
+        }
+        return matches;
+    }
+
+    Token read(Kind kind, String expected) throws SieveSyntaxException {
+        Token token = next;
+        if (!accept(kind, token.text())) {
+            throw token.createError("expected " + expected + ", found " + token.describe());
+        }
+        return token;
+    }
+
+    void readPunctuation(String symbol) throws SieveSyntaxException {
+        if (!accept(Kind.PUNCTUATION, symbol)) {
+            throw next.createError("expected '" + symbol + "', found " + next.describe());
+        }
+    }
+
+    /** Reads one string or a bracketed list of strings. */
+    List<Token> readStringList(String expected) throws SieveSyntaxException {
+        if (!accept(Kind.PUNCTUATION, "[")) {
+            return List.of(read(Kind.STRING, expected));
+        }
+        List<Token> strings = new ArrayList<>();
+        do {
+            strings.add(read(Kind.STRING, expected));
+        } while (accept(Kind.PUNCTUATION, ","));
+        readPunctuation("]");
+        return strings;
+    }
+
+    void enableExtension(Token name) throws SieveSyntaxException {
+        if (!SUPPORTED_EXTENSIONS.contains(name.text())) {
+            throw name.createError("the extension " + name.describe() + " is not supported; the supported ones are "
+                    + String.join(", ", SUPPORTED_EXTENSIONS));
+        }
+        extensions.add(name.text());
+    }
+
+    void checkExtension(Token user, String extension) throws SieveSyntaxException {
+        if (!extensions.contains(extension)) {
+            throw user.createError(user.describe() + " needs an extension; add require \"" + extension
+                    + "\"; at the start of the script");
+        }
+    }
+
+    static void checkDepth(Token token, int depth) throws SieveSyntaxException {
+        if (depth > SieveScript.MAX_NESTING_DEPTH) {
+            throw token.createError("blocks and tests must not nest deeper than " + SieveScript.MAX_NESTING_DEPTH);
+        }
+    }
+}
