@@ -10,7 +10,7 @@ public interface RpcClient extends AutoCloseable {
     int MAX_MESSAGE_BYTES = 64 << 20;
 
     /**
-     * Sends {@code request} at most once. Never blocks and never throws.
+     * Sends {@code request} at most once, and serializes it before returning. Never blocks and never throws.
      *
      * <p>The future completes within {@code timeout}, usually on an I/O thread, so its callbacks must not block. It
      * fails only with {@link RpcException}. A call to a frozen peer fails before its timeout, as soon as the

@@ -1,0 +1,61 @@
+package org.mailrewind.rpc;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** The wire format: {@code payload length (4) | type (1) | call id (4) | method id (4) | payload}, big-endian. */
+final class Frames {
+    static final int HEADER_BYTES = 13;
+    static final int CALL_ID_OFFSET = 5;
+
+    /** Client to server: a nonce. */
+    static final byte HELLO = 1;
+    /** Server to client: a nonce and the server's proof of the secret. */
+    static final byte CHALLENGE = 2;
+    /** Client to server: the client's proof of the secret. */
+    static final byte PROOF = 3;
+
+    static final byte REQUEST = 4;
+    static final byte RESPONSE = 5;
+    static final byte UNKNOWN_METHOD = 6;
+    static final byte HANDLER_FAILED = 7;
+    /** Either direction; only its arrival matters. */
+    static final byte KEEPALIVE = 8;
+
+    private Frames() {}
+
+    static ByteBuf encode(byte type, int callId, byte[] payload) {
+        return allocate(type, callId, 0, payload.length).writeBytes(payload);
+    }
+
+    static ByteBuf encode(byte type, int callId, int methodId, MessageLite message) {
+        int size = message.getSerializedSize();
+        ByteBuf frame = allocate(type, callId, methodId, size);
+        try {
+            CodedOutputStream output = CodedOutputStream.newInstance(frame.nioBuffer(HEADER_BYTES, size));
+            message.writeTo(output);
+            output.flush();
+        } catch (IOException e) {
+            frame.release();
+            throw new UncheckedIOException(e);
+        }
+        return frame.writerIndex(HEADER_BYTES + size);
+    }
+
+    static ByteBuf encodeKeepalive() {
+        return allocate(KEEPALIVE, 0, 0, 0);
+    }
+
+    private static ByteBuf allocate(byte type, int callId, int methodId, int payloadBytes) {
+        return ByteBufAllocator.DEFAULT
+                .ioBuffer(HEADER_BYTES + payloadBytes)
+                .writeInt(payloadBytes)
+                .writeByte(type)
+                .writeInt(callId)
+                .writeInt(methodId);
+    }
+}
