@@ -29,18 +29,21 @@ public record ShardOptions(
             throw new IllegalArgumentException("memoryBytes is " + memoryBytes + "; it must be at least 16 MiB");
         }
         if (!retentionWindow.isPositive() || retentionBudgetBytes <= 0 || scrubBytesPerSecond <= 0) {
-            throw new IllegalArgumentException("retentionWindow (" + retentionWindow + "), retentionBudgetBytes ("
-                    + retentionBudgetBytes + ") and scrubBytesPerSecond (" + scrubBytesPerSecond + ") must be positive");
+            throw new IllegalArgumentException(
+                    "retentionWindow (" + retentionWindow + "), retentionBudgetBytes (" + retentionBudgetBytes
+                            + ") and scrubBytesPerSecond (" + scrubBytesPerSecond + ") must be positive");
         }
     }
 
     /** Returns 512 MiB of memory, a window of 7 days, a budget of 1 TiB per shard and a scrub at 8 MiB/s. */
     public static ShardOptions defaults(Path dataDirectory) {
-        return new ShardOptions(dataDirectory, 512L << 20, Duration.ofDays(7), 1L << 40, 8L << 20, InstantSource.system());
+        return new ShardOptions(
+                dataDirectory, 512L << 20, Duration.ofDays(7), 1L << 40, 8L << 20, InstantSource.system());
     }
 
     public ShardOptions withMemoryBytes(long bytes) {
-        return new ShardOptions(dataDirectory, bytes, retentionWindow, retentionBudgetBytes, scrubBytesPerSecond, clock);
+        return new ShardOptions(
+                dataDirectory, bytes, retentionWindow, retentionBudgetBytes, scrubBytesPerSecond, clock);
     }
 
     public ShardOptions withRetention(Duration window, long budgetBytes) {

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.store.ShardView;
 
 /**
  * One replica, as its {@link ShardExtension} sees it. Thread-safe. Futures complete on the apply thread or an I/O

@@ -1,0 +1,236 @@
+package org.mailrewind.store;
+
+import static org.mailrewind.store.kv.Family.BODIES;
+import static org.mailrewind.store.kv.Family.HEADERS;
+import static org.mailrewind.store.kv.Family.STATE;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.store.StoredEmail.Usage;
+import org.mailrewind.store.kv.Cursor;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.Rows;
+
+/**
+ * One mailbox's emails and uploads. A small email is a header row and a body row. A large one is the chunks of its
+ * upload, and a copy of its header block.
+ */
+public final class EmailTable {
+    /** Filters see no more of a header block than this, live and in replay. */
+    public static final int MAX_STORED_HEADER_BYTES = 1 << 20;
+
+    /**
+     * The chunks received so far of a large email.
+     *
+     * @param chunkCount one more than the highest index
+     * @param published whether an email owns the chunks
+     */
+    public record Upload(long timeMs, int chunkCount, long sizeBytes, boolean published) {
+        static Upload decode(byte[] value) {
+            Decoder in = new Decoder(value);
+            return new Upload(in.readVarint(), in.readInt(), in.readVarint(), in.readBoolean());
+        }
+    }
+
+    private final Rows rows;
+    private final MailboxId mailbox;
+
+    EmailTable(Rows rows, MailboxId mailbox) {
+        this.rows = rows;
+        this.mailbox = mailbox;
+    }
+
+    public @Nullable StoredEmail find(EmailId id) {
+        byte[] value = rows.get(STATE, Keys.of(mailbox, Keys.EMAIL, id.value()));
+        return value == null ? null : StoredEmail.decode(value);
+    }
+
+    public StoredEmail get(EmailId id) {
+        StoredEmail email = find(id);
+        if (email == null) {
+            throw new IllegalStateException("mailbox " + mailbox + " has no email " + id);
+        }
+        return email;
+    }
+
+    /** Returns the header block with its empty line, or its first {@link #MAX_STORED_HEADER_BYTES}. */
+    public byte[] readHeader(EmailId id) {
+        return getRequired(HEADERS, Keys.ofPosition(mailbox, id.value()));
+    }
+
+    /** Opens a sequential reader for the header blocks of the emails created after {@code position}. */
+    public HeaderCursor openHeaders(long position) {
+        return new HeaderCursor(
+                this, rows.scan(HEADERS, Keys.ofPosition(mailbox, position + 1), Keys.ofPosition(mailbox, -1)));
+    }
+
+    public ByteString readWhole(EmailId id) {
+        StoredEmail email = get(id);
+        return read(id, email, 0, email.sizeBytes());
+    }
+
+    /** Returns the bytes from {@code start} to {@code end} exclusive, which must not exceed the size. */
+    public ByteString read(EmailId id, StoredEmail email, int start, int end) {
+        if (start >= end) {
+            return ByteString.EMPTY;
+        }
+        int headerSize = email.headerSizeBytes();
+        if (end <= Math.min(headerSize, MAX_STORED_HEADER_BYTES)) {
+            return UnsafeByteOperations.unsafeWrap(readHeader(id)).substring(start, end);
+        }
+        if (email.chunkSizeBytes() != 0) {
+            return readUpload(email.uploadId(), email.chunkSizeBytes(), start, end);
+        }
+        ByteString body = UnsafeByteOperations.unsafeWrap(getRequired(BODIES, Keys.of(mailbox, Keys.BODY, id.value())));
+        return read(id, email, start, headerSize)
+                .concat(body.substring(Math.max(0, start - headerSize), end - headerSize));
+    }
+
+    public @Nullable Upload findUpload(long uploadId) {
+        byte[] value = rows.get(STATE, Keys.of(mailbox, Keys.UPLOAD, uploadId));
+        return value == null ? null : Upload.decode(value);
+    }
+
+    /** Returns the bytes from {@code start} to {@code end} exclusive of a complete upload. */
+    public ByteString readUpload(long uploadId, int chunkSizeBytes, int start, int end) {
+        ByteString bytes = ByteString.EMPTY;
+        for (int index = start / chunkSizeBytes; (long) index * chunkSizeBytes < end; index++) {
+            int offset = index * chunkSizeBytes;
+            ByteString chunk = UnsafeByteOperations.unsafeWrap(getRequired(BODIES, getChunkKey(uploadId, index)));
+            bytes = bytes.concat(chunk.substring(Math.max(0, start - offset), Math.min(chunk.size(), end - offset)));
+        }
+        return bytes;
+    }
+
+    /** Returns the only live message whose Message-ID header has this hash, or null if there are none or several. */
+    public @Nullable MessageId findSoleMessage(long messageIdHash) {
+        try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.MESSAGE_ID_HEADER, messageIdHash))) {
+            if (!cursor.next()) {
+                return null;
+            }
+            Decoder key = Keys.decode(cursor.key());
+            key.readOrdered();
+            Usage usage = get(new EmailId(key.readOrdered())).usage();
+            return usage.messageCount() == 1 && !cursor.next() ? new MessageId(usage.messageIdXor()) : null;
+        }
+    }
+
+    /** Stores a chunk, unless it exists or its upload is published. */
+    void putChunk(long uploadId, int index, ByteString data, long timeMs) {
+        Upload upload = findUpload(uploadId);
+        if (upload == null) {
+            upload = new Upload(timeMs, 0, 0, false);
+        }
+        byte[] key = getChunkKey(uploadId, index);
+        if (upload.published() || (index < upload.chunkCount() && rows.get(BODIES, key) != null)) {
+            return;
+        }
+        rows.put(BODIES, key, data.toByteArray());
+        putUpload(
+                uploadId,
+                new Upload(timeMs, Math.max(upload.chunkCount(), index + 1), upload.sizeBytes() + data.size(), false));
+    }
+
+    /** Stores an email from {@code data}, or from its complete upload. */
+    void create(EmailId id, StoredEmail email, ByteString data) {
+        ByteString header;
+        if (email.chunkSizeBytes() == 0) {
+            header = data.substring(0, email.headerSizeBytes());
+            if (data.size() > header.size()) {
+                rows.put(
+                        BODIES,
+                        Keys.of(mailbox, Keys.BODY, id.value()),
+                        data.substring(header.size()).toByteArray());
+            }
+        } else {
+            int storedSize = Math.min(email.headerSizeBytes(), MAX_STORED_HEADER_BYTES);
+            header = readUpload(email.uploadId(), email.chunkSizeBytes(), 0, storedSize);
+            int chunkCount = Math.ceilDiv(email.sizeBytes(), email.chunkSizeBytes());
+            putUpload(email.uploadId(), new Upload(0, chunkCount, email.sizeBytes(), true));
+        }
+        rows.put(HEADERS, Keys.ofPosition(mailbox, id.value()), header.toByteArray());
+        rows.put(STATE, Keys.of(mailbox, Keys.EMAIL, id.value()), email.encode());
+    }
+
+    /** Changes an email's usage, and returns the change of the retained bytes. */
+    long updateUsage(EmailId id, UnaryOperator<Usage> change) {
+        StoredEmail before = get(id);
+        StoredEmail after = before.withUsage(change.apply(before.usage()));
+        rows.put(STATE, Keys.of(mailbox, Keys.EMAIL, id.value()), after.encode());
+        long messageCount = after.usage().messageCount();
+        // Written on every change of the count, so that a staged cutover's overlay never depends on the base row.
+        if (after.messageIdHash() != 0 && messageCount != before.usage().messageCount()) {
+            byte[] key = Keys.of(mailbox, Keys.MESSAGE_ID_HEADER, after.messageIdHash(), id.value());
+            if (messageCount > 0) {
+                rows.put(STATE, key, Keys.EMPTY_VALUE);
+            } else {
+                rows.delete(STATE, key);
+            }
+        }
+        return after.getRetainedBytes() - before.getRetainedBytes();
+    }
+
+    static UnaryOperator<Usage> addMessage(MessageId id) {
+        return usage -> new Usage(
+                usage.messageCount() + 1,
+                usage.messageIdXor() ^ id.value(),
+                usage.releasePosition(),
+                usage.discarded());
+    }
+
+    static UnaryOperator<Usage> removeMessage(MessageId id, long position) {
+        return usage ->
+                new Usage(usage.messageCount() - 1, usage.messageIdXor() ^ id.value(), position, usage.discarded());
+    }
+
+    static UnaryOperator<Usage> setDiscarded(boolean discarded) {
+        return usage -> new Usage(usage.messageCount(), usage.messageIdXor(), usage.releasePosition(), discarded);
+    }
+
+    /** Deletes an email's row and bytes. */
+    void delete(EmailId id, StoredEmail email) {
+        rows.delete(STATE, Keys.of(mailbox, Keys.EMAIL, id.value()));
+        rows.delete(HEADERS, Keys.ofPosition(mailbox, id.value()));
+        if (email.chunkSizeBytes() != 0) {
+            deleteUpload(email.uploadId(), Math.ceilDiv(email.sizeBytes(), email.chunkSizeBytes()));
+        } else if (email.sizeBytes() > email.headerSizeBytes()) {
+            rows.delete(BODIES, Keys.of(mailbox, Keys.BODY, id.value()));
+        }
+    }
+
+    void deleteUpload(long uploadId, int chunkCount) {
+        rows.delete(STATE, Keys.of(mailbox, Keys.UPLOAD, uploadId));
+        for (int index = 0; index < chunkCount; index++) {
+            rows.delete(BODIES, getChunkKey(uploadId, index));
+        }
+    }
+
+    private void putUpload(long uploadId, Upload upload) {
+        byte[] value = new Encoder()
+                .putVarint(upload.timeMs())
+                .putVarint(upload.chunkCount())
+                .putVarint(upload.sizeBytes())
+                .putBoolean(upload.published())
+                .build();
+        rows.put(STATE, Keys.of(mailbox, Keys.UPLOAD, uploadId), value);
+    }
+
+    private byte[] getChunkKey(long uploadId, int index) {
+        return Keys.of(mailbox, Keys.UPLOAD_CHUNK, uploadId, index);
+    }
+
+    private byte[] getRequired(Family family, byte[] key) {
+        byte[] value = rows.get(family, key);
+        if (value == null) {
+            throw new IllegalStateException("an email of mailbox " + mailbox + " lacks a row of " + family);
+        }
+        return value;
+    }
+}

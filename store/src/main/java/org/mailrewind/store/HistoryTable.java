@@ -1,0 +1,141 @@
+package org.mailrewind.store;
+
+import static org.mailrewind.store.kv.Family.HISTORY;
+import static org.mailrewind.store.kv.Family.STATE;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.HistoryRecorder;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.store.kv.Cursor;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.kv.Rows;
+
+/**
+ * One mailbox's history. A row also lists the UIDs that its verb changed in each folder, and links to that folder's
+ * previous change, so the history serves as MODSEQ index and expunge log without another write per verb.
+ */
+public final class HistoryTable {
+    /** Beyond these bounds, scanning the folder is cheaper than following its links. */
+    private static final int MAX_FOLLOWED_LINK_COUNT = 4096;
+
+    private static final int MAX_CHANGED_UID_COUNT = 65_536;
+
+    private final Rows rows;
+    private final MailboxId mailbox;
+
+    HistoryTable(Rows rows, MailboxId mailbox) {
+        this.rows = rows;
+        this.mailbox = mailbox;
+    }
+
+    /** Opens the records after {@code position}. */
+    public HistoryCursor open(long position) {
+        return new HistoryCursor(
+                this, rows.scan(HISTORY, Keys.ofPosition(mailbox, position + 1), Keys.ofPosition(mailbox, -1)));
+    }
+
+    public @Nullable HistoryRecord find(long position) {
+        byte[] value = rows.get(HISTORY, Keys.ofPosition(mailbox, position));
+        return value == null ? null : decodeRecord(value);
+    }
+
+    /** Returns the entries of {@link HistoryRecorder#toLayoutIndexEntry} after {@code position}, in log order. */
+    public List<HistoryRecord> listLayoutEntries(long position) {
+        List<HistoryRecord> entries = new ArrayList<>();
+        try (Cursor cursor =
+                rows.scan(STATE, Keys.of(mailbox, Keys.LAYOUT, position + 1), Keys.of(mailbox, Keys.LAYOUT, -1))) {
+            while (cursor.next()) {
+                entries.add(parse(cursor.value(), 0));
+            }
+        }
+        return entries;
+    }
+
+    /**
+     * Returns the UIDs that appeared, changed or disappeared after {@code modseq}, in any order and with repeats, or
+     * null if the records are reclaimed or too many.
+     */
+    public long @Nullable [] findChangedUids(Folder folder, long modseq) {
+        long linkCount = folder.highestModseq - modseq;
+        if (linkCount > MAX_FOLLOWED_LINK_COUNT) {
+            return null;
+        }
+        LongArrayList uids = new LongArrayList();
+        long position = folder.lastChangePosition;
+        for (int i = 0; i < linkCount; i++) {
+            byte[] value = rows.get(HISTORY, Keys.ofPosition(mailbox, position));
+            if (value == null || uids.size() > MAX_CHANGED_UID_COUNT) {
+                return null;
+            }
+            position = readLink(value, position, folder.id, uids);
+        }
+        return uids.toLongArray();
+    }
+
+    /** Adds the folder's UIDs of one row to {@code uids}, and returns the position of the folder's previous change. */
+    private long readLink(byte[] value, long position, long folderId, LongArrayList uids) {
+        Decoder in = new Decoder(value);
+        int end = in.readInt() + in.getOffset();
+        while (in.getOffset() < end) {
+            boolean matches = in.readVarint() == folderId;
+            long previousPosition = position - in.readVarint();
+            long uid = 0;
+            for (int remaining = in.readInt(); remaining > 0; remaining--) {
+                uid += in.readSigned();
+                if (matches) {
+                    uids.add(uid);
+                }
+            }
+            if (matches) {
+                return previousPosition;
+            }
+        }
+        throw new IllegalStateException("verb " + position + " of " + mailbox + " did not change folder " + folderId);
+    }
+
+    /** Appends a record, and returns its stored size. */
+    int append(HistoryRecord record, Collection<FolderChange> changes) {
+        Encoder links = new Encoder();
+        for (FolderChange change : changes) {
+            links.putVarint(change.folderId())
+                    .putVarint(record.getPosition() - change.previousPosition())
+                    .putVarint(change.uids().size());
+            long previousUid = 0;
+            for (int i = 0; i < change.uids().size(); i++) {
+                links.putSigned(change.uids().getLong(i) - previousUid);
+                previousUid = change.uids().getLong(i);
+            }
+        }
+        byte[] value = new Encoder(record.getSerializedSize() + 32)
+                .putBytes(links.build())
+                .putRaw(record.toByteArray())
+                .build();
+        rows.put(HISTORY, Keys.ofPosition(mailbox, record.getPosition()), value);
+        HistoryRecord layoutEntry = HistoryRecorder.toLayoutIndexEntry(record);
+        if (layoutEntry != null) {
+            rows.put(STATE, Keys.of(mailbox, Keys.LAYOUT, record.getPosition()), layoutEntry.toByteArray());
+        }
+        return value.length;
+    }
+
+    HistoryRecord decodeRecord(byte[] value) {
+        Decoder in = new Decoder(value);
+        in.skip(in.readInt());
+        return parse(value, in.getOffset());
+    }
+
+    private HistoryRecord parse(byte[] value, int offset) {
+        try {
+            return HistoryRecord.parser().parseFrom(value, offset, value.length - offset);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("mailbox " + mailbox + " has an unreadable history record", e);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package org.mailrewind.store;
+
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+
+/** The key layout, which is part of the storage format. A comment gives what follows each tag. */
+final class Keys {
+    // META: a tag, then the fields.
+    static final char COUNTERS = 'C';
+    static final char ACCOUNT = 'a'; // mailbox id
+    static final char CLIENT = 'c'; // client id
+    static final char DELIVERY_COUNT = 'd'; // bucket start, filter version, folder name
+    static final char FILTER = 'f'; // version
+    static final char PIN = 'p'; // undo
+    static final char REPLY = 'r'; // client id, sequence
+    static final char SNAPSHOT = 's'; // name
+    static final char TIME = 't'; // milliseconds
+    static final char EXTENSION = 'x'; // the extension's key
+    static final char PENDING_WORK = 'z'; // mailbox id
+
+    // STATE: the mailbox id, a tag, then the fields.
+    static final char HEAD = 'A';
+    static final char FOLDER = 'B'; // folder id
+    static final char FOLDER_NAME = 'C'; // name
+    static final char SUBSCRIPTION = 'D'; // name
+    static final char KEYWORD = 'E'; // folder id, lower-case keyword
+    static final char UID_CHUNK = 'F'; // folder id, chunk index
+    static final char MESSAGE = 'G'; // folder id, UID
+    static final char LOCATION = 'H'; // message id
+    static final char EMAIL = 'I'; // email id
+    static final char MESSAGE_ID_HEADER = 'J'; // hash, email id
+    // The value of each row from FORWARD to UPLOAD starts with the time from which it expires.
+    static final char FORWARD = 'K'; // folder id, UID
+    static final char FOLLOW_UP = 'L'; // undo; then a message id for each skipped message
+    static final char DUPLICATE = 'M'; // fingerprint
+    static final char DISCARD_MARK = 'N'; // email id
+    static final char UPLOAD = 'O'; // upload id
+    static final char LAYOUT = 'P'; // position
+    static final char STAGING = 'Q';
+    static final char STAGED_CHUNK = 'R'; // folder id, chunk index
+    static final char OVERLAY = 'S'; // the tag and fields of another STATE row
+    static final char STAGED_CHANGE = 'T'; // undo, message id
+
+    // BODIES: the mailbox id, a tag, then the fields.
+    static final char BODY = 'b'; // email id
+    static final char UPLOAD_CHUNK = 'u'; // upload id, chunk index
+
+    /** The length of a mailbox id and a tag. */
+    static final int MAILBOX_PREFIX_BYTES = Long.BYTES + 1;
+
+    static final byte[] EMPTY_VALUE = new byte[0];
+
+    private Keys() {}
+
+    static Encoder start(char tag) {
+        return new Encoder().putByte(tag);
+    }
+
+    static Encoder start(MailboxId mailbox, char tag) {
+        return new Encoder().putFixed(mailbox.value()).putByte(tag);
+    }
+
+    static byte[] of(char tag, long number) {
+        return start(tag).putOrdered(number).build();
+    }
+
+    static byte[] of(char tag, MailboxId mailbox) {
+        return start(tag).putFixed(mailbox.value()).build();
+    }
+
+    static byte[] of(MailboxId mailbox, char tag) {
+        return start(mailbox, tag).build();
+    }
+
+    static byte[] of(MailboxId mailbox, char tag, long number) {
+        return start(mailbox, tag).putOrdered(number).build();
+    }
+
+    static byte[] of(MailboxId mailbox, char tag, long first, long second) {
+        return start(mailbox, tag).putOrdered(first).putOrdered(second).build();
+    }
+
+    /** Returns a key of HISTORY or HEADERS, which have no tags. -1 gives a key above all of the mailbox's. */
+    static byte[] ofPosition(MailboxId mailbox, long position) {
+        return new Encoder().putFixed(mailbox.value()).putOrdered(position).build();
+    }
+
+    static long readPosition(byte[] key) {
+        return new Decoder(key, Long.BYTES).readOrdered();
+    }
+
+    /** Returns a decoder at the fields of a STATE key. */
+    static Decoder decode(byte[] key) {
+        return new Decoder(key, MAILBOX_PREFIX_BYTES);
+    }
+
+    /** Returns the least key above every key with this META tag. */
+    static byte[] getEnd(char tag) {
+        return new byte[] {(byte) (tag + 1)};
+    }
+}

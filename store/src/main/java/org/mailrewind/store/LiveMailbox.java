@@ -1,0 +1,371 @@
+package org.mailrewind.store;
+
+import static org.mailrewind.store.kv.Family.STATE;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.HistoryRecorder;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MailboxState;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.store.StoredEmail.Usage;
+import org.mailrewind.store.kv.Encoder;
+
+/**
+ * Changes one mailbox during one command. The model decides what a verb does to messages and folders; this class adds
+ * what no undo rewinds: UIDs, MODSEQs, shown levels, forwarding and the history.
+ */
+public final class LiveMailbox extends StoredMailbox {
+    private final ShardWriter shard;
+    /** Holds null for a message that this command removed. */
+    private final Map<MessageId, @Nullable StoredMessage> cachedMessages = new HashMap<>();
+
+    private final Map<Long, FolderChange> verbChanges = new LinkedHashMap<>();
+    private Set<MessageId> forwardedIds = Set.of();
+    private long position;
+    /** The undo whose Cutover is being applied, or zero. */
+    private long cutoverUndo;
+
+    LiveMailbox(ShardWriter shard, MailboxId id, MailboxHead head) {
+        super(shard.rows, id, head);
+        this.shard = shard;
+    }
+
+    /** Returns the id that an email created by the next verb has. */
+    public EmailId getNextEmailId() {
+        return new EmailId(shard.getPosition() + 1);
+    }
+
+    /** Stores the email that the next verb files: {@code data}, or else the complete upload that it names. */
+    public void createEmail(EmailId emailId, StoredEmail email, ByteString data) {
+        boolean discarded = emailId.value() <= shard.getPosition() && isDiscarded(emailId);
+        if (discarded) {
+            rows.delete(STATE, Keys.of(id, Keys.DISCARD_MARK, emailId.value()));
+        }
+        emails.create(emailId, email.withUsage(new Usage(0, 0, shard.getPosition() + 1, discarded)), data);
+        shard.counters.retainedBytes += email.sizeBytes();
+    }
+
+    /** Keeps an email for as long as the next verb is retained. */
+    public void retainEmail(EmailId emailId) {
+        long nextPosition = shard.getPosition() + 1;
+        updateUsage(
+                emailId,
+                usage -> new Usage(usage.messageCount(), usage.messageIdXor(), nextPosition, usage.discarded()));
+    }
+
+    public void putUploadChunk(long uploadId, int index, ByteString data) {
+        emails.putChunk(uploadId, index, data, shard.getTimeMs());
+    }
+
+    public void putDuplicate(ByteString fingerprint, EmailId emailId) {
+        byte[] value = new Encoder()
+                .putVarint(shard.getTimeMs())
+                .putVarint(emailId.value())
+                .build();
+        rows.put(STATE, getDuplicateKey(fingerprint), value);
+    }
+
+    public void deleteDuplicate(ByteString fingerprint) {
+        rows.delete(STATE, getDuplicateKey(fingerprint));
+    }
+
+    /** Describes a message for a verb, and spares that verb from reading it again. */
+    public NamedMessage nameMessage(StoredMessage message) {
+        cachedMessages.put(message.id(), message);
+        return toMessage(message).toNamedMessage(message.shown() == ShownLevel.SHOWN_LEVEL_BODY);
+    }
+
+    public @Nullable StoredMessage findMessage(MessageId messageId) {
+        if (cachedMessages.containsKey(messageId)) {
+            return cachedMessages.get(messageId);
+        }
+        // A message that this command's verb created is in the cache.
+        StoredMessage message = messageId.getPosition() == position ? null : messages.find(messageId);
+        cachedMessages.put(messageId, message);
+        return message;
+    }
+
+    /**
+     * Applies a verb at the shard's next position and appends it to the history.
+     *
+     * @param record has the verb and its origin
+     * @param forwardedIds the messages that the verb names through a retired UID
+     */
+    public HistoryRecord applyVerb(HistoryRecord.Builder record, Set<MessageId> forwardedIds) {
+        this.forwardedIds = forwardedIds;
+        position = shard.allocatePosition();
+        Verb verb = record.getVerb();
+        cutoverUndo = verb.getCutover().getUndo();
+        HistoryRecord completed =
+                HistoryRecorder.apply(new State(), record.setPosition(position).setTimeMs(shard.getTimeMs()));
+        applyUnrewoundEffects(verb);
+        shard.counters.retainedBytes += history.append(completed, verbChanges.values());
+        verbChanges.clear();
+        head.version = position;
+        flush();
+        return completed;
+    }
+
+    private void applyUnrewoundEffects(Verb verb) {
+        if (verb.hasFetch()) {
+            ShownLevel level = verb.getFetch().getLevel();
+            for (NamedMessage named : verb.getMessagesList()) {
+                StoredMessage message = getStoredMessage(named.getMessageId());
+                if (message.shown().getNumber() < level.getNumber()) {
+                    replaceMessage(message, message.withShown(level));
+                }
+            }
+        } else if (verb.hasMove()) {
+            // RFC 6851: a move within one folder still expunges the old UID.
+            for (NamedMessage named : verb.getMessagesList()) {
+                StoredMessage message = getStoredMessage(named.getMessageId());
+                if (!forwardedIds.contains(message.id())
+                        && named.getObservedFolder().equals(verb.getMove().getDestination())) {
+                    replaceMessage(message, allocateUid(message, folders.get(message.folderId()), 0));
+                }
+            }
+        } else if (verb.hasCutover()) {
+            for (ChangeRecord change : verb.getCutover().getDiff().getChangesList()) {
+                if (change.getKind() == ChangeKind.CHANGE_KIND_RESTORED && change.hasBefore()) {
+                    StoredMessage message = getStoredMessage(change.getMessageId());
+                    replaceMessage(message, message.withShown(ShownLevel.SHOWN_LEVEL_NONE));
+                }
+            }
+        }
+    }
+
+    public void setQuotaBytes(long quotaBytes) {
+        head.quotaBytes = quotaBytes;
+        flush();
+    }
+
+    /** Ends \Recent for the UIDs below {@code uid}. */
+    public void claimRecent(Folder folder, long uid) {
+        long firstRecentUid = Math.min(uid, folder.uidNext);
+        if (firstRecentUid > folder.firstRecentUid) {
+            folders.setFirstRecentUid(folder, firstRecentUid);
+            folders.flush();
+        }
+    }
+
+    /** Takes over an imported folder's counters: UIDNEXT only rises, and a used folder keeps its UIDVALIDITY. */
+    public void importCounters(Folder folder, long uidValidity, long uidNext) {
+        if (uidValidity != 0 && folder.highestModseq == 1) {
+            folder.uidValidity = uidValidity;
+            // A value near the 32-bit limit would leave none for later folders.
+            head.lastUidValidity = Math.max(head.lastUidValidity, Math.min(uidValidity, 4_000_000_000L));
+        }
+        folder.uidNext = Math.max(folder.uidNext, uidNext);
+        folders.markDirty(folder);
+        flush();
+    }
+
+    void flush() {
+        folders.flush();
+        rows.put(STATE, Keys.of(id, Keys.HEAD), head.encode());
+    }
+
+    private StoredMessage getStoredMessage(long messageId) {
+        StoredMessage message = findMessage(new MessageId(messageId));
+        if (message == null) {
+            throw new IllegalStateException("mailbox " + id + " has no message " + new MessageId(messageId));
+        }
+        return message;
+    }
+
+    private void putMessage(Message message) {
+        StoredMessage before = findMessage(message.id());
+        Folder folder = folders.get(message.folder());
+        if (before == null) {
+            StoredMessage created = StoredMessage.create(message, emails.get(message.emailId()));
+            updateUsage(message.emailId(), EmailTable.addMessage(message.id()));
+            replaceMessage(null, allocateUid(created, folder, 0));
+        } else if (before.folderId() != folder.id) {
+            replaceMessage(before, allocateUid(before.withState(message, 0), folder, retireUid(before)));
+        } else if (Flags.areEqual(before.flags(), message.flags())) {
+            replaceMessage(before, before.withState(message, before.modseq()));
+        } else {
+            replaceMessage(before, before.withState(message, getVerbModseq(folder)));
+        }
+    }
+
+    /** Forwards the UID if a cutover moves the message, and returns the message's next {@code forwardedSinceUndo}. */
+    private long retireUid(StoredMessage message) {
+        if (cutoverUndo == 0 || !message.isKnownToClients()) {
+            return forwardedIds.contains(message.id()) ? message.forwardedSinceUndo() : 0;
+        }
+        Folder folder = folders.get(message.folderId());
+        folder.hasForwards = true;
+        messages.putForward(
+                folder.id,
+                new Forward(
+                        message.uid(),
+                        shard.getTimeMs(),
+                        message.id(),
+                        cutoverUndo,
+                        folder.name,
+                        getVerbModseq(folder)));
+        return message.forwardedSinceUndo() != 0 ? message.forwardedSinceUndo() : cutoverUndo;
+    }
+
+    private StoredMessage allocateUid(StoredMessage message, Folder folder, long forwardedSinceUndo) {
+        if (folder.uidNext > Folder.MAX_UID) {
+            throw new IllegalStateException(
+                    "folder " + folder.name + " has used all its UIDs; move its messages to a new folder");
+        }
+        return message.withLocation(folder.id, folder.uidNext++, getVerbModseq(folder), forwardedSinceUndo);
+    }
+
+    private void replaceMessage(@Nullable StoredMessage before, @Nullable StoredMessage after) {
+        messages.replace(before, after);
+        cachedMessages.put(
+                Objects.requireNonNull(after != null ? after : before).id(), after);
+        if (before != null && after != null && MessageTable.hasSameUid(before, after)) {
+            if (!Flags.areEqual(before.flags(), after.flags())) {
+                recordChange(after, before, after);
+            }
+            return;
+        }
+        if (before != null) {
+            recordChange(before, before, null);
+        }
+        if (after != null) {
+            recordChange(after, null, after);
+        }
+    }
+
+    private void recordChange(StoredMessage location, @Nullable StoredMessage before, @Nullable StoredMessage after) {
+        Folder folder = folders.get(location.folderId());
+        folders.updateIndexes(folder, location.uid(), before, after);
+        getVerbChange(folder).uids().add(location.uid());
+    }
+
+    private long getVerbModseq(Folder folder) {
+        getVerbChange(folder);
+        return folder.highestModseq;
+    }
+
+    /** The verb's first change of a folder gives the folder its next MODSEQ. */
+    private FolderChange getVerbChange(Folder folder) {
+        return verbChanges.computeIfAbsent(folder.id, _ -> {
+            FolderChange change = new FolderChange(folder.id, folder.lastChangePosition, new LongArrayList(2));
+            folder.highestModseq++;
+            folder.lastChangePosition = position;
+            shard.listener.onFolderChanged(id, folder.id);
+            return change;
+        });
+    }
+
+    private void updateUsage(EmailId emailId, UnaryOperator<Usage> change) {
+        shard.counters.retainedBytes += emails.updateUsage(emailId, change);
+    }
+
+    /** The mailbox as the model sees it. Only {@link #applyVerb} may use it, because every change needs a position. */
+    private final class State implements MailboxState {
+        @Override
+        public @Nullable Message getMessage(MessageId messageId) {
+            StoredMessage message = findMessage(messageId);
+            return message == null ? null : toMessage(message);
+        }
+
+        @Override
+        public void putMessage(Message message) {
+            LiveMailbox.this.putMessage(message);
+        }
+
+        @Override
+        public void removeMessage(MessageId messageId) {
+            StoredMessage message = getStoredMessage(messageId.value());
+            updateUsage(message.emailId(), EmailTable.removeMessage(messageId, position));
+            replaceMessage(message, null);
+        }
+
+        @Override
+        public Collection<MessageId> listMessageIds(String folder) {
+            return folders.get(folder).messageCount == 0
+                    ? Set.of()
+                    : listMessages(folder).stream().map(Message::id).toList();
+        }
+
+        @Override
+        public boolean hasFolder(String name) {
+            return folders.find(name) != null;
+        }
+
+        @Override
+        public void createFolder(String name) {
+            folders.create(head.nextFolderId++, name, shard.getTimeMs());
+        }
+
+        @Override
+        public void renameFolder(String source, String destination) {
+            folders.rename(folders.get(source), destination);
+        }
+
+        @Override
+        public void removeFolder(String name) {
+            Folder folder = folders.get(name);
+            folders.remove(folder);
+            shard.listener.onFolderChanged(id, folder.id);
+        }
+
+        @Override
+        public boolean isSubscribed(String name) {
+            return folders.isSubscribed(name);
+        }
+
+        @Override
+        public void setSubscribed(String name, boolean subscribed) {
+            folders.setSubscribed(name, subscribed);
+        }
+
+        @Override
+        public boolean isDiscarded(EmailId emailId) {
+            return LiveMailbox.this.isDiscarded(emailId);
+        }
+
+        @Override
+        public void setDiscarded(EmailId emailId, boolean discarded) {
+            updateUsage(emailId, EmailTable.setDiscarded(discarded));
+        }
+
+        @Override
+        public boolean isDeleted() {
+            return head.deleted;
+        }
+
+        @Override
+        public void setDeleted(boolean deleted) {
+            head.deleted = deleted;
+            shard.listener.onFolderChanged(id, ChangeListener.ALL_FOLDERS);
+        }
+
+        @Override
+        public long getLastUndo() {
+            return head.lastUndo;
+        }
+
+        @Override
+        public void setLastUndo(long undo) {
+            head.lastUndo = undo;
+        }
+    }
+}

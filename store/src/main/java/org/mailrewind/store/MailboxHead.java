@@ -1,0 +1,77 @@
+package org.mailrewind.store;
+
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+
+/** A mailbox's scalar state, written with every verb. It outlives the mailbox, so that no folder id is used twice. */
+final class MailboxHead {
+    /** The life cycle of a staged cutover's rows. Stored by number. */
+    static final int STAGING_NONE = 0;
+
+    static final int STAGING_OPEN = 1;
+    static final int STAGING_PUBLISHED = 2;
+    static final int STAGING_DISCARDED = 3;
+
+    long version;
+    long usedBytes;
+    long messageCount;
+    long quotaBytes;
+    /** The permanent folders have consecutive ids from this one, and have no row until they change. */
+    long firstFolderId;
+
+    long nextFolderId = 1;
+    long permanentUidValidity;
+    long lastUidValidity;
+    int folderCount;
+    int subscriptionCount;
+    long lastUndo;
+    int stagingState;
+    boolean deleted;
+    /** The mailbox's deletion can no longer be undone, and its rows are being or have been deleted. */
+    boolean reclaimed;
+
+    static MailboxHead decode(byte[] value) {
+        Decoder in = new Decoder(value);
+        MailboxHead head = new MailboxHead();
+        head.version = in.readVarint();
+        head.usedBytes = in.readVarint();
+        head.messageCount = in.readVarint();
+        head.quotaBytes = in.readVarint();
+        head.firstFolderId = in.readVarint();
+        head.nextFolderId = in.readVarint();
+        head.permanentUidValidity = in.readVarint();
+        head.lastUidValidity = in.readVarint();
+        head.folderCount = in.readInt();
+        head.subscriptionCount = in.readInt();
+        head.lastUndo = in.readVarint();
+        head.stagingState = in.readByte();
+        head.deleted = in.readBoolean();
+        head.reclaimed = in.readBoolean();
+        return head;
+    }
+
+    byte[] encode() {
+        return new Encoder(64)
+                .putVarint(version)
+                .putVarint(usedBytes)
+                .putVarint(messageCount)
+                .putVarint(quotaBytes)
+                .putVarint(firstFolderId)
+                .putVarint(nextFolderId)
+                .putVarint(permanentUidValidity)
+                .putVarint(lastUidValidity)
+                .putVarint(folderCount)
+                .putVarint(subscriptionCount)
+                .putVarint(lastUndo)
+                .putByte(stagingState)
+                .putBoolean(deleted)
+                .putBoolean(reclaimed)
+                .build();
+    }
+
+    /** Returns a UIDVALIDITY above every earlier one of this mailbox (RFC 9051 2.3.1.1). */
+    long allocateUidValidity(long timeMs) {
+        lastUidValidity = Math.max(lastUidValidity + 1, timeMs / 1000);
+        return lastUidValidity;
+    }
+}

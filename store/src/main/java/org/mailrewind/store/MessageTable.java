@@ -1,0 +1,121 @@
+package org.mailrewind.store;
+
+import static org.mailrewind.store.kv.Family.STATE;
+
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.store.kv.Cursor;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.kv.Rows;
+
+/** One mailbox's live messages, by UID and by id, and its forwarded UIDs. */
+public final class MessageTable {
+    /** Creating an iterator costs about as much as this many point reads. */
+    private static final int MAX_POINT_READ_COUNT = 4;
+
+    private final Rows rows;
+    private final MailboxId mailbox;
+
+    MessageTable(Rows rows, MailboxId mailbox) {
+        this.rows = rows;
+        this.mailbox = mailbox;
+    }
+
+    public @Nullable StoredMessage find(long folderId, long uid) {
+        byte[] value = rows.get(STATE, Keys.of(mailbox, Keys.MESSAGE, folderId, uid));
+        return value == null ? null : StoredMessage.decode(folderId, uid, value);
+    }
+
+    public @Nullable StoredMessage find(MessageId id) {
+        byte[] value = rows.get(STATE, Keys.of(mailbox, Keys.LOCATION, id.value()));
+        if (value == null) {
+            return null;
+        }
+        Decoder location = new Decoder(value);
+        return find(location.readVarint(), location.readVarint());
+    }
+
+    /** Visits the messages of an inclusive UID range in order, and returns false once the visitor has. */
+    public boolean visit(long folderId, long firstUid, long lastUid, Predicate<StoredMessage> visitor) {
+        if (lastUid - firstUid < MAX_POINT_READ_COUNT) {
+            for (long uid = firstUid; uid <= lastUid; uid++) {
+                StoredMessage message = find(folderId, uid);
+                if (message != null && !visitor.test(message)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+        try (Cursor cursor = scanUids(Keys.MESSAGE, folderId, firstUid, lastUid)) {
+            while (cursor.next()) {
+                if (!visitor.test(StoredMessage.decode(folderId, readUid(cursor), cursor.value()))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Visits the retired UIDs of an inclusive range in order, and returns false once the visitor has. */
+    public boolean visitForwards(long folderId, long firstUid, long lastUid, Predicate<Forward> visitor) {
+        if (firstUid == lastUid) {
+            byte[] value = rows.get(STATE, Keys.of(mailbox, Keys.FORWARD, folderId, firstUid));
+            return value == null || visitor.test(Forward.decode(firstUid, value));
+        }
+        try (Cursor cursor = scanUids(Keys.FORWARD, folderId, firstUid, lastUid)) {
+            while (cursor.next()) {
+                if (!visitor.test(Forward.decode(readUid(cursor), cursor.value()))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Replaces {@code before} with {@code after}; at least one is present. */
+    void replace(@Nullable StoredMessage before, @Nullable StoredMessage after) {
+        boolean sameUid = before != null && after != null && hasSameUid(before, after);
+        if (before != null && !sameUid) {
+            rows.delete(STATE, getMessageKey(mailbox, before));
+            if (after == null) {
+                rows.delete(STATE, Keys.of(mailbox, Keys.LOCATION, before.id().value()));
+            }
+        }
+        if (after != null) {
+            rows.put(STATE, getMessageKey(mailbox, after), after.encode());
+            if (!sameUid) {
+                byte[] location = new Encoder()
+                        .putVarint(after.folderId())
+                        .putVarint(after.uid())
+                        .build();
+                rows.put(STATE, Keys.of(mailbox, Keys.LOCATION, after.id().value()), location);
+            }
+        }
+    }
+
+    void putForward(long folderId, Forward forward) {
+        rows.put(STATE, Keys.of(mailbox, Keys.FORWARD, folderId, forward.uid()), forward.encode());
+    }
+
+    static boolean hasSameUid(StoredMessage first, StoredMessage second) {
+        return first.folderId() == second.folderId() && first.uid() == second.uid();
+    }
+
+    static byte[] getMessageKey(MailboxId mailbox, StoredMessage message) {
+        return Keys.of(mailbox, Keys.MESSAGE, message.folderId(), message.uid());
+    }
+
+    private Cursor scanUids(char tag, long folderId, long firstUid, long lastUid) {
+        return rows.scan(
+                STATE, Keys.of(mailbox, tag, folderId, firstUid), Keys.of(mailbox, tag, folderId, lastUid + 1));
+    }
+
+    private static long readUid(Cursor cursor) {
+        Decoder key = Keys.decode(cursor.key());
+        key.readOrdered();
+        return key.readOrdered();
+    }
+}

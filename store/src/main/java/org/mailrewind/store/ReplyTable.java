@@ -1,0 +1,95 @@
+package org.mailrewind.store;
+
+import static org.mailrewind.store.kv.Family.META;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.store.kv.Cursor;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.kv.Rows;
+
+/**
+ * The replies that clients may still be waiting for, which make a retried write apply once. The table is mirrored in
+ * the heap, so its changes cannot be rolled back: make them last in a command.
+ */
+public final class ReplyTable {
+    private static final class Client {
+        final NavigableMap<Long, byte[]> replies = new TreeMap<>();
+        long completedBelow;
+        long lastTimeMs;
+    }
+
+    private final Rows rows;
+    private final Long2ObjectMap<Client> clients = new Long2ObjectOpenHashMap<>();
+
+    public ReplyTable(ShardWriter shard) {
+        rows = shard.rows;
+        try (Cursor cursor = rows.scanPrefix(META, Keys.start(Keys.CLIENT).build())) {
+            while (cursor.next()) {
+                Client client = getClient(new Decoder(cursor.key(), 1).readOrdered());
+                Decoder value = new Decoder(cursor.value());
+                client.completedBelow = value.readVarint();
+                client.lastTimeMs = value.readVarint();
+            }
+        }
+        try (Cursor cursor = rows.scanPrefix(META, Keys.start(Keys.REPLY).build())) {
+            while (cursor.next()) {
+                Decoder key = new Decoder(cursor.key(), 1);
+                getClient(key.readOrdered()).replies.put(key.readOrdered(), cursor.value());
+            }
+        }
+    }
+
+    /** Returns whether the client has stopped waiting for this request, which must then never apply. */
+    public boolean isCompleted(long clientId, long sequence) {
+        Client client = clients.get(clientId);
+        return client != null && sequence < client.completedBelow;
+    }
+
+    public byte @Nullable [] findReply(long clientId, long sequence) {
+        Client client = clients.get(clientId);
+        return client == null ? null : client.replies.get(sequence);
+    }
+
+    /** Stores a reply, and drops those below {@code completedBelow}. */
+    public void putReply(long clientId, long sequence, byte[] reply, long completedBelow, long timeMs) {
+        Client client = getClient(clientId);
+        client.replies.put(sequence, reply);
+        rows.put(META, getReplyKey(clientId, sequence), reply);
+        client.completedBelow = Math.max(client.completedBelow, completedBelow);
+        client.lastTimeMs = timeMs;
+        deleteReplies(clientId, client, client.completedBelow);
+        byte[] value =
+                new Encoder().putVarint(client.completedBelow).putVarint(timeMs).build();
+        rows.put(META, Keys.of(Keys.CLIENT, clientId), value);
+    }
+
+    /** Forgets the clients whose last write preceded {@code timeMs}. */
+    public void expireClients(long timeMs) {
+        for (long clientId : clients.keySet().toLongArray()) {
+            if (clients.get(clientId).lastTimeMs < timeMs) {
+                deleteReplies(clientId, clients.remove(clientId), Long.MAX_VALUE);
+                rows.delete(META, Keys.of(Keys.CLIENT, clientId));
+            }
+        }
+    }
+
+    private void deleteReplies(long clientId, Client client, long belowSequence) {
+        while (!client.replies.isEmpty() && client.replies.firstKey() < belowSequence) {
+            rows.delete(
+                    META, getReplyKey(clientId, client.replies.pollFirstEntry().getKey()));
+        }
+    }
+
+    private Client getClient(long clientId) {
+        return clients.computeIfAbsent(clientId, _ -> new Client());
+    }
+
+    private static byte[] getReplyKey(long clientId, long sequence) {
+        return Keys.start(Keys.REPLY).putOrdered(clientId).putOrdered(sequence).build();
+    }
+}

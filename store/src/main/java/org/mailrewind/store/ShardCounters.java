@@ -1,0 +1,69 @@
+package org.mailrewind.store;
+
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+
+/** The shard's scalar state: one row, written with every batch. */
+final class ShardCounters {
+    static final int FORMAT_VERSION = 1;
+
+    long appliedIndex;
+    long position;
+    long timeMs;
+    /** The time of the latest row of the time index. */
+    long indexedTimeMs;
+
+    long filterVersion;
+    long horizonPosition;
+    long horizonMs;
+    /** Follows {@code timeMs}, but no faster than leaders observe monotonic time to pass. */
+    long retentionClockMs;
+    /** The uncompressed size of the history and of the emails without a message. */
+    long retainedBytes;
+
+    long mailboxCount;
+    boolean overBudget;
+
+    static ShardCounters decode(byte @Nullable [] value) {
+        ShardCounters counters = new ShardCounters();
+        if (value == null) {
+            return counters;
+        }
+        Decoder in = new Decoder(value);
+        long formatVersion = in.readVarint();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IllegalStateException("the shard has storage format " + formatVersion
+                    + ", but this release reads " + FORMAT_VERSION + "; run the release that wrote it or a later one");
+        }
+        counters.appliedIndex = in.readVarint();
+        counters.position = in.readVarint();
+        counters.timeMs = in.readVarint();
+        counters.indexedTimeMs = in.readVarint();
+        counters.filterVersion = in.readVarint();
+        counters.horizonPosition = in.readVarint();
+        counters.horizonMs = in.readVarint();
+        counters.retentionClockMs = in.readVarint();
+        counters.retainedBytes = in.readSigned();
+        counters.mailboxCount = in.readVarint();
+        counters.overBudget = in.readBoolean();
+        return counters;
+    }
+
+    byte[] encode() {
+        return new Encoder(80)
+                .putVarint(FORMAT_VERSION)
+                .putVarint(appliedIndex)
+                .putVarint(position)
+                .putVarint(timeMs)
+                .putVarint(indexedTimeMs)
+                .putVarint(filterVersion)
+                .putVarint(horizonPosition)
+                .putVarint(horizonMs)
+                .putVarint(retentionClockMs)
+                .putSigned(retainedBytes)
+                .putVarint(mailboxCount)
+                .putBoolean(overBudget)
+                .build();
+    }
+}

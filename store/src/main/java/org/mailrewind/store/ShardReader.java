@@ -1,0 +1,192 @@
+package org.mailrewind.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.mailrewind.store.kv.Family.META;
+import static org.mailrewind.store.kv.Family.STATE;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.store.kv.Cursor;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.kv.Rows;
+
+/** Reads one shard, in a view or a transaction. Any method can throw {@code StorageException}. */
+public abstract sealed class ShardReader permits ShardView, ShardWriter {
+    /** The resolution of the delivery counts. */
+    public static final long DELIVERY_BUCKET_MS = 10_000;
+
+    /** The deliveries of one time bucket whose verdict had this filter version and first folder. */
+    public record DeliveryBucket(long startMs, long filterVersion, String folder, long count) {}
+
+    final Rows rows;
+
+    ShardReader(Rows rows) {
+        this.rows = rows;
+    }
+
+    abstract ShardCounters getCounters();
+
+    /** Returns the index of the last Raft entry that the rows contain. */
+    public long getAppliedIndex() {
+        return getCounters().appliedIndex;
+    }
+
+    /** Returns the position of the shard's last verb, or zero. */
+    public long getPosition() {
+        return getCounters().position;
+    }
+
+    /** Returns the time of the latest entry. It never decreases. */
+    public long getTimeMs() {
+        return getCounters().timeMs;
+    }
+
+    /** Returns the oldest position that an undo can rewind to: every later verb is retained. */
+    public long getHorizonPosition() {
+        return getCounters().horizonPosition;
+    }
+
+    /** Returns the oldest time that an undo can rewind to, or zero if nothing has expired. */
+    public long getHorizonMs() {
+        return getCounters().horizonMs;
+    }
+
+    /** Returns the time by which rows expire. A jump of the wall clock does not move it. */
+    public long getRetentionClockMs() {
+        return getCounters().retentionClockMs;
+    }
+
+    /** Returns the uncompressed size of the history and of the emails that have no message. */
+    public long getRetainedBytes() {
+        return getCounters().retainedBytes;
+    }
+
+    public boolean isOverBudget() {
+        return getCounters().overBudget;
+    }
+
+    /** Returns the number of mailboxes, including those whose deletion can still be undone. */
+    public long getMailboxCount() {
+        return getCounters().mailboxCount;
+    }
+
+    /** Returns the active filter's version; 0 is the built-in filter. */
+    public long getFilterVersion() {
+        return getCounters().filterVersion;
+    }
+
+    /** Returns the source of a filter that this shard activated, or an empty script for version 0. */
+    public String getFilterSource(long version) {
+        byte[] value = rows.get(META, Keys.of(Keys.FILTER, version));
+        if (value == null) {
+            return "";
+        }
+        Decoder in = new Decoder(value);
+        in.readVarint();
+        return in.readString();
+    }
+
+    /** Returns the position at which this filter version, or else the first later one, was activated. */
+    public OptionalLong findFilterPosition(long version) {
+        return version == 0 ? OptionalLong.of(0) : findFirstPosition(Keys.FILTER, version);
+    }
+
+    public OptionalLong findSnapshotPosition(String name) {
+        byte[] value = rows.get(META, getSnapshotKey(name));
+        return value == null ? OptionalLong.empty() : OptionalLong.of(new Decoder(value).readVarint());
+    }
+
+    /** Returns the position of the last verb before {@code timeMs}, which must not precede the horizon. */
+    public long getPositionBefore(long timeMs) {
+        return findFirstPosition(Keys.TIME, Math.max(0, timeMs)).orElse(getPosition());
+    }
+
+    private OptionalLong findFirstPosition(char tag, long from) {
+        try (Cursor cursor = rows.scan(META, Keys.of(tag, from), Keys.getEnd(tag))) {
+            return cursor.next() ? OptionalLong.of(new Decoder(cursor.value()).readVarint()) : OptionalLong.empty();
+        }
+    }
+
+    /** Finds a mailbox's account or an alias. */
+    public @Nullable StoredAccount findAccount(MailboxId id) {
+        byte[] value = rows.get(META, Keys.of(Keys.ACCOUNT, id));
+        return value == null ? null : StoredAccount.decode(id, value);
+    }
+
+    /** Returns up to {@code limit} accounts and aliases in id order, after {@code after} or from the first. */
+    public List<StoredAccount> listAccounts(@Nullable MailboxId after, int limit) {
+        Encoder from = Keys.start(Keys.ACCOUNT);
+        if (after != null) {
+            from.putFixed(after.value()).putByte(0);
+        }
+        List<StoredAccount> accounts = new ArrayList<>();
+        try (Cursor cursor = rows.scan(META, from.build(), Keys.getEnd(Keys.ACCOUNT))) {
+            while (accounts.size() < limit && cursor.next()) {
+                accounts.add(
+                        StoredAccount.decode(new MailboxId(new Decoder(cursor.key(), 1).readFixed()), cursor.value()));
+            }
+        }
+        return accounts;
+    }
+
+    /** Finds a mailbox, even if it is deleted, until its deletion can no longer be undone. An alias is no mailbox. */
+    public @Nullable StoredMailbox findMailbox(MailboxId id) {
+        MailboxHead head = findHead(id);
+        return head == null || head.reclaimed ? null : new StoredMailbox(rows, id, head);
+    }
+
+    @Nullable
+    MailboxHead findHead(MailboxId id) {
+        byte[] value = rows.get(STATE, Keys.of(id, Keys.HEAD));
+        return value == null ? null : MailboxHead.decode(value);
+    }
+
+    /** Visits the delivery counts of the buckets that overlap the time from {@code sinceMs} to {@code untilMs}. */
+    public void visitDeliveryBuckets(long sinceMs, long untilMs, Consumer<DeliveryBucket> visitor) {
+        byte[] from = Keys.of(Keys.DELIVERY_COUNT, sinceMs - sinceMs % DELIVERY_BUCKET_MS);
+        try (Cursor cursor = rows.scan(META, from, Keys.of(Keys.DELIVERY_COUNT, untilMs))) {
+            while (cursor.next()) {
+                Decoder key = new Decoder(cursor.key(), 1);
+                visitor.accept(new DeliveryBucket(
+                        key.readOrdered(),
+                        key.readOrdered(),
+                        key.readString(),
+                        new Decoder(cursor.value()).readVarint()));
+            }
+        }
+    }
+
+    /** Returns one of the rows that belong to the shard's extension. */
+    public @Nullable ByteString findExtensionRow(ByteString key) {
+        byte[] value = rows.get(META, getExtensionKey(key));
+        return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
+    }
+
+    /** Visits the keys and values of the extension's rows with a prefix, in order, until the visitor returns false. */
+    public void visitExtensionRows(ByteString prefix, BiPredicate<ByteString, ByteString> visitor) {
+        try (Cursor cursor = rows.scanPrefix(META, getExtensionKey(prefix))) {
+            while (cursor.next()) {
+                ByteString key = UnsafeByteOperations.unsafeWrap(cursor.key()).substring(1);
+                if (!visitor.test(key, UnsafeByteOperations.unsafeWrap(cursor.value()))) {
+                    return;
+                }
+            }
+        }
+    }
+
+    static byte[] getExtensionKey(ByteString key) {
+        return Keys.start(Keys.EXTENSION).putRaw(key.toByteArray()).build();
+    }
+
+    static byte[] getSnapshotKey(String name) {
+        return Keys.start(Keys.SNAPSHOT).putRaw(name.getBytes(UTF_8)).build();
+    }
+}

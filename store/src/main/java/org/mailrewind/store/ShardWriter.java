@@ -1,0 +1,208 @@
+package org.mailrewind.store;
+
+import static org.mailrewind.store.kv.Family.META;
+import static org.mailrewind.store.kv.Family.STATE;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.store.kv.Cursor;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.kv.WriteBuffer;
+
+/** The latest state of a shard, for its apply thread. Changes become visible to views at {@link #commit}. */
+public final class ShardWriter extends ShardReader implements AutoCloseable {
+    private static final byte[] COUNTERS_KEY = Keys.start(Keys.COUNTERS).build();
+
+    final ChangeListener listener;
+    ShardCounters counters;
+    private final WriteBuffer buffer;
+    private byte[] savedCounters;
+
+    /** Takes ownership of {@code buffer}. */
+    public ShardWriter(WriteBuffer buffer, ChangeListener listener) {
+        super(buffer);
+        this.buffer = buffer;
+        this.listener = listener;
+        counters = ShardCounters.decode(buffer.get(META, COUNTERS_KEY));
+        savedCounters = counters.encode();
+    }
+
+    @Override
+    ShardCounters getCounters() {
+        return counters;
+    }
+
+    /** Sets the time of the commands that follow, unless the shard has seen a later one. */
+    public void advanceTime(long timeMs) {
+        counters.timeMs = Math.max(counters.timeMs, timeMs);
+        if (counters.retentionClockMs == 0) {
+            counters.retentionClockMs = counters.timeMs;
+        }
+    }
+
+    /** Marks the state that {@link #rollBack} returns to. */
+    public void setSavepoint() {
+        buffer.setSavepoint();
+        savedCounters = counters.encode();
+    }
+
+    /** Discards the changes since the savepoint. Every {@link LiveMailbox} obtained earlier becomes invalid. */
+    public void rollBack() {
+        buffer.rollBack();
+        counters = ShardCounters.decode(savedCounters);
+    }
+
+    public long getUncommittedBytes() {
+        return buffer.getSizeBytes();
+    }
+
+    /** Writes the changes and {@code appliedIndex} atomically. */
+    public void commit(long appliedIndex) {
+        counters.appliedIndex = appliedIndex;
+        buffer.put(META, COUNTERS_KEY, counters.encode());
+        buffer.commit();
+    }
+
+    long allocatePosition() {
+        if (counters.indexedTimeMs != counters.timeMs) {
+            counters.indexedTimeMs = counters.timeMs;
+            buffer.put(
+                    META, Keys.of(Keys.TIME, counters.timeMs), encodePosition().build());
+        }
+        return ++counters.position;
+    }
+
+    /** Like {@link #findMailbox}, for changing it. Use one instance of a mailbox at a time, within one command. */
+    public @Nullable LiveMailbox findLiveMailbox(MailboxId id) {
+        MailboxHead head = findHead(id);
+        return head == null || head.reclaimed ? null : new LiveMailbox(this, id, head);
+    }
+
+    /** Creates an empty mailbox, whose id must have no account. */
+    public void createMailbox(StoredAccount account, long quotaBytes) {
+        MailboxHead head = new MailboxHead();
+        MailboxHead predecessor = findHead(account.id());
+        if (predecessor != null) {
+            head.nextFolderId = predecessor.nextFolderId;
+            head.lastUidValidity = predecessor.lastUidValidity;
+        }
+        head.quotaBytes = quotaBytes;
+        head.folderCount = FolderNames.PERMANENT.size();
+        head.firstFolderId = head.nextFolderId;
+        head.nextFolderId += head.folderCount;
+        head.permanentUidValidity = head.allocateUidValidity(counters.timeMs);
+        buffer.put(STATE, Keys.of(account.id(), Keys.HEAD), head.encode());
+        putAccount(account);
+        counters.mailboxCount++;
+    }
+
+    /** Replaces an account, or creates or replaces an alias. */
+    public void putAccount(StoredAccount account) {
+        buffer.put(META, Keys.of(Keys.ACCOUNT, account.id()), account.encode());
+    }
+
+    public void deleteAlias(MailboxId id) {
+        buffer.delete(META, Keys.of(Keys.ACCOUNT, id));
+    }
+
+    /** Activates a filter, unless its version is not higher than the active one. */
+    public void activateFilter(long version, String source) {
+        if (version > counters.filterVersion) {
+            counters.filterVersion = version;
+            buffer.put(
+                    META,
+                    Keys.of(Keys.FILTER, version),
+                    encodePosition().putString(source).build());
+        }
+    }
+
+    /** Names the present position, unless the name exists. */
+    public void createSnapshot(String name) {
+        if (findSnapshotPosition(name).isEmpty()) {
+            buffer.put(META, getSnapshotKey(name), encodePosition().build());
+        }
+    }
+
+    /** Counts a delivery. {@code folder} is its verdict's first folder, or empty for discard. */
+    public void countDelivery(long filterVersion, String folder) {
+        byte[] key = Keys.start(Keys.DELIVERY_COUNT)
+                .putOrdered(counters.timeMs - counters.timeMs % DELIVERY_BUCKET_MS)
+                .putOrdered(filterVersion)
+                .putString(folder)
+                .build();
+        byte[] value = buffer.get(META, key);
+        long count = value == null ? 0 : new Decoder(value).readVarint();
+        buffer.put(META, key, new Encoder(10).putVarint(count + 1).build());
+    }
+
+    public void putExtensionRow(ByteString key, ByteString value) {
+        buffer.put(META, getExtensionKey(key), value.toByteArray());
+    }
+
+    public void deleteExtensionRow(ByteString key) {
+        buffer.delete(META, getExtensionKey(key));
+    }
+
+    /**
+     * Keeps the retention horizon from moving to any position above {@code from} and below {@code to}, replacing the
+     * undo's earlier pin. {@link Long#MAX_VALUE} pins all history after {@code from}.
+     */
+    public void pinHistory(long undo, long from, long to) {
+        buffer.put(
+                META,
+                Keys.of(Keys.PIN, undo),
+                new Encoder().putVarint(from).putVarint(to).build());
+    }
+
+    public void unpinHistory(long undo) {
+        buffer.delete(META, Keys.of(Keys.PIN, undo));
+    }
+
+    /**
+     * Advances the retention clock by up to {@code elapsedMs}, and then the horizon to {@code windowMs} before it,
+     * unless a pin forbids that position.
+     */
+    public void advanceHorizon(long elapsedMs, long windowMs, boolean overBudget) {
+        counters.retentionClockMs = Math.min(counters.timeMs, counters.retentionClockMs + elapsedMs);
+        counters.overBudget = overBudget;
+        long horizonMs = counters.retentionClockMs - windowMs;
+        if (horizonMs <= counters.horizonMs) {
+            return;
+        }
+        long position = getPositionBefore(horizonMs);
+        // A point before the shard's first verb stays valid, however early it is.
+        if (position > 0 && !isPinned(position)) {
+            counters.horizonMs = horizonMs;
+            counters.horizonPosition = position;
+        }
+    }
+
+    private boolean isPinned(long position) {
+        try (Cursor cursor = buffer.scanPrefix(META, Keys.start(Keys.PIN).build())) {
+            while (cursor.next()) {
+                Decoder pin = new Decoder(cursor.value());
+                long from = pin.readVarint();
+                long to = pin.readVarint();
+                if (position > from && position < to) {
+                    return true;
+                }
+                if (to <= counters.horizonPosition) {
+                    buffer.delete(META, cursor.key());
+                }
+            }
+        }
+        return false;
+    }
+
+    private Encoder encodePosition() {
+        return new Encoder().putVarint(counters.position);
+    }
+
+    @Override
+    public void close() {
+        buffer.close();
+    }
+}

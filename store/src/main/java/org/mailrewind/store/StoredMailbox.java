@@ -1,0 +1,126 @@
+package org.mailrewind.store;
+
+import static org.mailrewind.store.kv.Family.STATE;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Rows;
+
+/** Reads one mailbox, deleted or not, in a view or a transaction. One thread uses an instance. */
+public sealed class StoredMailbox permits LiveMailbox {
+    /** The record that makes a repeated delivery or import recognizable. */
+    public record Duplicate(long timeMs, EmailId emailId) {}
+
+    final Rows rows;
+    final MailboxId id;
+    final MailboxHead head;
+    final FolderTable folders;
+    final MessageTable messages;
+    final EmailTable emails;
+    final HistoryTable history;
+
+    StoredMailbox(Rows baseRows, MailboxId id, MailboxHead head) {
+        this.rows = head.stagingState == MailboxHead.STAGING_PUBLISHED ? new OverlayRows(baseRows, true) : baseRows;
+        this.id = id;
+        this.head = head;
+        folders = new FolderTable(rows, id, head);
+        messages = new MessageTable(rows, id);
+        emails = new EmailTable(rows, id);
+        history = new HistoryTable(rows, id);
+    }
+
+    public MailboxId getId() {
+        return id;
+    }
+
+    /** Returns the position of the mailbox's last verb, or zero. */
+    public long getVersion() {
+        return head.version;
+    }
+
+    public boolean isDeleted() {
+        return head.deleted;
+    }
+
+    /** Returns the number of the last undo that cut this mailbox over, or zero. */
+    public long getLastUndo() {
+        return head.lastUndo;
+    }
+
+    public long getMessageCount() {
+        return head.messageCount;
+    }
+
+    public long getUsedBytes() {
+        return head.usedBytes;
+    }
+
+    /** Returns zero if there is no limit. */
+    public long getQuotaBytes() {
+        return head.quotaBytes;
+    }
+
+    public FolderTable getFolders() {
+        return folders;
+    }
+
+    public MessageTable getMessages() {
+        return messages;
+    }
+
+    public EmailTable getEmails() {
+        return emails;
+    }
+
+    public HistoryTable getHistory() {
+        return history;
+    }
+
+    public @Nullable Message getMessage(MessageId messageId) {
+        StoredMessage message = messages.find(messageId);
+        return message == null ? null : toMessage(message);
+    }
+
+    /** Returns every message of an existing folder, in UID order. */
+    public List<Message> listMessages(String folder) {
+        List<Message> list = new ArrayList<>();
+        messages.visit(folders.get(folder).id, 1, Folder.MAX_UID, message -> list.add(message.toMessage(folder)));
+        return list;
+    }
+
+    public Message toMessage(StoredMessage message) {
+        return message.toMessage(folders.get(message.folderId()).name);
+    }
+
+    public boolean isDiscarded(EmailId emailId) {
+        StoredEmail email = emails.find(emailId);
+        return email != null
+                ? email.usage().discarded()
+                : rows.get(STATE, Keys.of(id, Keys.DISCARD_MARK, emailId.value())) != null;
+    }
+
+    public @Nullable Duplicate findDuplicate(ByteString fingerprint) {
+        byte[] value = rows.get(STATE, getDuplicateKey(fingerprint));
+        if (value == null) {
+            return null;
+        }
+        Decoder in = new Decoder(value);
+        return new Duplicate(in.readVarint(), new EmailId(in.readVarint()));
+    }
+
+    /** 128 bits of a fingerprint suffice within one mailbox, and random bytes do not compress. */
+    byte[] getDuplicateKey(ByteString fingerprint) {
+        return Keys.start(id, Keys.DUPLICATE)
+                .putRaw(fingerprint
+                        .substring(0, Math.min(16, fingerprint.size()))
+                        .toByteArray())
+                .build();
+    }
+}

@@ -1,0 +1,158 @@
+package org.mailrewind.store;
+
+import java.util.Objects;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+
+/**
+ * A live message. It repeats its email's sizes and date, so that a FETCH of metadata is one range scan.
+ *
+ * @param forwardedSinceUndo the earliest undo whose retired UIDs still lead to this message, or zero
+ */
+public record StoredMessage(
+        long folderId,
+        long uid,
+        MessageId id,
+        EmailId emailId,
+        FlagSet flags,
+        long modseq,
+        ShownLevel shown,
+        boolean seen,
+        long handling,
+        long forwardedSinceUndo,
+        int sizeBytes,
+        int headerSizeBytes,
+        long internalDateMs) {
+
+    /** Returns a message that has not been shown, and has no UID yet. */
+    static StoredMessage create(Message message, StoredEmail email) {
+        return new StoredMessage(
+                0,
+                0,
+                message.id(),
+                message.emailId(),
+                message.flags(),
+                0,
+                ShownLevel.SHOWN_LEVEL_NONE,
+                message.seen(),
+                message.handling(),
+                0,
+                email.sizeBytes(),
+                email.headerSizeBytes(),
+                email.internalDateMs());
+    }
+
+    public Message toMessage(String folder) {
+        return new Message(id, emailId, folder, flags, seen, handling);
+    }
+
+    /** Returns whether a client may know the UID, which a cutover must then forward. */
+    boolean isKnownToClients() {
+        return seen || shown != ShownLevel.SHOWN_LEVEL_NONE;
+    }
+
+    StoredMessage withState(Message message, long newModseq) {
+        return new StoredMessage(
+                folderId,
+                uid,
+                id,
+                emailId,
+                message.flags(),
+                newModseq,
+                shown,
+                message.seen(),
+                message.handling(),
+                forwardedSinceUndo,
+                sizeBytes,
+                headerSizeBytes,
+                internalDateMs);
+    }
+
+    StoredMessage withLocation(long newFolderId, long newUid, long newModseq, long newForwardedSinceUndo) {
+        return new StoredMessage(
+                newFolderId,
+                newUid,
+                id,
+                emailId,
+                flags,
+                newModseq,
+                shown,
+                seen,
+                handling,
+                newForwardedSinceUndo,
+                sizeBytes,
+                headerSizeBytes,
+                internalDateMs);
+    }
+
+    StoredMessage withShown(ShownLevel level) {
+        return new StoredMessage(
+                folderId,
+                uid,
+                id,
+                emailId,
+                flags,
+                modseq,
+                level,
+                seen,
+                handling,
+                forwardedSinceUndo,
+                sizeBytes,
+                headerSizeBytes,
+                internalDateMs);
+    }
+
+    static StoredMessage decode(long folderId, long uid, byte[] value) {
+        Decoder in = new Decoder(value);
+        long emailId = in.readVarint();
+        MessageId id = MessageId.of(emailId + in.readVarint(), in.readInt());
+        FlagSet flags = Flags.of(in.readInt());
+        int keywordCount = in.readInt();
+        if (keywordCount > 0) {
+            FlagSet.Builder builder = flags.toBuilder();
+            for (int i = 0; i < keywordCount; i++) {
+                builder.addKeywords(in.readString());
+            }
+            flags = builder.build();
+        }
+        return new StoredMessage(
+                folderId,
+                uid,
+                id,
+                new EmailId(emailId),
+                flags,
+                in.readVarint(),
+                Objects.requireNonNull(ShownLevel.forNumber(in.readByte())),
+                in.readBoolean(),
+                in.readVarint(),
+                in.readVarint(),
+                in.readInt(),
+                in.readInt(),
+                in.readSigned());
+    }
+
+    byte[] encode() {
+        Encoder out = new Encoder(64)
+                .putVarint(emailId.value())
+                .putVarint(id.getPosition() - emailId.value())
+                .putVarint(id.getOrdinal())
+                .putVarint(flags.getSystem())
+                .putVarint(flags.getKeywordsCount());
+        flags.getKeywordsList().forEach(out::putString);
+        return out.putVarint(modseq)
+                .putByte(shown.getNumber())
+                .putBoolean(seen)
+                .putVarint(handling)
+                .putVarint(forwardedSinceUndo)
+                .putVarint(sizeBytes)
+                .putVarint(headerSizeBytes)
+                .putSigned(internalDateMs)
+                .build();
+    }
+}
