@@ -122,20 +122,23 @@ public final class EmailTable {
         }
     }
 
-    /** Stores a chunk, unless it exists or its upload is published. */
+    /** Stores, replaces or, for empty {@code data}, removes a chunk, unless its upload is published. */
     void putChunk(long uploadId, int index, ByteString data, long timeMs) {
         Upload upload = findUpload(uploadId);
         if (upload == null) {
             upload = new Upload(timeMs, 0, 0, false);
-        }
-        byte[] key = getChunkKey(uploadId, index);
-        if (upload.published() || (index < upload.chunkCount() && rows.get(BODIES, key) != null)) {
+        } else if (upload.published()) {
             return;
         }
-        rows.put(BODIES, key, data.toByteArray());
-        putUpload(
-                uploadId,
-                new Upload(timeMs, Math.max(upload.chunkCount(), index + 1), upload.sizeBytes() + data.size(), false));
+        byte[] key = getChunkKey(uploadId, index);
+        byte[] replaced = index < upload.chunkCount() ? rows.get(BODIES, key) : null;
+        if (data.isEmpty()) {
+            rows.delete(BODIES, key);
+        } else {
+            rows.put(BODIES, key, data.toByteArray());
+        }
+        long sizeBytes = upload.sizeBytes() + data.size() - (replaced == null ? 0 : replaced.length);
+        putUpload(uploadId, new Upload(timeMs, Math.max(upload.chunkCount(), index + 1), sizeBytes, false));
     }
 
     /** Stores an email from {@code data}, or from its complete upload. */

@@ -120,6 +120,7 @@ public final class LiveMailbox extends StoredMailbox {
         shard.counters.retainedBytes += history.append(completed, verbChanges.values());
         verbChanges.clear();
         head.version = position;
+        head.verbCount++;
         flush();
         return completed;
     }

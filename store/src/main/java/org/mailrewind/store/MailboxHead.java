@@ -13,6 +13,7 @@ final class MailboxHead {
     static final int STAGING_DISCARDED = 3;
 
     long version;
+    long verbCount;
     long usedBytes;
     long messageCount;
     long quotaBytes;
@@ -34,6 +35,7 @@ final class MailboxHead {
         Decoder in = new Decoder(value);
         MailboxHead head = new MailboxHead();
         head.version = in.readVarint();
+        head.verbCount = in.readVarint();
         head.usedBytes = in.readVarint();
         head.messageCount = in.readVarint();
         head.quotaBytes = in.readVarint();
@@ -53,6 +55,7 @@ final class MailboxHead {
     byte[] encode() {
         return new Encoder(64)
                 .putVarint(version)
+                .putVarint(verbCount)
                 .putVarint(usedBytes)
                 .putVarint(messageCount)
                 .putVarint(quotaBytes)

@@ -45,6 +45,11 @@ public sealed class StoredMailbox permits LiveMailbox {
         return head.version;
     }
 
+    /** Returns the number of records in the history. */
+    public long getVerbCount() {
+        return head.verbCount;
+    }
+
     public boolean isDeleted() {
         return head.deleted;
     }

@@ -1,6 +1,7 @@
 package org.mailrewind.shard.extension;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FilterScript;
@@ -46,4 +47,32 @@ public interface ShardTransaction {
      * @return the verb's position
      */
     long cutOver(MailboxId mailbox, long undo, MailboxDiff diff, @Nullable EmailContent notice);
+
+    /**
+     * Writes part of a large diff as invisible rows. A record replaces an earlier one of the same message. Any other
+     * {@code stageId} of the mailbox is discarded.
+     *
+     * @param stageId unique within the mailbox
+     * @param part only its {@code changes}, {@code hidden_changes} and {@code deleted} are used
+     * @param withdrawnIds messages whose staged records no longer apply
+     * @return false, with nothing staged, while the rows of an earlier stage are being cleaned up; retry shortly
+     */
+    boolean stageChanges(MailboxId mailbox, long undo, long stageId, MailboxDiff part, List<Long> withdrawnIds);
+
+    boolean isStaged(MailboxId mailbox, long messageId);
+
+    /**
+     * Like {@link #cutOver}, with the staged records. The time does not depend on their number, except for one row
+     * per 1,024 UIDs. History readers see a Cutover with the whole diff.
+     *
+     * @param rest the diff without {@code changes} and {@code hidden_changes}
+     * @return false, with nothing published, if the stage is lost or live writes have used up its reserved UIDs
+     */
+    boolean publishStage(MailboxId mailbox, long stageId, MailboxDiff rest, @Nullable EmailContent notice);
+
+    /** Discards the mailbox's unpublished stage, if it has one. */
+    void discardStage(MailboxId mailbox);
+
+    /** Writes or overwrites a chunk of an unpublished upload. Empty {@code data} removes the chunk. */
+    void putUploadChunk(MailboxId mailbox, long uploadId, int index, ByteString data);
 }
