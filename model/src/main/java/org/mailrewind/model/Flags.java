@@ -83,6 +83,10 @@ public final class Flags {
         return names;
     }
 
+    public static boolean isEmpty(FlagSet flags) {
+        return flags.getSystem() == 0 && flags.getKeywordsCount() == 0;
+    }
+
     public static boolean hasAny(FlagSet flags, int systemBits) {
         return (flags.getSystem() & systemBits) != 0;
     }

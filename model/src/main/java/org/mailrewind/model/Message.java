@@ -24,7 +24,7 @@ public record Message(MessageId id, EmailId emailId, String folder, FlagSet flag
     public MessageImage toImage() {
         MessageImage.Builder image =
                 MessageImage.newBuilder().setFolder(folder).setSeen(seen).setHandling(handling);
-        if (flags.getSystem() != 0 || flags.getKeywordsCount() != 0) {
+        if (!Flags.isEmpty(flags)) {
             image.setFlags(flags);
         }
         return image.build();

@@ -1,0 +1,53 @@
+package org.mailrewind.replay;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.proto.HistoryRecord;
+
+/** The repairs that apply to one mailbox: the open one, and the earlier ones that reached it and are not reverted. */
+final class ActiveRepairs {
+    private record BoundedRepair(Repair repair, long cutoverPosition) {}
+
+    private final List<BoundedRepair> latestFirst = new ArrayList<>();
+
+    ActiveRepairs(ReplayPlan plan, List<HistoryRecord> layoutIndex) {
+        latestFirst.add(new BoundedRepair(plan.getOpenRepair(), Long.MAX_VALUE));
+        Set<Long> revertedUndos = new HashSet<>(plan.getOpenRepair().revertedUndos());
+        for (HistoryRecord entry : layoutIndex.reversed()) {
+            if (entry.getVerb().hasCutover()) {
+                Repair repair =
+                        plan.getCommittedRepair(entry.getVerb().getCutover().getUndo());
+                if (!revertedUndos.contains(repair.undo())) {
+                    latestFirst.add(new BoundedRepair(repair, entry.getPosition()));
+                    revertedUndos.addAll(repair.revertedUndos());
+                }
+            }
+        }
+    }
+
+    /** Returns the latest repair that cancels the verb, or null. */
+    @Nullable
+    Repair findCancelling(HistoryRecord record) {
+        for (BoundedRepair bounded : latestFirst) {
+            if (record.getPosition() < bounded.cutoverPosition()
+                    && bounded.repair().cancelsVerb(record)) {
+                return bounded.repair();
+            }
+        }
+        return null;
+    }
+
+    /** Rule 1: returns the latest repair whose filter covers the delivery, or null. */
+    @Nullable
+    Repair findFiltering(long position) {
+        for (BoundedRepair bounded : latestFirst) {
+            if (position < bounded.cutoverPosition() && bounded.repair().filtersDelivery(position)) {
+                return bounded.repair();
+            }
+        }
+        return null;
+    }
+}

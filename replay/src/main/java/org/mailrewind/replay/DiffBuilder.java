@@ -1,0 +1,172 @@
+package org.mailrewind.replay;
+
+import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_CREATED;
+import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_REMOVED;
+import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_SUBSCRIBED;
+import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_UNSUBSCRIBED;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeReason;
+import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.FolderChangeKind;
+import org.mailrewind.model.proto.FolderRecord;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.MessageImage;
+import org.mailrewind.replay.Layout.LiveFolder;
+import org.mailrewind.replay.Layout.RepairedFolder;
+
+/** Turns a {@link Divergence} into change records and folder records. A deleted mailbox compares as having nothing. */
+final class DiffBuilder {
+    private static final Comparator<TrackedMessage> BY_ID = Comparator.comparingLong(message -> message.id);
+
+    private final Divergence divergence;
+    private final Layout layout;
+    private final boolean hasFilter;
+
+    DiffBuilder(Divergence divergence, Repair open) {
+        this.divergence = divergence;
+        this.layout = divergence.layout;
+        this.hasFilter = open.filterRange() != null;
+    }
+
+    /** Tracks every message of each live folder that differs as a whole. Returns whether there was such a folder. */
+    boolean trackDivergentFolders(LiveMailbox live) {
+        boolean found = false;
+        for (LiveFolder folder : layout.liveFolders.values()) {
+            if (folder.counterpart != null && (layout.liveDeleted != layout.repairedDeleted || !folder.isAligned())) {
+                live.forEachMessage(folder.name, message -> {
+                    if (divergence.findTracked(message.id().value()) == null) {
+                        divergence.track(message.id().value(), message.emailId(), message.toImage());
+                    }
+                });
+                folder.counterpart = null;
+                found = true;
+            }
+        }
+        return found;
+    }
+
+    /**
+     * Compares the timelines.
+     *
+     * @param candidates the messages to compare, each once
+     * @param revisedOnly whether to leave out the change records that are the same as in the previous result
+     */
+    DiffUpdate build(Collection<TrackedMessage> candidates, boolean revisedOnly) {
+        MailboxDiff.Builder diff = MailboxDiff.newBuilder().setDeleted(layout.repairedDeleted);
+        boolean restoresMailbox = layout.liveDeleted && !layout.repairedDeleted;
+        List<Long> withdrawnIds = new ArrayList<>();
+        List<TrackedMessage> sorted = new ArrayList<>(candidates);
+        sorted.sort(BY_ID);
+        for (TrackedMessage message : sorted) {
+            ChangeKind kind = classify(message);
+            ChangeRecord change = kind == null ? null : createRecord(message, kind);
+            if (change == null) {
+                if (message.reportedChange != null) {
+                    withdrawnIds.add(message.id);
+                }
+                if (restoresMailbox && message.liveFolder != null) {
+                    diff.addHiddenChanges(createRecord(message, ChangeKind.CHANGE_KIND_REMOVED));
+                }
+            } else if (!revisedOnly || !Objects.equals(change, message.reportedChange)) {
+                diff.addChanges(change);
+            }
+            message.reportedChange = change;
+        }
+
+        Set<String> foldersBefore = layout.liveDeleted ? Set.of() : layout.liveFolders.keySet();
+        Set<String> foldersAfter = layout.repairedDeleted ? Set.of() : layout.repairedFolders.keySet();
+        Set<String> subscriptionsBefore = layout.liveDeleted ? Set.of() : layout.liveSubscriptions;
+        Set<String> subscriptionsAfter = layout.repairedDeleted ? Set.of() : layout.repairedSubscriptions;
+        addDifference(foldersAfter, foldersBefore, FOLDER_CHANGE_KIND_CREATED, diff::addFolders);
+        addDifference(foldersBefore, foldersAfter, FOLDER_CHANGE_KIND_REMOVED, diff::addFolders);
+        addDifference(subscriptionsAfter, subscriptionsBefore, FOLDER_CHANGE_KIND_SUBSCRIBED, diff::addFolders);
+        addDifference(subscriptionsBefore, subscriptionsAfter, FOLDER_CHANGE_KIND_UNSUBSCRIBED, diff::addFolders);
+        if (restoresMailbox) {
+            addDifference(
+                    layout.liveFolders.keySet(), foldersAfter, FOLDER_CHANGE_KIND_REMOVED, diff::addHiddenFolders);
+            addDifference(
+                    layout.liveSubscriptions,
+                    subscriptionsAfter,
+                    FOLDER_CHANGE_KIND_UNSUBSCRIBED,
+                    diff::addHiddenFolders);
+        }
+        if (!layout.repairedDeleted) {
+            divergence.discards.addDifferences(diff);
+        }
+        return new DiffUpdate(diff.build(), withdrawnIds);
+    }
+
+    private @Nullable ChangeKind classify(TrackedMessage message) {
+        LiveFolder before = layout.liveDeleted ? null : message.liveFolder;
+        RepairedFolder after = layout.repairedDeleted ? null : message.resolveRepairedFolder();
+        if (before == null) {
+            return after == null ? null : ChangeKind.CHANGE_KIND_RESTORED;
+        }
+        if (after == null) {
+            return ChangeKind.CHANGE_KIND_REMOVED;
+        }
+        if (!before.name.equals(after.name)) {
+            return ChangeKind.CHANGE_KIND_MOVED;
+        }
+        return Flags.areEqual(message.liveFlags, message.repairedFlags) ? null : ChangeKind.CHANGE_KIND_FLAGS;
+    }
+
+    private ChangeRecord createRecord(TrackedMessage message, ChangeKind kind) {
+        ChangeRecord.Builder change = ChangeRecord.newBuilder()
+                .setMessageId(message.id)
+                .setEmailId(message.emailId.value())
+                .setKind(kind)
+                .setReason(chooseReason(message, kind))
+                .setCompensation(message.seen);
+        if (message.liveFolder != null) {
+            change.setBefore(createImage(message.liveFolder.name, message.liveFlags, message.seen));
+        }
+        if (kind != ChangeKind.CHANGE_KIND_REMOVED) {
+            String folder = Objects.requireNonNull(message.resolveRepairedFolder()).name;
+            change.setAfter(createImage(folder, message.repairedFlags, message.seen));
+        }
+        return change.build();
+    }
+
+    private ChangeReason chooseReason(TrackedMessage message, ChangeKind kind) {
+        if (message.ruleReason != null && kind != ChangeKind.CHANGE_KIND_REMOVED) {
+            return message.ruleReason;
+        }
+        return hasFilter && !message.hasCancelledVerb
+                ? ChangeReason.CHANGE_REASON_FILTER
+                : ChangeReason.CHANGE_REASON_VERB_CANCELLED;
+    }
+
+    /** The image has no handling marks, because the cutover expires them. */
+    private static MessageImage createImage(String folder, FlagSet flags, boolean seen) {
+        MessageImage.Builder image = MessageImage.newBuilder().setFolder(folder).setSeen(seen);
+        if (!Flags.isEmpty(flags)) {
+            image.setFlags(flags);
+        }
+        return image.build();
+    }
+
+    private static void addDifference(
+            Set<String> names, Set<String> excludedNames, FolderChangeKind kind, Consumer<FolderRecord> output) {
+        if (!excludedNames.containsAll(names)) {
+            names.stream()
+                    .filter(name -> !excludedNames.contains(name))
+                    .sorted()
+                    .forEach(name -> output.accept(FolderRecord.newBuilder()
+                            .setName(name)
+                            .setKind(kind)
+                            .build()));
+        }
+    }
+}

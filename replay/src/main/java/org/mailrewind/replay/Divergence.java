@@ -1,0 +1,249 @@
+package org.mailrewind.replay;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MailboxState;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.RuleListener;
+import org.mailrewind.model.proto.ChangeReason;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MessageImage;
+import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.replay.Layout.RepairedFolder;
+
+/**
+ * The repaired timeline, stored as its difference from the live one.
+ *
+ * <p>An untracked message has the same state on both, up to its folder's counterpart. The images of a history record
+ * supply that state for the duration of the record, so this is a complete {@link MailboxState} for the record's verb:
+ * an id that is neither tracked nor in the images exists on neither timeline.
+ */
+final class Divergence implements MailboxState, RuleListener {
+    final Layout layout;
+    final DiscardTracker discards = new DiscardTracker();
+
+    private final Long2ObjectMap<TrackedMessage> messages = new Long2ObjectOpenHashMap<>();
+    private final List<TrackedMessage> touchedMessages = new ArrayList<>();
+    private long lastUndo;
+    private boolean countsReasons;
+    private boolean isDeletingFolder;
+
+    Divergence(Layout layout) {
+        this.layout = layout;
+    }
+
+    @Nullable
+    TrackedMessage findTracked(long messageId) {
+        return messages.get(messageId);
+    }
+
+    Collection<TrackedMessage> getTrackedMessages() {
+        return messages.values();
+    }
+
+    /** Prepares for a record's verb. */
+    void beginRecord(HistoryRecord record, boolean countsReasons) {
+        this.countsReasons = countsReasons;
+        isDeletingFolder = record.getVerb().hasDeleteFolder();
+        lastUndo = record.getLastUndo();
+        touchedMessages.clear();
+    }
+
+    /** Tracks a message for the current record, starting from its before-image if it is untracked. */
+    TrackedMessage loadBeforeImage(MessageImages images) {
+        TrackedMessage message = messages.get(images.getMessageId());
+        if (message == null) {
+            message = track(
+                    images.getMessageId(),
+                    new EmailId(images.getEmailId()),
+                    images.hasBefore() ? images.getBefore() : null);
+        }
+        touchedMessages.add(message);
+        return message;
+    }
+
+    /** Tracks an untracked message whose live state is {@code image}. */
+    TrackedMessage track(long messageId, EmailId emailId, @Nullable MessageImage image) {
+        TrackedMessage message = new TrackedMessage(messageId, emailId);
+        if (image != null) {
+            setLiveImage(message, image);
+            RepairedFolder counterpart = Objects.requireNonNull(message.liveFolder).counterpart;
+            if (counterpart == null) {
+                throw new IllegalStateException("the history does not explain message " + new MessageId(messageId));
+            }
+            message.setRepairedFolder(counterpart);
+            message.repairedFlags = message.liveFlags;
+            message.repairedHandling = message.liveHandling;
+        }
+        messages.put(messageId, message);
+        return message;
+    }
+
+    void setLiveImage(TrackedMessage message, MessageImage image) {
+        message.liveFolder = layout.getLiveFolder(image.getFolder());
+        message.liveFlags = image.getFlags();
+        message.liveHandling = image.getHandling();
+        message.seen |= image.getSeen();
+    }
+
+    /** Returns the current record's messages: those of its images first, in order. Some may occur twice. */
+    List<TrackedMessage> getTouchedMessages() {
+        return touchedMessages;
+    }
+
+    /** Stops tracking the current record's messages on which the timelines agree. */
+    void endRecord() {
+        for (TrackedMessage message : touchedMessages) {
+            if (message.isRedundant(lastUndo)) {
+                messages.remove(message.id);
+            }
+        }
+    }
+
+    @Override
+    public @Nullable Message getMessage(MessageId id) {
+        TrackedMessage message = messages.get(id.value());
+        if (message == null) {
+            return null;
+        }
+        RepairedFolder folder = message.resolveRepairedFolder();
+        return folder == null
+                ? null
+                : new Message(
+                        id,
+                        message.emailId,
+                        folder.name,
+                        message.repairedFlags,
+                        message.seen,
+                        message.repairedHandling);
+    }
+
+    @Override
+    public void putMessage(Message message) {
+        TrackedMessage tracked = messages.get(message.id().value());
+        if (tracked == null) {
+            tracked = track(message.id().value(), message.emailId(), null);
+        }
+        tracked.setRepairedFolder(layout.getRepairedFolder(message.folder()));
+        tracked.repairedFlags = message.flags();
+        tracked.repairedHandling = message.handling();
+        touchedMessages.add(tracked);
+    }
+
+    @Override
+    public void removeMessage(MessageId id) {
+        TrackedMessage message = getTracked(id);
+        message.setRepairedFolder(null);
+        touchedMessages.add(message);
+    }
+
+    @Override
+    public Collection<MessageId> listMessageIds(String folder) {
+        throw new UnsupportedOperationException("replay merges folders without listing them");
+    }
+
+    @Override
+    public boolean hasFolder(String name) {
+        return layout.repairedFolders.containsKey(name);
+    }
+
+    @Override
+    public void createFolder(String name) {
+        layout.createRepairedFolder(name);
+    }
+
+    @Override
+    public void renameFolder(String source, String destination) {
+        layout.renameRepairedFolder(source, destination);
+    }
+
+    @Override
+    public void removeFolder(String name) {
+        throw new UnsupportedOperationException("a verb removes a folder only by merging it into another");
+    }
+
+    @Override
+    public void mergeFolder(String source, String destination) {
+        layout.mergeRepairedFolder(source, destination, isDeletingFolder && countsReasons);
+    }
+
+    @Override
+    public boolean isSubscribed(String name) {
+        return layout.repairedSubscriptions.contains(name);
+    }
+
+    @Override
+    public void setSubscribed(String name, boolean subscribed) {
+        if (subscribed) {
+            layout.repairedSubscriptions.add(name);
+        } else {
+            layout.repairedSubscriptions.remove(name);
+        }
+    }
+
+    @Override
+    public boolean isDiscarded(EmailId id) {
+        return discards.isRepairedDiscarded(id.value());
+    }
+
+    @Override
+    public void setDiscarded(EmailId id, boolean discarded) {
+        discards.setRepairedDiscarded(id.value(), discarded);
+    }
+
+    @Override
+    public boolean isDeleted() {
+        return layout.repairedDeleted;
+    }
+
+    @Override
+    public void setDeleted(boolean deleted) {
+        layout.repairedDeleted = deleted;
+    }
+
+    @Override
+    public long getLastUndo() {
+        return lastUndo;
+    }
+
+    @Override
+    public void setLastUndo(long undo) {
+        lastUndo = undo;
+    }
+
+    @Override
+    public void onReinstated(MessageId id) {
+        setReason(id, ChangeReason.CHANGE_REASON_KEPT_SEEN);
+    }
+
+    @Override
+    public void onProtected(MessageId id) {
+        setReason(id, ChangeReason.CHANGE_REASON_DELETE_OVERRIDDEN);
+    }
+
+    @Override
+    public void onRemovalRefused(MessageId id) {
+        setReason(id, ChangeReason.CHANGE_REASON_DELETE_OVERRIDDEN);
+    }
+
+    private void setReason(MessageId id, ChangeReason reason) {
+        if (countsReasons) {
+            getTracked(id).ruleReason = reason;
+        }
+    }
+
+    private TrackedMessage getTracked(MessageId id) {
+        TrackedMessage message = messages.get(id.value());
+        if (message == null) {
+            throw new IllegalStateException("a history record has no image of its message " + id);
+        }
+        return message;
+    }
+}

@@ -1,0 +1,249 @@
+package org.mailrewind.replay;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.VerbApplier;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.Target;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.proto.Verdict;
+
+/**
+ * Replays one mailbox's history in a single streaming pass.
+ *
+ * <p>It keeps only the messages on which the repaired timeline differs from the live one, so memory follows the diff
+ * and time follows the history, whatever the mailbox's size. After a diff it accepts newer records and reports what
+ * they changed, which lets a cutover catch up with a mailbox under constant writes.
+ *
+ * <p>One thread uses an instance at a time. Discard it after an exception.
+ */
+public final class MailboxReplay {
+    private final Repair open;
+    private final ActiveRepairs repairs;
+    private final RepairFilter filter;
+    private final Layout layout;
+    private final Divergence divergence;
+    private final VerbApplier applier;
+    private final DiffBuilder diffBuilder;
+    private final Predicate<String> folderExists;
+    private long reasonStartPosition;
+    private long lastPosition;
+
+    /** The messages touched since the last diff, or null if any tracked message may have another record now. */
+    private @Nullable LongSet dirtyIds;
+
+    /**
+     * @param layoutIndex the mailbox's entries from {@link org.mailrewind.model.HistoryRecorder#toLayoutIndexEntry}
+     *     after the plan's start position, in order, from the same view as {@code live}
+     */
+    public MailboxReplay(ReplayPlan plan, RepairFilter filter, LiveMailbox live, List<HistoryRecord> layoutIndex) {
+        this.open = plan.getOpenRepair();
+        this.repairs = new ActiveRepairs(plan, layoutIndex);
+        this.filter = filter;
+        this.layout = new Layout(live, layoutIndex);
+        this.divergence = new Divergence(layout);
+        this.applier = new VerbApplier(plan.getRules(), divergence, divergence);
+        this.diffBuilder = new DiffBuilder(divergence, open);
+        this.folderExists = name -> layout.repairedFolders.containsKey(FolderNames.normalize(name));
+        this.reasonStartPosition = plan.getReasonStartPosition();
+        this.lastPosition = plan.getStartPosition();
+    }
+
+    /** Returns the position of the last accepted record, or the plan's start position. */
+    public long getLastPosition() {
+        return lastPosition;
+    }
+
+    /** Returns the number of messages held in memory, for bounding a cache of replays. */
+    public int getTrackedMessageCount() {
+        return divergence.getTrackedMessages().size();
+    }
+
+    /** Replays the mailbox's next record. Pass every record after the plan's start position, in order. */
+    public void accept(HistoryRecord record) {
+        long position = record.getPosition();
+        if (position <= lastPosition) {
+            throw new IllegalArgumentException("record " + position + " does not follow position " + lastPosition);
+        }
+        lastPosition = position;
+        if (record.getVerb().hasDeliver()) {
+            replayDelivery(record);
+            return;
+        }
+        Repair cancelling = repairs.findCancelling(record);
+        if (cancelling != null || !hasLiveEffect(record)) {
+            replayVerb(record, cancelling);
+        }
+    }
+
+    /**
+     * Returns the whole difference between the timelines.
+     *
+     * @param live the state just after the last accepted record
+     */
+    public MailboxDiff computeDiff(LiveMailbox live) {
+        diffBuilder.trackDivergentFolders(live);
+        dirtyIds = new LongOpenHashSet();
+        return diffBuilder.build(divergence.getTrackedMessages(), false).diff();
+    }
+
+    /**
+     * Returns how the diff has changed since the last diff or update. Unless folders were renamed or deleted in
+     * between, only the messages touched since are compared.
+     *
+     * @param live the state just after the last accepted record
+     */
+    public DiffUpdate computeUpdate(LiveMailbox live) {
+        boolean hasNewFolders = diffBuilder.trackDivergentFolders(live);
+        Collection<TrackedMessage> candidates = divergence.getTrackedMessages();
+        if (dirtyIds != null && !hasNewFolders && !layout.liveDeleted) {
+            candidates = new ArrayList<>();
+            for (long id : dirtyIds.toLongArray()) {
+                TrackedMessage message = divergence.findTracked(id);
+                if (message != null) {
+                    candidates.add(message);
+                }
+            }
+        }
+        dirtyIds = new LongOpenHashSet();
+        return diffBuilder.build(candidates, true);
+    }
+
+    private void replayDelivery(HistoryRecord record) {
+        Deliver deliver = record.getVerb().getDeliver();
+        EmailId emailId = Verbs.getEmailId(record.getPosition(), deliver);
+        DiscardTracker discards = divergence.discards;
+        boolean isRepeat = deliver.getRepeatOf() != 0;
+        if (isRepeat && !deliver.getDuplicate()) {
+            discards.loadDiscarded(emailId.value());
+        }
+        Verdict verdict = deliver.getVerdict();
+        Repair filtering = repairs.findFiltering(record.getPosition());
+        if (filtering != null && (!isRepeat || discards.isRepairedDiscarded(emailId.value()))) {
+            verdict = filter.evaluate(filtering.undo(), emailId, deliver, folderExists);
+        }
+        if (!isRepeat && hasLiveEffect(record, verdict)) {
+            return;
+        }
+        List<MessageImages> images = loadBeforeImages(record);
+        applier.deliver(record.getPosition(), deliver, verdict);
+        discards.setLiveDiscarded(emailId.value(), !deliver.getDuplicate() && deliver.getFoldersCount() == 0);
+        advanceLiveTimeline(record, images);
+    }
+
+    private void replayVerb(HistoryRecord record, @Nullable Repair cancelling) {
+        Verb verb = record.getVerb();
+        boolean isCancelledNow = cancelling != null && cancelling.undo() == open.undo();
+        if (isCancelledNow) {
+            reasonStartPosition = Math.min(reasonStartPosition, record.getPosition() - 1);
+        }
+        List<MessageImages> images = loadBeforeImages(record);
+        if (cancelling == null) {
+            applier.apply(record.getPosition(), verb);
+        } else if (isCancelledNow) {
+            divergence.getTouchedMessages().forEach(message -> message.hasCancelledVerb = true);
+        }
+        if (verb.hasCutover()) {
+            divergence.discards.applyLiveDiff(verb.getCutover().getDiff());
+        }
+        if (verb.hasRenameFolder() || verb.hasDeleteFolder() || verb.hasDeleteMailbox() || verb.hasCutover()) {
+            dirtyIds = null;
+        }
+        advanceLiveTimeline(record, images);
+    }
+
+    private List<MessageImages> loadBeforeImages(HistoryRecord record) {
+        divergence.beginRecord(record, record.getPosition() > reasonStartPosition);
+        List<MessageImages> images = LiveImages.list(record);
+        images.forEach(divergence::loadBeforeImage);
+        return images;
+    }
+
+    /** Applies what the record did live, and stops tracking the messages that converge. */
+    private void advanceLiveTimeline(HistoryRecord record, List<MessageImages> images) {
+        record.getLayoutEventsList().forEach(layout::applyLiveEvent);
+        List<TrackedMessage> touchedMessages = divergence.getTouchedMessages();
+        for (int index = 0; index < images.size(); index++) {
+            MessageImages image = images.get(index);
+            TrackedMessage message = touchedMessages.get(index);
+            if (image.hasAfter()) {
+                divergence.setLiveImage(message, image.getAfter());
+            } else if (!image.getUnchanged()) {
+                message.liveFolder = null;
+                message.seen |= Verbs.isClientVerb(record.getVerb());
+            }
+        }
+        if (dirtyIds != null) {
+            for (TrackedMessage message : touchedMessages) {
+                dirtyIds.add(message.id);
+            }
+        }
+        divergence.endRecord();
+    }
+
+    /**
+     * Returns whether the verb must do exactly what it did live, because all that it reads is the same on both
+     * timelines. That holds for most verbs, and leaves nothing to compute.
+     */
+    private boolean hasLiveEffect(HistoryRecord record) {
+        return switch (record.getVerb().getActionCase()) {
+            case APPEND, FETCH, SET_FLAGS, COPY, MOVE, EXPUNGE, PURGE ->
+                touchesOnlyAgreedState(record) && !hasSkippedMessage(record.getVerb());
+            default -> false;
+        };
+    }
+
+    private boolean hasLiveEffect(HistoryRecord record, Verdict verdict) {
+        if (!verdict.equals(record.getVerb().getDeliver().getVerdict())) {
+            return false;
+        }
+        for (Target target : verdict.getTargetsList()) {
+            String folder = FolderNames.normalize(target.getFolder());
+            if (layout.liveFolders.containsKey(folder) != layout.repairedFolders.containsKey(folder)) {
+                return false;
+            }
+        }
+        return touchesOnlyAgreedState(record);
+    }
+
+    private boolean touchesOnlyAgreedState(HistoryRecord record) {
+        if (record.getLayoutEventsCount() != 0) {
+            return false;
+        }
+        for (int index = 0; index < record.getImagesCount(); index++) {
+            MessageImages images = record.getImages(index);
+            if (divergence.findTracked(images.getMessageId()) != null
+                    || (images.hasBefore()
+                            && !layout.getLiveFolder(images.getBefore().getFolder())
+                                    .isAligned())
+                    || (images.hasAfter()
+                            && !layout.getLiveFolder(images.getAfter().getFolder())
+                                    .isAligned())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A skip changes no state, but it is a reason. */
+    private static boolean hasSkippedMessage(Verb verb) {
+        for (NamedMessage named : verb.getMessagesList()) {
+            if (named.getSkipped()) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,63 @@
+package org.mailrewind.replay;
+
+import com.google.protobuf.ByteString;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.HistoryRecord;
+
+/**
+ * One undo's repair, in the positions of one shard. Whatever its ranges say, it affects only verbs after
+ * {@code rewindPosition} and before the Cutover of the mailbox at hand, and no mailbox that has no Cutover for it.
+ *
+ * @param rewindPosition the last position before the rewind point, as the operator chose it
+ * @param cutoverEndPosition at least the position of the shard's last Cutover for this undo, or {@link #OPEN}
+ * @param filterRange the deliveries that the replacement filter decides, or null without a filter
+ * @param cancelledClients IP addresses from {@link org.mailrewind.model.ClientAddresses#encode}
+ * @param clientRange bounds {@code cancelledClients}
+ */
+public record Repair(
+        long undo,
+        long rewindPosition,
+        long cutoverEndPosition,
+        @Nullable PositionRange filterRange,
+        Set<Long> cancelledOperations,
+        Set<ByteString> cancelledClients,
+        PositionRange clientRange,
+        Set<Long> revertedUndos) {
+    /** The {@code cutoverEndPosition} of an undo whose commit has not finished. */
+    public static final long OPEN = Long.MAX_VALUE;
+
+    public Repair {
+        cancelledOperations = Set.copyOf(cancelledOperations);
+        cancelledClients = Set.copyOf(cancelledClients);
+        revertedUndos = Set.copyOf(revertedUndos);
+        for (long revertedUndo : revertedUndos) {
+            if (revertedUndo >= undo) {
+                throw new IllegalArgumentException("undo " + undo + " cannot revert undo " + revertedUndo);
+            }
+        }
+    }
+
+    /** Returns an open repair that changes nothing. A replay with it verifies the committed ones. */
+    public static Repair createEmpty(long undo, long rewindPosition) {
+        return new Repair(undo, rewindPosition, OPEN, null, Set.of(), Set.of(), PositionRange.ALL, Set.of());
+    }
+
+    boolean filtersDelivery(long position) {
+        return filterRange != null && position > rewindPosition && filterRange.contains(position);
+    }
+
+    boolean cancelsVerb(HistoryRecord record) {
+        if (record.getPosition() <= rewindPosition) {
+            return false;
+        }
+        if (record.getOperationId() != 0) {
+            return cancelledOperations.contains(record.getOperationId()) && Verbs.isCancellable(record.getVerb());
+        }
+        return !cancelledClients.isEmpty()
+                && clientRange.contains(record.getPosition())
+                && cancelledClients.contains(record.getClientAddress())
+                && Verbs.isCancellable(record.getVerb());
+    }
+}

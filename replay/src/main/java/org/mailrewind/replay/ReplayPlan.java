@@ -1,0 +1,96 @@
+package org.mailrewind.replay;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.mailrewind.model.UndoRules;
+
+/** What one shard replays for an open undo. It is immutable, and shared by the replays of all its mailboxes. */
+public final class ReplayPlan {
+    private final Map<Long, Repair> committedByUndo = new HashMap<>();
+    private final Repair open;
+    private final UndoRules rules;
+    private final long startPosition;
+    private final long reasonStartPosition;
+
+    /**
+     * @param committed the repairs of all earlier undos whose history is retained, in any order
+     * @throws IllegalArgumentException if a needed repair reverts an undo that is not in {@code committed}
+     */
+    public ReplayPlan(List<Repair> committed, Repair open) {
+        this(committed, open, new UndoRules());
+    }
+
+    ReplayPlan(List<Repair> committed, Repair open, UndoRules rules) {
+        for (Repair repair : committed) {
+            if (repair.undo() >= open.undo()) {
+                throw new IllegalArgumentException("undo " + repair.undo() + " is not earlier than " + open.undo());
+            }
+            committedByUndo.put(repair.undo(), repair);
+        }
+        this.open = open;
+        this.rules = rules;
+
+        long revertedStart = findRevertedStart(open);
+        PositionRange filterRange = open.filterRange();
+        reasonStartPosition = filterRange == null
+                ? revertedStart
+                : Math.min(revertedStart, Math.max(open.rewindPosition(), filterRange.after()));
+
+        // Undos run one at a time, so a later undo ends later, and one pass from the latest reaches the fixed point.
+        List<Repair> latestFirst = new ArrayList<>(committed);
+        latestFirst.sort(Comparator.comparingLong(Repair::undo).reversed());
+        long start = Math.min(open.rewindPosition(), revertedStart);
+        for (Repair repair : latestFirst) {
+            if (repair.cutoverEndPosition() > start) {
+                start = Math.min(start, Math.min(repair.rewindPosition(), findRevertedStart(repair)));
+            }
+        }
+        startPosition = start;
+    }
+
+    /**
+     * Returns the position after which replay needs the history. It precedes the open repair's rewind position if the
+     * state there still belongs to a timeline that an earlier undo replaced, or if the repair reverts an earlier undo.
+     */
+    public long getStartPosition() {
+        return startPosition;
+    }
+
+    public Repair getOpenRepair() {
+        return open;
+    }
+
+    Repair getCommittedRepair(long undo) {
+        Repair repair = committedByUndo.get(undo);
+        if (repair == null) {
+            throw new IllegalArgumentException("undo " + undo + " is not among the committed undos of the replay plan");
+        }
+        return repair;
+    }
+
+    UndoRules getRules() {
+        return rules;
+    }
+
+    /** Returns the position after which rules count as reasons, unless the repair cancels an earlier verb. */
+    long getReasonStartPosition() {
+        return reasonStartPosition;
+    }
+
+    /** Returns the earliest rewind position of the undos that the repair reverts, directly or through another. */
+    private long findRevertedStart(Repair repair) {
+        long start = Long.MAX_VALUE;
+        // Reverts form a DAG. Taking the latest first visits each undo once.
+        TreeSet<Long> pending = new TreeSet<>(repair.revertedUndos());
+        while (!pending.isEmpty()) {
+            Repair reverted = getCommittedRepair(pending.removeLast());
+            start = Math.min(start, reverted.rewindPosition());
+            pending.addAll(reverted.revertedUndos());
+        }
+        return start;
+    }
+}

@@ -1,0 +1,74 @@
+package org.mailrewind.replay;
+
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.Handling;
+import org.mailrewind.model.proto.ChangeReason;
+import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.replay.Layout.LiveFolder;
+import org.mailrewind.replay.Layout.RepairedFolder;
+
+/** A message's state on both timelines, kept while they differ. A null folder means that it is missing there. */
+final class TrackedMessage {
+    final long id;
+    final EmailId emailId;
+    boolean seen;
+
+    @Nullable
+    LiveFolder liveFolder;
+
+    FlagSet liveFlags = Flags.NONE;
+    long liveHandling;
+
+    private @Nullable RepairedFolder repairedFolder;
+    FlagSet repairedFlags = Flags.NONE;
+    long repairedHandling;
+
+    /** The last rule that affected the message since reasons began to count. */
+    @Nullable
+    ChangeReason ruleReason;
+
+    /** The open repair cancels a verb that named or created the message. */
+    boolean hasCancelledVerb;
+
+    /** The message's record in the last diff or update. */
+    @Nullable
+    ChangeRecord reportedChange;
+
+    TrackedMessage(long id, EmailId emailId) {
+        this.id = id;
+        this.emailId = emailId;
+    }
+
+    /** Returns the folder on the repaired timeline, after following the merges since the last call. */
+    @Nullable
+    RepairedFolder resolveRepairedFolder() {
+        while (repairedFolder != null && repairedFolder.mergedInto != null) {
+            if (repairedFolder.mergeIsReason) {
+                ruleReason = ChangeReason.CHANGE_REASON_FOLDER_DELETED;
+            }
+            repairedFolder = repairedFolder.mergedInto;
+        }
+        return repairedFolder;
+    }
+
+    void setRepairedFolder(@Nullable RepairedFolder folder) {
+        repairedFolder = folder;
+    }
+
+    /** Returns whether the before-image of a later record can restore everything that this object holds. */
+    boolean isRedundant(long lastUndo) {
+        RepairedFolder folder = resolveRepairedFolder();
+        if (ruleReason != null || hasCancelledVerb || reportedChange != null) {
+            return false;
+        }
+        if (liveFolder == null || folder == null) {
+            return liveFolder == null && folder == null;
+        }
+        return folder.equals(liveFolder.counterpart)
+                && Flags.areEqual(liveFlags, repairedFlags)
+                && Handling.getMarks(liveHandling, lastUndo) == Handling.getMarks(repairedHandling, lastUndo);
+    }
+}
