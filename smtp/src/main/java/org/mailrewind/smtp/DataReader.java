@@ -1,0 +1,76 @@
+package org.mailrewind.smtp;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/**
+ * Removes the dot-stuffing of DATA (RFC 5321 4.5.2) and passes on every other byte, in lines of any length.
+ *
+ * <p>Only CRLF.CRLF ends the content. A server that also accepts a bare LF or CR there lets a sender smuggle a second
+ * transaction through a relay that does not. Clients that send bare LF still double a dot after it, so a doubled dot
+ * there is unstuffed too.
+ */
+final class DataReader implements ContentReader {
+    private enum Context {
+        AFTER_CRLF,
+        AFTER_BARE_LF,
+        AFTER_CR,
+        INSIDE_LINE
+    }
+
+    private final Consumer<ByteBuffer> sink;
+    private Context context = Context.AFTER_CRLF;
+
+    DataReader(Consumer<ByteBuffer> sink) {
+        this.sink = sink;
+    }
+
+    /** Leaves at most two bytes unread: a dot at a line start, and a CR after it, until the next byte decides. */
+    @Override
+    public boolean readContent(ByteBuf input) {
+        int end = input.writerIndex();
+        int index = input.readerIndex();
+        while (index < end) {
+            boolean atLineStart = context == Context.AFTER_CRLF || context == Context.AFTER_BARE_LF;
+            if (atLineStart && input.getByte(index) == '.') {
+                emitUpTo(input, index);
+                if (index + 1 == end || (index + 2 == end && input.getByte(index + 1) == '\r')) {
+                    return false;
+                }
+                byte second = input.getByte(index + 1);
+                if (context == Context.AFTER_CRLF && second == '\r' && input.getByte(index + 2) == '\n') {
+                    input.skipBytes(3);
+                    return true;
+                }
+                // A client that is stuffing never sends ".LF", so that dot is content.
+                if (second == '.' || (context == Context.AFTER_CRLF && second != '\n')) {
+                    input.skipBytes(1);
+                }
+                index++;
+                context = Context.INSIDE_LINE;
+            }
+            index = skipLine(input, index, end);
+        }
+        emitUpTo(input, end);
+        return false;
+    }
+
+    private int skipLine(ByteBuf input, int start, int end) {
+        int lineFeed = input.indexOf(start, end, (byte) '\n');
+        if (lineFeed < 0) {
+            context = input.getByte(end - 1) == '\r' ? Context.AFTER_CR : Context.INSIDE_LINE;
+            return end;
+        }
+        boolean afterCr = lineFeed == start ? context == Context.AFTER_CR : input.getByte(lineFeed - 1) == '\r';
+        context = afterCr ? Context.AFTER_CRLF : Context.AFTER_BARE_LF;
+        return lineFeed + 1;
+    }
+
+    private void emitUpTo(ByteBuf input, int end) {
+        if (end > input.readerIndex()) {
+            sink.accept(input.nioBuffer(input.readerIndex(), end - input.readerIndex()));
+            input.readerIndex(end);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package org.mailrewind.smtp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.EmailSpool;
+import org.mailrewind.client.EmailUploader;
+import org.mailrewind.smtp.RecipientResolver.Recipient;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The envelope and the received bytes of one transaction. Not thread-safe. */
+final class MailTransaction implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MailTransaction.class);
+
+    private final ServerContext server;
+    private final PathArgument sender;
+    private final long declaredSizeBytes;
+    private final List<Recipient> recipients = new ArrayList<>();
+    private final EmailSpool spool;
+    private final MessageDigest digest = DigestUtils.getSha256Digest();
+    private int reservedHeapBytes;
+    private boolean hasDeferredRecipient;
+    private boolean chunked;
+    private @Nullable Reply refusal;
+
+    MailTransaction(ServerContext server, PathArgument sender, long declaredSizeBytes) {
+        this.server = server;
+        this.sender = sender;
+        this.declaredSizeBytes = declaredSizeBytes;
+        spool = new EmailSpool(server.options().spoolDirectory());
+        // An address has no NUL, so the sender and the content cannot be confused.
+        digest.update((sender.address() + '\0').getBytes(UTF_8));
+    }
+
+    String getSender() {
+        return sender.address();
+    }
+
+    boolean usesSmtpUtf8() {
+        return sender.parameters().containsKey("SMTPUTF8");
+    }
+
+    /** The SIZE parameter, or zero. */
+    long getDeclaredSizeBytes() {
+        return declaredSizeBytes;
+    }
+
+    void addRecipient(Recipient recipient) {
+        recipients.add(recipient);
+    }
+
+    /** One element per accepted RCPT; several may name one mailbox. */
+    List<Recipient> getRecipients() {
+        return recipients;
+    }
+
+    void recordRecipientRefusal(Reply reply) {
+        hasDeferredRecipient |= reply.code() < 500;
+    }
+
+    boolean hasDeferredRecipient() {
+        return hasDeferredRecipient;
+    }
+
+    void markChunked() {
+        chunked = true;
+    }
+
+    boolean isChunked() {
+        return chunked;
+    }
+
+    /** After a refusal, content is discarded: the client reads no reply until it has sent everything. */
+    void appendContent(ByteBuffer content) {
+        if (refusal == null) {
+            refusal = spoolContent(content);
+            if (refusal != null) {
+                close();
+            }
+        }
+    }
+
+    private @Nullable Reply spoolContent(ByteBuffer content) {
+        long sizeBytes = (long) spool.getSizeBytes() + content.remaining();
+        if (sizeBytes > server.options().maxEmailBytes()) {
+            return Reply.createSizeError(server.options().maxEmailBytes());
+        }
+        int heapBytes = (int) Math.min(sizeBytes, EmailUploader.CHUNK_SIZE_BYTES);
+        if (!server.spoolHeapBudget().tryAcquire(heapBytes - reservedHeapBytes)) {
+            return Reply.NO_SPOOL_SPACE;
+        }
+        reservedHeapBytes = heapBytes;
+        digest.update(content.duplicate());
+        try {
+            spool.append(content);
+            return null;
+        } catch (UncheckedIOException e) {
+            LOG.warn("Deferring an email: {}: {}", e.getMessage(), String.valueOf(e.getCause()));
+            return Reply.NO_SPOOL_SPACE;
+        }
+    }
+
+    /** Returns why the content was not accepted, if it was not. */
+    @Nullable
+    Reply getRefusal() {
+        return refusal;
+    }
+
+    /** Valid until {@link #close}. */
+    ByteBuffer getContent() {
+        return spool.getBytes();
+    }
+
+    /** Returns the hash of the sender and the content. Call it once. */
+    ByteString computeFingerprint() {
+        return ByteString.copyFrom(digest.digest());
+    }
+
+    /** Idempotent. */
+    @Override
+    public void close() {
+        server.spoolHeapBudget().release(reservedHeapBytes);
+        reservedHeapBytes = 0;
+        spool.close();
+    }
+}

@@ -1,0 +1,93 @@
+package org.mailrewind.smtp;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.mailrewind.client.MailboxClient;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.CheckRecipient;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.Address;
+
+/**
+ * Maps a recipient to its mailbox and checks the quota. Both are decided at RCPT and not again at delivery, so that a
+ * transaction can always be completed for every recipient that it has accepted.
+ */
+final class RecipientResolver {
+    /** The answer to one RCPT. */
+    sealed interface Resolution {}
+
+    /**
+     * An accepted recipient.
+     *
+     * @param envelopeAddress as the sender wrote it
+     * @param mailbox the case-folded address of the mailbox
+     */
+    record Recipient(String envelopeAddress, String mailbox) implements Resolution {}
+
+    record Refusal(Reply reply) implements Resolution {}
+
+    private static final Refusal UNKNOWN_RECIPIENT = new Refusal(Reply.NO_SUCH_MAILBOX);
+
+    private final MailboxClient client;
+    private final String envelopeAddress;
+    private final long sizeBytes;
+
+    private RecipientResolver(MailboxClient client, String envelopeAddress, long sizeBytes) {
+        this.client = client;
+        this.envelopeAddress = envelopeAddress;
+        this.sizeBytes = sizeBytes;
+    }
+
+    /** Tries the whole address and then the address without its {@code +tag}. The future never fails. */
+    static CompletableFuture<Resolution> resolve(ServerContext server, String envelopeAddress, long sizeBytes) {
+        RecipientResolver resolver = new RecipientResolver(server.client(), envelopeAddress, sizeBytes);
+        // RFC 5321 4.5.1 reserves "postmaster" without a domain.
+        String address = envelopeAddress.equalsIgnoreCase("postmaster")
+                ? "postmaster@" + server.options().hostName()
+                : envelopeAddress.replace("\"", "").replace("\\", "");
+        int tagStart = address.indexOf('+');
+        int domainStart = address.lastIndexOf('@');
+        return resolver.checkAddress(address, true)
+                .thenCompose(
+                        resolution -> resolution.equals(UNKNOWN_RECIPIENT) && tagStart > 0 && tagStart < domainStart
+                                ? resolver.checkAddress(
+                                        address.substring(0, tagStart) + address.substring(domainStart), true)
+                                : CompletableFuture.completedFuture(resolution));
+    }
+
+    private CompletableFuture<Resolution> checkAddress(String text, boolean mayBeAlias) {
+        String address;
+        try {
+            address = new Address(text).value();
+        } catch (IllegalArgumentException e) {
+            return CompletableFuture.completedFuture(UNKNOWN_RECIPIENT);
+        }
+        MailboxRequest request = MailboxRequest.newBuilder()
+                .setAddress(address)
+                .setCheckRecipient(CheckRecipient.newBuilder().setSizeBytes(sizeBytes))
+                .build();
+        return client.call(request)
+                .thenCompose(response -> {
+                    String mailbox = response.getAccount().getAddress();
+                    if (mailbox.equals(address)) {
+                        return CompletableFuture.<Resolution>completedFuture(new Recipient(envelopeAddress, mailbox));
+                    }
+                    return mayBeAlias
+                            ? checkAddress(mailbox, false)
+                            : CompletableFuture.<Resolution>completedFuture(UNKNOWN_RECIPIENT);
+                })
+                .exceptionally(RecipientResolver::classifyFailure);
+    }
+
+    /** Only the shard's word that the mailbox does not exist is a permanent refusal. */
+    private static Resolution classifyFailure(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        FailureCode code = cause instanceof RefusedException refusal ? refusal.getCode() : FailureCode.UNRECOGNIZED;
+        return switch (code) {
+            case FAILURE_CODE_NO_SUCH_MAILBOX -> UNKNOWN_RECIPIENT;
+            case FAILURE_CODE_OVER_QUOTA -> new Refusal(Reply.OVER_QUOTA);
+            default -> new Refusal(Reply.UNAVAILABLE);
+        };
+    }
+}

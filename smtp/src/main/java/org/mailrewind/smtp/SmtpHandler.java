@@ -1,0 +1,218 @@
+package org.mailrewind.smtp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.mailrewind.security.Connection;
+import org.mailrewind.security.Protocol;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frames one connection's input and applies flow control; {@link SmtpSession} gives the commands their meaning.
+ * Pipelined commands run one at a time, in order. Everything runs on the channel's event loop.
+ */
+final class SmtpHandler extends ChannelInboundHandlerAdapter {
+    static final int MAX_LINE_BYTES = 4096;
+    static final int MAX_SYNTAX_ERROR_COUNT = 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(SmtpHandler.class);
+
+    /** Reading continues below this bound while a command waits, so that a disconnect is noticed. */
+    private static final int MAX_BUFFERED_INPUT_BYTES = 16 * 1024;
+
+    private sealed interface State {}
+
+    private enum Phase implements State {
+        READING_COMMAND,
+        SKIPPING_LONG_LINE,
+        AWAITING_SHARD,
+        CLOSED
+    }
+
+    private record ReadingContent(ContentReader reader, Runnable onEnd) implements State {}
+
+    private final ServerContext server;
+    private final Connection connection;
+    private final Channel channel;
+    private final SmtpSession session;
+    private ByteBuf input = Unpooled.EMPTY_BUFFER;
+    private State state = Phase.READING_COMMAND;
+    private int syntaxErrorCount;
+    private boolean draining;
+
+    SmtpHandler(ServerContext server, Connection connection) {
+        this.server = server;
+        this.connection = connection;
+        channel = connection.getChannel();
+        session = new SmtpSession(server, connection, this);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        session.sendGreeting();
+        channel.flush();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
+        processInput();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        // This event can fire inside a write of processInput, which is not reentrant.
+        channel.eventLoop().execute(this::processInput);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event == Protocol.Event.DRAIN) {
+            draining = true;
+            processInput();
+        } else if (event instanceof IdleStateEvent && state != Phase.AWAITING_SHARD) {
+            closeAfter(Reply.IDLE_TIMEOUT);
+            // A client that does not read would keep the reply, and with it the connection, pending.
+            channel.close();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        state = Phase.CLOSED;
+        input.release();
+        input = Unpooled.EMPTY_BUFFER;
+        session.resetTransaction();
+    }
+
+    /** Closing without a reply is safe in every state: the sender retries. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException || cause instanceof DecoderException) {
+            LOG.debug(
+                    "Connection from {} failed: {}",
+                    connection.getClientAddress(),
+                    cause.getClass().getName());
+        } else {
+            LOG.error("Closing the connection from {}", connection.getClientAddress(), cause);
+        }
+        close();
+    }
+
+    void send(Reply reply) {
+        if (state != Phase.CLOSED) {
+            server.metrics().recordReply(reply);
+            channel.write(ByteBufUtil.writeUtf8(channel.alloc(), reply.format()));
+            if (reply.isSyntaxError() && ++syntaxErrorCount == MAX_SYNTAX_ERROR_COUNT) {
+                closeAfter(Reply.TOO_MANY_ERRORS);
+            }
+        }
+    }
+
+    void closeAfter(Reply reply) {
+        send(reply);
+        close();
+    }
+
+    /** Ignores further input, and closes the connection once the replies so far are written. */
+    void close() {
+        state = Phase.CLOSED;
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    /** Drops pipelined plaintext, which must not pass for commands sent under TLS (RFC 3207 section 6). */
+    void startTls() {
+        input.skipBytes(input.readableBytes());
+        connection.startTls(ByteBufUtil.writeUtf8(channel.alloc(), Reply.START_TLS.format()));
+    }
+
+    /** Gives the input to {@code reader} until it finishes, and then runs {@code onEnd}. */
+    void readContent(ContentReader reader, Runnable onEnd) {
+        if (state != Phase.CLOSED) {
+            state = new ReadingContent(reader, onEnd);
+        }
+    }
+
+    /** Reads no command until {@code future} completes, and then runs {@code continuation} unless closed. */
+    <T> void await(CompletableFuture<T> future, Consumer<T> continuation) {
+        state = Phase.AWAITING_SHARD;
+        future.thenAcceptAsync(
+                        result -> {
+                            if (state == Phase.AWAITING_SHARD) {
+                                state = Phase.READING_COMMAND;
+                                continuation.accept(result);
+                                processInput();
+                            }
+                        },
+                        channel.eventLoop())
+                .exceptionally(failure -> {
+                    channel.pipeline().fireExceptionCaught(failure);
+                    return null;
+                });
+    }
+
+    private void processInput() {
+        boolean progressed = true;
+        while (progressed && channel.isWritable()) {
+            progressed = switch (state) {
+                case ReadingContent content -> consumeContent(content);
+                case Phase.READING_COMMAND, Phase.SKIPPING_LONG_LINE -> consumeLine();
+                case Phase.AWAITING_SHARD, Phase.CLOSED -> false;
+            };
+        }
+        if (!input.isReadable() || state == Phase.CLOSED) {
+            input.release();
+            input = Unpooled.EMPTY_BUFFER;
+        } else if (input.refCnt() == 1) {
+            input.discardSomeReadBytes();
+        }
+        channel.config().setAutoRead(input.readableBytes() < MAX_BUFFERED_INPUT_BYTES);
+        channel.flush();
+    }
+
+    private boolean consumeContent(ReadingContent content) {
+        if (!content.reader().readContent(input)) {
+            return false;
+        }
+        state = Phase.READING_COMMAND;
+        content.onEnd().run();
+        return true;
+    }
+
+    private boolean consumeLine() {
+        if (draining) {
+            closeAfter(Reply.SHUTTING_DOWN);
+            return false;
+        }
+        int lineBytes = input.bytesBefore((byte) '\n') + 1;
+        if (lineBytes == 0) {
+            if (input.readableBytes() >= MAX_LINE_BYTES) {
+                input.skipBytes(input.readableBytes());
+                state = Phase.SKIPPING_LONG_LINE;
+            }
+            return false;
+        }
+        if (state == Phase.SKIPPING_LONG_LINE || lineBytes > MAX_LINE_BYTES) {
+            input.skipBytes(lineBytes);
+            state = Phase.READING_COMMAND;
+            send(new Reply(500, "5.5.2 A command line must not exceed " + MAX_LINE_BYTES + " bytes"));
+        } else {
+            session.executeCommand(
+                    input.readCharSequence(lineBytes, UTF_8).toString().strip());
+        }
+        return true;
+    }
+}
