@@ -3,7 +3,9 @@ package org.mailrewind.bench.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The output of {@code cluster status}. */
 public record ClusterStatus(boolean healthy, List<Node> nodes) {
@@ -21,11 +23,15 @@ public record ClusterStatus(boolean healthy, List<Node> nodes) {
             return json.required("pid").asLong();
         }
 
+        public String getRpcAddress() {
+            return json.required("rpc_address").asText();
+        }
+
         public Path getDataDirectory() {
             return Path.of(json.required("data_directory").asText());
         }
 
-        /** Returns the address of a listener: {@code imap}, {@code smtp}, {@code lmtp} or {@code rpc}. */
+        /** Returns the address of a listener: {@code imap}, {@code smtp} or {@code lmtp}. */
         public InetSocketAddress getAddress(String protocol) {
             return new InetSocketAddress(
                     json.required("host").asText(),
@@ -45,6 +51,16 @@ public record ClusterStatus(boolean healthy, List<Node> nodes) {
 
     public List<Node> getStorageNodes() {
         return listRole("storage");
+    }
+
+    /** Returns the cores of the machines that run storage nodes. Nodes on one host share its cores. */
+    public int countStorageCores() {
+        Map<String, Integer> coresByHost = new HashMap<>();
+        for (Node node : getStorageNodes()) {
+            coresByHost.put(
+                    node.json().path("host").asText(), node.json().path("cores").asInt());
+        }
+        return coresByHost.values().stream().mapToInt(Integer::intValue).sum();
     }
 
     public Node getNode(String name) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Runs {@code bin/mailrewind} commands against one cluster. Thread-safe. */
 public final class CommandLineClient {
@@ -100,6 +101,17 @@ public final class CommandLineClient {
                             + result.stderr().strip() + " " + result.stdout().strip());
         }
         return JSON.readTree(result.stdout());
+    }
+
+    /** Like {@link #run}, with a last argument that names a temporary file holding {@code content}. */
+    public JsonNode runWithFile(CharSequence content, String... arguments) throws IOException {
+        Path file = Files.writeString(Files.createTempFile("mailrewind-", ".input"), content);
+        try {
+            return run(Stream.concat(Stream.of(arguments), Stream.of(file.toString()))
+                    .toArray(String[]::new));
+        } finally {
+            Files.delete(file);
+        }
     }
 
     /** Runs {@code cluster status}. */

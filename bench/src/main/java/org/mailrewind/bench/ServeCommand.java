@@ -1,0 +1,117 @@
+package org.mailrewind.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.mailrewind.bench.incident.EmailGenerator;
+import org.mailrewind.bench.incident.Incident;
+import org.mailrewind.bench.load.Verifier;
+import org.mailrewind.bench.report.LatencySummary;
+import org.mailrewind.bench.report.Verification;
+import org.mailrewind.bench.serve.IdleBenchmark;
+import org.mailrewind.bench.serve.ThroughputBenchmark;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code bench serve}. */
+@Command(
+        name = "serve",
+        sortOptions = false,
+        description = "Measure ordinary service: LMTP deliveries, mixed IMAP commands, or memory per idle connection.")
+final class ServeCommand extends ServerCommand {
+    enum Workload {
+        LMTP,
+        IMAP,
+        IDLE
+    }
+
+    @Parameters(paramLabel = "WORKLOAD", description = "lmtp, imap or idle.")
+    private Workload workload = Workload.LMTP;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "N",
+            description = "Seed of the mail and addresses (default: ${DEFAULT-VALUE}).")
+    private long seed = 1;
+
+    @Option(names = "--mailboxes", paramLabel = "N", description = "Mailboxes (default: ${DEFAULT-VALUE}).")
+    private int mailboxCount = 256;
+
+    @Option(names = "--connections", paramLabel = "N", description = "Client connections (default: ${DEFAULT-VALUE}).")
+    private int connectionCount = 128;
+
+    @Option(
+            names = "--message-bytes",
+            paramLabel = "N",
+            description = "Mean size of an email (default: ${DEFAULT-VALUE}).")
+    private int messageBytes = 4096;
+
+    @Option(
+            names = "--messages",
+            paramLabel = "N",
+            description = "imap: messages per mailbox at the start (default: ${DEFAULT-VALUE}).")
+    private int messageCount = 300;
+
+    @Option(
+            names = "--warmup-seconds",
+            paramLabel = "N",
+            description = "Load before the measurement (default: ${DEFAULT-VALUE}).")
+    private int warmupSeconds = 15;
+
+    @Option(
+            names = "--seconds",
+            paramLabel = "N",
+            description = "Length of the measurement (default: ${DEFAULT-VALUE}).")
+    private int seconds = 20;
+
+    @Option(
+            names = "--server-pid",
+            paramLabel = "PID",
+            description = "idle: measure this process and its descendants (default: the local cluster's front-ends).")
+    private List<Long> serverPids = new ArrayList<>();
+
+    @Override
+    Incident buildIncident() {
+        checkUsage(
+                mailboxCount > 0 && connectionCount > 0 && seconds > 0,
+                "--mailboxes, --connections and --seconds must be positive");
+        checkUsage(
+                seed >= 0 && messageCount >= 0 && warmupSeconds >= 0,
+                "--seed, --messages and --warmup-seconds cannot be negative");
+        checkUsage(
+                messageBytes > EmailGenerator.MEAN_HEADER_BYTES,
+                "--message-bytes must exceed the header's " + EmailGenerator.MEAN_HEADER_BYTES + " bytes");
+        return new Incident(seed, 0, mailboxCount, messageBytes - EmailGenerator.MEAN_HEADER_BYTES, false);
+    }
+
+    @Override
+    int measure(Incident incident, Server server) throws IOException {
+        if (workload == Workload.IDLE) {
+            List<Long> pids = serverPids.isEmpty() ? server.frontendPids() : serverPids;
+            checkUsage(!pids.isEmpty(), "The idle workload needs --server-pid");
+            IdleBenchmark.Result result =
+                    new IdleBenchmark(server.service(), incident, pids).measure(connectionCount, getProgress());
+            printResult(result, result.describe());
+            return 0;
+        }
+        ThroughputBenchmark benchmark = new ThroughputBenchmark(
+                server.service(),
+                new EmailGenerator(incident),
+                server.mailboxes(),
+                connectionCount,
+                Duration.ofSeconds(warmupSeconds),
+                Duration.ofSeconds(seconds));
+        LatencySummary summary = workload == Workload.LMTP
+                ? benchmark.measureDeliveries()
+                : benchmark.measureImap(messageCount, getProgress());
+        Verification verification =
+                new Verifier(server.service(), incident, connectionCount).verify(server.mailboxes(), getProgress());
+        printResult(
+                Map.of("service", summary, "verification", verification),
+                "Served    " + summary.describe() + "\nVerified  " + verification.describe());
+        return verification.wrongMailboxes() == 0 ? 0 : 1;
+    }
+}

@@ -1,0 +1,122 @@
+package org.mailrewind.bench.incident;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.SplittableRandom;
+
+/**
+ * Generates an incident's emails by copying from pools. The same arguments give the same bytes, so a retry
+ * is a true duplicate and a fetched email can be compared. Thread-safe.
+ *
+ * <p>A header has at least 2 KB, of which about 500 bytes are fresh random signatures that do not compress. Body sizes
+ * are log-normal. A body over 8 KB is 30% text and 70% a base64 attachment of random bytes.
+ */
+public final class EmailGenerator {
+    public static final int MEAN_HEADER_BYTES = 2250;
+
+    private static final int LINE_CHARACTERS = 76;
+    private static final int LINE_BYTES = LINE_CHARACTERS + 2;
+    private static final int POOL_LINES = 100_000;
+    private static final int MAX_TEXT_ONLY_BYTES = 8192;
+    private static final int MAX_UNIQUE_FIELD_BYTES = 1600;
+    private static final int MIN_HEADER_BYTES = 2048;
+    private static final double BODY_SIZE_SIGMA = 0.8;
+    private static final byte[] BASE64_DIGITS =
+            "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/".getBytes(US_ASCII);
+
+    private final Incident incident;
+    private final HeaderTemplates templates;
+    private final byte[] textLines;
+    private final byte[] attachmentLines;
+
+    public EmailGenerator(Incident incident) {
+        this.incident = incident;
+        SplittableRandom random = new SplittableRandom(incident.seed());
+        Vocabulary words = new Vocabulary(random);
+        templates = new HeaderTemplates(random, words);
+
+        StringBuilder text = new StringBuilder();
+        for (int line = 0; line < POOL_LINES; line++) {
+            while (text.length() < line * LINE_BYTES + LINE_CHARACTERS) {
+                text.append(words.sample(random)).append(' ');
+            }
+            text.setLength(line * LINE_BYTES + LINE_CHARACTERS - 1);
+            text.append(".\r\n");
+        }
+        textLines = text.toString().getBytes(US_ASCII);
+        byte[] attachment = new byte[(POOL_LINES + 1) * LINE_CHARACTERS / 4 * 3];
+        random.nextBytes(attachment);
+        attachmentLines = Base64.getMimeEncoder().encode(attachment);
+    }
+
+    public Incident getIncident() {
+        return incident;
+    }
+
+    public Email generate(int mailboxIndex, int emailIndex, MailKind kind) {
+        SplittableRandom random = incident.newRandom(mailboxIndex, emailIndex);
+        HeaderTemplates.Template template = templates.sample(kind, random);
+        String recipient = incident.getAddress(mailboxIndex);
+        double sizeFactor = Math.exp(random.nextGaussian(-BODY_SIZE_SIGMA * BODY_SIZE_SIGMA / 2, BODY_SIZE_SIGMA));
+        int lineCount = Math.clamp(Math.round(incident.meanBodyBytes() * sizeFactor / LINE_BYTES), 1, POOL_LINES);
+        ByteBuffer content = ByteBuffer.allocate(template.traceFields().length
+                + template.contentFields().length
+                + MAX_UNIQUE_FIELD_BYTES
+                + lineCount * LINE_BYTES);
+
+        content.put(template.traceFields());
+        putRandomLine(content, "\tbh=", 44, ";\r\n", random);
+        putRandomLine(content, "\tb=", 64, "\r\n", random);
+        for (int line = 0; line < 4; line++) {
+            putRandomLine(content, "\t ", 70, "\r\n", random);
+        }
+        content.put(template.contentFields());
+        putText(content, "To: <" + recipient + ">\r\n" + Email.INDEX_FIELD + ": " + emailIndex + "\r\n");
+        putRandomLine(content, "Message-ID: <", 30, "@mailer.example>\r\n", random);
+        putRandomLine(content, "X-Message-Info: ", 40, "\r\n", random);
+        while (content.position() < MIN_HEADER_BYTES) {
+            putRandomLine(content, "\t", 60, "\r\n", random);
+        }
+        putBody(content, kind, lineCount, random);
+        return new Email(template.sender(), recipient, emailIndex, content.flip());
+    }
+
+    private void putBody(ByteBuffer content, MailKind kind, int lineCount, SplittableRandom random) {
+        boolean hasAttachment = lineCount * LINE_BYTES > MAX_TEXT_ONLY_BYTES;
+        int textLineCount = hasAttachment ? lineCount * 3 / 10 : lineCount;
+        if (hasAttachment) {
+            putText(content, "Content-Type: multipart/mixed; boundary=\"=_part\"\r\n\r\n--=_part\r\n");
+        }
+        putText(content, "Content-Type: text/plain; charset=us-ascii\r\n\r\n");
+        putLines(content, textLines, textLineCount, random);
+        if (kind == MailKind.MISFILED) {
+            putText(content, "Please find your invoice attached.\r\n");
+        }
+        if (hasAttachment) {
+            putText(content, "--=_part\r\nContent-Type: application/pdf\r\nContent-Transfer-Encoding: base64\r\n\r\n");
+            putLines(content, attachmentLines, lineCount - textLineCount, random);
+            putText(content, "--=_part--\r\n");
+        }
+    }
+
+    private static void putLines(ByteBuffer content, byte[] pool, int lineCount, SplittableRandom random) {
+        content.put(pool, random.nextInt(POOL_LINES - lineCount + 1) * LINE_BYTES, lineCount * LINE_BYTES);
+    }
+
+    private static void putRandomLine(
+            ByteBuffer content, String prefix, int digitCount, String suffix, SplittableRandom random) {
+        putText(content, prefix);
+        long bits = 0;
+        for (int digit = 0; digit < digitCount; digit++) {
+            bits = digit % 10 == 0 ? random.nextLong() : bits >>> 6;
+            content.put(BASE64_DIGITS[(int) bits & 63]);
+        }
+        putText(content, suffix);
+    }
+
+    private static void putText(ByteBuffer content, String text) {
+        content.put(text.getBytes(US_ASCII));
+    }
+}

@@ -1,0 +1,182 @@
+package org.mailrewind.bench.load;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.mailrewind.bench.expected.ClientView;
+import org.mailrewind.bench.expected.ClientView.Entry;
+import org.mailrewind.bench.expected.ExpectedMailbox;
+import org.mailrewind.bench.expected.MailboxRecord;
+import org.mailrewind.bench.expected.MessageState;
+import org.mailrewind.bench.incident.EmailGenerator;
+import org.mailrewind.bench.incident.Flag;
+import org.mailrewind.bench.incident.Folder;
+import org.mailrewind.bench.session.MailboxSession;
+import org.mailrewind.bench.session.MailboxSession.BodyResult;
+import org.mailrewind.bench.session.MailboxSession.Listed;
+
+/**
+ * A person at one mail client: lists new mail, reads, flags, moves and deletes it, and looks into Junk. Every
+ * acknowledged verb goes into the mailbox's record. Not thread-safe, but several users may share a mailbox.
+ */
+final class User {
+    private static final int LISTING_PAGE_UIDS = 100;
+
+    private final MailboxRecord mailbox;
+    private final ExpectedMailbox expected;
+    private final ClientView view;
+    private final MailboxSession session;
+    private final EmailGenerator emails;
+    private final RandomGenerator random;
+    private long verbCount;
+
+    User(MailboxRecord mailbox, MailboxSession session, EmailGenerator emails, RandomGenerator random) {
+        this.mailbox = mailbox;
+        this.expected = mailbox.expected();
+        this.view = mailbox.view();
+        this.session = session;
+        this.emails = emails;
+        this.random = random;
+    }
+
+    /** Returns the number of verbs that this user's actions have logged. */
+    long getVerbCount() {
+        return verbCount;
+    }
+
+    /** Does what a client does without its user: asks for news, which logs no verb. */
+    void poll() throws IOException {
+        session.poll(random.nextInt(4) == 0 ? Folder.JUNK : Folder.INBOX);
+    }
+
+    /** Performs one action, which is a few commands. Returns false if there was nothing to act on. */
+    boolean act() throws IOException {
+        long previousVerbCount = verbCount;
+        int percentile = random.nextInt(100);
+        Entry entry = percentile < 84 ? view.claimRecent(random) : null;
+        if (entry != null) {
+            actOn(entry);
+        } else if (view.tryClaimListing()) {
+            if (percentile >= 97) {
+                visitJunk();
+            } else {
+                listNewMail(percentile >= 94 ? Folder.ARCHIVE : Folder.INBOX);
+            }
+            view.releaseListing();
+        }
+        return verbCount > previousVerbCount;
+    }
+
+    private void actOn(Entry entry) throws IOException {
+        MessageState state = expected.getState(entry.index());
+        int percentile = random.nextInt(100);
+        if (percentile < (state.bodyShown() ? 10 : 70)) {
+            read(entry);
+        } else if (random.nextInt(100) < 70) {
+            changeFlag(entry, state);
+        } else if (entry.folder() == Folder.INBOX && random.nextBoolean()) {
+            move(entry, Folder.ARCHIVE);
+        } else if (random.nextBoolean()) {
+            move(entry, Folder.TRASH);
+        } else {
+            delete(entry.folder(), List.of(entry));
+        }
+    }
+
+    private void listNewMail(Folder folder) throws IOException {
+        int firstUid = view.getNextUid(folder);
+        boolean showedNewMail = false;
+        for (Listed listed : session.list(folder, firstUid, firstUid + LISTING_PAGE_UIDS - 1)) {
+            view.setNextUid(folder, Math.max(view.getNextUid(folder), listed.uid() + 1));
+            int index = listed.index() >= 0 ? listed.index() : expected.findEmailId(listed.emailId());
+            // Fetching a listed message again changes no timeline, and another session may have claimed it.
+            if (!listed.notice() && index >= 0 && !view.isListed(index)) {
+                expected.observeEmailId(index, listed.emailId());
+                recordFetch(index, folder, false);
+                view.add(new Entry(index, folder, listed.uid()));
+                showedNewMail = true;
+            }
+        }
+        verbCount += showedNewMail ? 1 : 0;
+    }
+
+    private void visitJunk() throws IOException {
+        listNewMail(Folder.JUNK);
+        int percentile = random.nextInt(100);
+        if (percentile < 40) {
+            for (Entry entry : view.claimJunk(1)) {
+                if (percentile < 25) {
+                    read(entry);
+                } else {
+                    move(entry, Folder.INBOX);
+                }
+            }
+        }
+        if (random.nextInt(100) < 25) {
+            List<Entry> junk = view.claimJunk(LISTING_PAGE_UIDS);
+            if (!junk.isEmpty()) {
+                delete(Folder.JUNK, junk);
+                junk.forEach(entry -> view.markUnlisted(entry.index()));
+            }
+        }
+    }
+
+    private void read(Entry entry) throws IOException {
+        int index = entry.index();
+        BodyResult result = session.readBody(
+                entry.folder(),
+                entry.uid(),
+                () -> emails.generate(mailbox.index(), index, expected.getKind(index))
+                        .content());
+        if (result == BodyResult.MISSING) {
+            // A cutover has moved it. The next verification finds it again.
+            return;
+        } else if (result == BodyResult.DAMAGED) {
+            expected.reportViolation("message " + index + " does not end with the bytes that were delivered");
+        }
+        verbCount += expected.getState(index).bodyShown() ? 0 : 1;
+        recordFetch(index, entry.folder(), true);
+        storeFlag(entry, Flag.SEEN, true);
+    }
+
+    private void recordFetch(int index, Folder folder, boolean body) {
+        if (!expected.narrow(index, placement -> placement.folder() == folder)) {
+            expected.reportViolation("a fetch in " + folder + " returned " + expected.describe(index));
+        }
+        expected.apply(index, state -> state.fetch(body));
+    }
+
+    private void changeFlag(Entry entry, MessageState state) throws IOException {
+        Flag flag = switch (random.nextInt(4)) {
+            case 0 -> Flag.SEEN;
+            case 1 -> Flag.ANSWERED;
+            default -> Flag.FLAGGED;
+        };
+        storeFlag(entry, flag, flag == Flag.ANSWERED || (state.getLive().flags() & flag.getBit()) == 0);
+    }
+
+    private void storeFlag(Entry entry, Flag flag, boolean add) throws IOException {
+        session.storeFlag(entry.folder(), new int[] {entry.uid()}, flag, add);
+        expected.apply(entry.index(), state -> add ? state.addFlag(entry.folder(), flag) : state.removeFlag(flag));
+        verbCount++;
+        view.add(entry);
+    }
+
+    private void move(Entry entry, Folder destination) throws IOException {
+        int uid = session.move(entry.folder(), entry.uid(), destination);
+        expected.apply(entry.index(), state -> state.move(entry.folder(), destination));
+        verbCount++;
+        if (uid != 0) {
+            view.add(new Entry(entry.index(), destination, uid));
+        }
+    }
+
+    private void delete(Folder folder, List<Entry> entries) throws IOException {
+        int[] uids = entries.stream().mapToInt(Entry::uid).toArray();
+        session.storeFlag(folder, uids, Flag.DELETED, true);
+        entries.forEach(entry -> expected.apply(entry.index(), state -> state.addFlag(folder, Flag.DELETED)));
+        session.expunge(folder, uids);
+        entries.forEach(entry -> expected.apply(entry.index(), MessageState::expunge));
+        verbCount += 2;
+    }
+}

@@ -1,0 +1,2 @@
+/** Latency measurements, and results that can be merged across load processes. */
+package org.mailrewind.bench.report;

@@ -1,0 +1,68 @@
+package org.mailrewind.bench.serve;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.mailrewind.bench.expected.MailboxRecord;
+import org.mailrewind.bench.incident.EmailGenerator;
+import org.mailrewind.bench.incident.MailKind;
+import org.mailrewind.bench.load.Client;
+import org.mailrewind.bench.load.HistoryPlayer;
+import org.mailrewind.bench.load.Workers;
+import org.mailrewind.bench.report.Interval;
+import org.mailrewind.bench.report.LatencyRecorder;
+import org.mailrewind.bench.report.LatencySummary;
+import org.mailrewind.bench.report.Progress;
+import org.mailrewind.bench.session.MailService;
+
+/** Closed-loop load: each connection sends its next command as soon as the previous one is answered. */
+public record ThroughputBenchmark(
+        MailService service,
+        EmailGenerator emails,
+        List<MailboxRecord> mailboxes,
+        int connectionCount,
+        Duration warmup,
+        Duration length) {
+    /** Delivers to uniformly chosen mailboxes. */
+    public LatencySummary measureDeliveries() throws IOException {
+        return measure(_ -> random -> mailboxes.get(random.nextInt(mailboxes.size())), Client.Delivery::new);
+    }
+
+    /** Gives each connection its own mailbox, as far as there are enough, filled with {@code messageCount} emails. */
+    public LatencySummary measureImap(int messageCount, Progress progress) throws IOException {
+        List<MailboxRecord> used = mailboxes.subList(0, Math.min(connectionCount, mailboxes.size()));
+        HistoryPlayer player = new HistoryPlayer(service, emails, connectionCount);
+        player.measure(
+                (long) messageCount * used.size(),
+                progress,
+                () -> player.deliverBulk(used, messageCount, MailKind.PERSONAL));
+        return measure(
+                connectionIndex -> _ -> used.get(connectionIndex % used.size()),
+                (context, random) -> new Client.Imap(context, random, 0));
+    }
+
+    private LatencySummary measure(
+            IntFunction<Function<SplittableRandom, MailboxRecord>> mailboxChoices,
+            BiFunction<Client.Context, SplittableRandom, Client> clientFactory)
+            throws IOException {
+        LatencyRecorder recorder = LatencyRecorder.create();
+        long startMillis = System.currentTimeMillis() + warmup.toMillis();
+        long endMillis = startMillis + length.toMillis();
+        Workers.runAll(connectionCount, index -> {
+            Client.Context context = new Client.Context(service, emails, mailboxChoices.apply(index), recorder);
+            try (Client client =
+                    clientFactory.apply(context, emails.getIncident().newRandom(-1, index))) {
+                while (System.currentTimeMillis() < endMillis) {
+                    client.runAction(System.nanoTime());
+                }
+            }
+        });
+        return Interval.sum(
+                        recorder.getIntervals().subMap(startMillis, endMillis).values())
+                .summarize(length.toMillis() / 1000.0);
+    }
+}

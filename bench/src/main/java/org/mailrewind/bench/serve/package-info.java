@@ -1,0 +1,2 @@
+/** Benchmarks of ordinary service, which work against any IMAP and LMTP server. */
+package org.mailrewind.bench.serve;

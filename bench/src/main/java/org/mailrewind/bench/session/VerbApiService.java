@@ -1,0 +1,53 @@
+package org.mailrewind.bench.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.mailrewind.bench.cluster.ClusterStatus;
+import org.mailrewind.client.ShardClient;
+import org.mailrewind.client.ShardMapPoller;
+import org.mailrewind.rpc.NettyTransport;
+import org.mailrewind.rpc.NodeAddress;
+
+/** Reaches the shards directly, as a front-end does, over RPC without TLS. */
+public final class VerbApiService implements MailService {
+    private final NettyTransport transport;
+    private final ShardClient client;
+    private final ShardMapPoller poller;
+
+    /** Starts connecting. Until a shard map has arrived, requests are retried like any temporary failure. */
+    public VerbApiService(ClusterStatus status, Path secretFile) throws IOException {
+        byte[] secret = Files.readString(secretFile).strip().getBytes(UTF_8);
+        List<NodeAddress> seeds = status.getStorageNodes().stream()
+                .map(node -> NodeAddress.parse(node.getRpcAddress()))
+                .toList();
+        // A composite without members records nothing.
+        MeterRegistry registry = new CompositeMeterRegistry();
+        int ioThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, seeds.size());
+        transport = new NettyTransport(secret, null, ioThreadCount, registry);
+        client = new ShardClient(transport.client(), registry);
+        poller = new ShardMapPoller(transport.client(), seeds, client::updateShardMap);
+    }
+
+    @Override
+    public MailboxSession openMailbox(String address, CommandRunner runner) {
+        return new VerbApiSession(client, address, runner);
+    }
+
+    @Override
+    public DeliverySession openDelivery(CommandRunner runner) {
+        return new VerbApiSession(client, "", runner);
+    }
+
+    @Override
+    public void close() {
+        poller.close();
+        client.close();
+        transport.close();
+    }
+}

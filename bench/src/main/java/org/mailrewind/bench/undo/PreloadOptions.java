@@ -1,0 +1,34 @@
+package org.mailrewind.bench.undo;
+
+import picocli.CommandLine.Option;
+
+/** The options that make mailboxes larger than the incident alone would. */
+public final class PreloadOptions {
+    @Option(
+            names = "--preexisting-messages",
+            paramLabel = "N",
+            description = "Messages in every mailbox before the window (default: 0).")
+    int preexistingMessageCount;
+
+    @Option(
+            names = "--large-mailbox-messages",
+            paramLabel = "N",
+            description = "Additional messages in one mailbox, including its changes (default: 0).")
+    int largeMailboxMessageCount;
+
+    @Option(
+            names = "--large-mailbox-changes",
+            paramLabel = "N",
+            description = "How many of those are misfiled in the window (default: 0).")
+    int largeMailboxChangeCount;
+
+    /** Throws {@link IllegalArgumentException} for an option that is out of range. */
+    public void validate() {
+        if (preexistingMessageCount < 0) {
+            throw new IllegalArgumentException("--preexisting-messages cannot be negative");
+        }
+        if (largeMailboxChangeCount < 0 || largeMailboxChangeCount > largeMailboxMessageCount) {
+            throw new IllegalArgumentException("--large-mailbox-changes must be from 0 to --large-mailbox-messages");
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package org.mailrewind.bench.expected;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.bench.incident.Filter;
+import org.mailrewind.bench.incident.Flag;
+import org.mailrewind.bench.incident.Folder;
+import org.mailrewind.bench.incident.MailKind;
+
+class ExpectedMailboxTest {
+    private final ExpectedMailbox mailbox = new ExpectedMailbox(Filter.FAULTY);
+    private final int index = mailbox.addMessage(MailKind.MISFILED);
+
+    @ParameterizedTest
+    @CsvSource({"NONE, 0, true", "INBOX, 1, true", "INBOX, 0, false", "INBOX, 9, false", "JUNK, 1, false"})
+    void deletionDuringAnUndoMayPrecedeOrFollowTheCutover(Folder folder, int flags, boolean legal) {
+        mailbox.apply(index, state -> state.fetch(true).addFlag(Folder.JUNK, Flag.SEEN));
+        mailbox.openUndo();
+        mailbox.apply(index, state -> state.addFlag(Folder.JUNK, Flag.DELETED));
+        mailbox.apply(index, MessageState::expunge);
+        mailbox.finishUndo();
+        assertThat(mailbox.narrow(index, placement -> placement.matches(folder, flags)))
+                .isEqualTo(legal);
+    }
+
+    @Test
+    void theOldTimelineIsIllegalOnceTheNewOneWasSeen() {
+        mailbox.openUndo();
+        assertThat(mailbox.narrow(index, placement -> placement.folder() == Folder.JUNK))
+                .isTrue();
+        assertThat(mailbox.narrow(index, placement -> placement.folder() == Folder.INBOX))
+                .isTrue();
+        assertThat(mailbox.narrow(index, placement -> placement.folder() == Folder.JUNK))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true", "2, false"})
+    void aChangedMailboxHasExactlyOneNotice(int noticeCount, boolean legal) {
+        mailbox.openUndo();
+        mailbox.finishUndo();
+        mailbox.observeNoticeCount(noticeCount);
+        assertThat(mailbox.getViolation() == null).isEqualTo(legal);
+    }
+
+    @Test
+    void aChangedEmailIdIsAViolation() {
+        mailbox.observeEmailId(index, 7);
+        mailbox.observeEmailId(index, 0);
+        assertThat(mailbox.getViolation()).isNull();
+        mailbox.observeEmailId(index, 8);
+        assertThat(mailbox.getViolation()).contains("EMAILID");
+    }
+}
