@@ -53,7 +53,7 @@ final class ServeCommand extends ServerCommand {
             names = "--messages",
             paramLabel = "N",
             description = "imap: messages per mailbox at the start (default: ${DEFAULT-VALUE}).")
-    private int messageCount = 300;
+    private int messageCount = 500;
 
     @Option(
             names = "--warmup-seconds",

@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.bench.incident.Filter;
+import org.mailrewind.bench.incident.Folder;
 import org.mailrewind.bench.incident.MailKind;
 
 /**
@@ -58,6 +59,12 @@ public final class ExpectedMailbox implements Serializable {
 
     public synchronized int getMessageCount() {
         return states.size();
+    }
+
+    public synchronized long countMessages(Folder folder) {
+        return states.intStream()
+                .filter(bits -> MessageState.unpack(bits).getLive().folder() == folder)
+                .count();
     }
 
     public synchronized MailKind getKind(int index) {

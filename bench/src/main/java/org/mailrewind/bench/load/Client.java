@@ -88,6 +88,8 @@ public abstract sealed class Client implements Closeable {
         @Override
         void act() throws IOException {
             long previousCount = runner.getCommandCount();
+            // Other connections deliver, and a cutover restores mail, so any folder may have news.
+            Folder.EXISTING.forEach(user::announceMail);
             if (random.nextInt(4) == 0) {
                 user.poll();
             } else if (!user.act() && runner.getCommandCount() == previousCount) {

@@ -145,6 +145,7 @@ public final class HistoryPlayer {
                 while (verbs < targetVerbs) {
                     if (deliveries * VERBS_PER_DELIVERY <= verbs || idleActionCount == MAX_IDLE_ACTIONS) {
                         deliver(
+                                user,
                                 Math.clamp(maxDeliveries - deliveries, 1, random.nextInt(MAX_DELIVERY_BURST) + 1),
                                 random);
                         idleActionCount = 0;
@@ -157,9 +158,11 @@ public final class HistoryPlayer {
             }
         }
 
-        private void deliver(int count, SplittableRandom random) throws IOException {
+        private void deliver(User user, int count, SplittableRandom random) throws IOException {
             for (int index = 0; index < count; index++) {
-                sender.deliver(mailbox, MailKind.sample(random));
+                int emailIndex = sender.deliver(mailbox, MailKind.sample(random));
+                user.announceMail(
+                        mailbox.expected().getState(emailIndex).getLive().folder());
             }
             deliveries += count;
             deliveryCount.add(count);

@@ -9,9 +9,11 @@ import org.mailrewind.bench.session.DeliverySession;
 
 /** A sending mail server with one connection. Every delivery goes into the mailbox's record. Not thread-safe. */
 record Sender(DeliverySession session, EmailGenerator emails) implements Closeable {
-    void deliver(MailboxRecord mailbox, MailKind kind) throws IOException {
+    /** Returns the email's index. */
+    int deliver(MailboxRecord mailbox, MailKind kind) throws IOException {
         int index = mailbox.expected().addMessage(kind);
         mailbox.expected().observeEmailId(index, session.deliver(emails.generate(mailbox.index(), index, kind)));
+        return index;
     }
 
     @Override

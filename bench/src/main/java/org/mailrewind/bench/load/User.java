@@ -1,7 +1,9 @@
 package org.mailrewind.bench.load;
 
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.mailrewind.bench.expected.ClientView;
 import org.mailrewind.bench.expected.ClientView.Entry;
@@ -28,6 +30,10 @@ final class User {
     private final MailboxSession session;
     private final EmailGenerator emails;
     private final RandomGenerator random;
+
+    /** The folders in which a listing would find nothing new. */
+    private final Set<Folder> listedFolders = EnumSet.noneOf(Folder.class);
+
     private long verbCount;
 
     User(MailboxRecord mailbox, MailboxSession session, EmailGenerator emails, RandomGenerator random) {
@@ -42,6 +48,11 @@ final class User {
     /** Returns the number of verbs that this user's actions have logged. */
     long getVerbCount() {
         return verbCount;
+    }
+
+    /** Tells the user that the folder may have new mail. Each folder is otherwise listed once. */
+    void announceMail(Folder folder) {
+        listedFolders.remove(folder);
     }
 
     /** Does what a client does without its user: asks for news, which logs no verb. */
@@ -84,6 +95,9 @@ final class User {
     }
 
     private void listNewMail(Folder folder) throws IOException {
+        if (!listedFolders.add(folder)) {
+            return;
+        }
         int firstUid = view.getNextUid(folder);
         boolean showedNewMail = false;
         for (Listed listed : session.list(folder, firstUid, firstUid + LISTING_PAGE_UIDS - 1)) {
@@ -98,6 +112,9 @@ final class User {
             }
         }
         verbCount += showedNewMail ? 1 : 0;
+        if (view.getNextUid(folder) == firstUid + LISTING_PAGE_UIDS) {
+            announceMail(folder);
+        }
     }
 
     private void visitJunk() throws IOException {

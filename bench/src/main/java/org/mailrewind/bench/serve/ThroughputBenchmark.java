@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.mailrewind.bench.expected.MailboxRecord;
 import org.mailrewind.bench.incident.EmailGenerator;
+import org.mailrewind.bench.incident.Folder;
 import org.mailrewind.bench.incident.MailKind;
 import org.mailrewind.bench.load.Client;
 import org.mailrewind.bench.load.HistoryPlayer;
@@ -40,9 +41,19 @@ public record ThroughputBenchmark(
                 (long) messageCount * used.size(),
                 progress,
                 () -> player.deliverBulk(used, messageCount, MailKind.PERSONAL));
-        return measure(
+        LatencySummary summary = measure(
                 connectionIndex -> _ -> used.get(connectionIndex % used.size()),
                 (context, random) -> new Client.Imap(context, random, 0));
+        // With nothing left to act on, users only poll, which would inflate the result.
+        long remainingCount = used.stream()
+                .mapToLong(mailbox -> mailbox.expected().countMessages(Folder.INBOX)
+                        + mailbox.expected().countMessages(Folder.ARCHIVE))
+                .sum();
+        if (remainingCount < used.size()) {
+            throw new IOException(
+                    "The users deleted all their mail before the end. Raise --messages above " + messageCount + ".");
+        }
+        return summary;
     }
 
     private LatencySummary measure(
