@@ -1,0 +1,146 @@
+package org.mailrewind.raft.jraft;
+
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.proto.CheckpointManifest;
+import org.mailrewind.raft.wal.DurableFiles;
+
+/**
+ * A checkpoint directory: the state machine's files under a prefix, and a manifest with their checksums. The library
+ * moves these directories into place, and when downloading one it skips the files whose checksums it already has.
+ */
+record Checkpoint(Path directory) {
+    private static final String MANIFEST = "manifest";
+    private static final String FILE_PREFIX = "state.";
+    private static final int READ_BUFFER_BYTES = 256 << 10;
+
+    /** The checkpoint differs from what was written. */
+    static final class DamagedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        DamagedException(String message, @Nullable Throwable cause) {
+            super(message, cause);
+        }
+    }
+
+    /**
+     * Moves the files of {@code staging} into {@code writer}'s directory, syncs them and describes them. Files shared
+     * with {@code previous} through hard links are not read again.
+     */
+    static void assemble(Path staging, SnapshotWriter writer, long commandIndex, Optional<Checkpoint> previous)
+            throws IOException {
+        Checkpoint checkpoint = new Checkpoint(Path.of(writer.getPath()));
+        Map<String, CheckpointManifest.File> knownFiles =
+                previous.map(Checkpoint::listFilesIfIntact).orElse(Map.of());
+        CheckpointManifest.Builder manifest = CheckpointManifest.newBuilder()
+                .setCommandIndex(commandIndex)
+                .setRaftMetadata(writer.getCurrentMeta().toByteString());
+        try (Stream<Path> sources = Files.list(staging)) {
+            for (Path source : sources.sorted().toList()) {
+                String name = source.getFileName().toString();
+                Path target = Files.move(source, checkpoint.resolveFile(name));
+                CheckpointManifest.File file = knownFiles.get(name);
+                if (file == null || !previous.orElseThrow().holdsSameFile(name, target)) {
+                    DurableFiles.sync(target);
+                    file = describeFile(name, target);
+                }
+                manifest.addFiles(file);
+                String checksum = file.getSize() + ":" + Integer.toHexString(file.getCrc32C());
+                writer.addFile(
+                        FILE_PREFIX + name,
+                        LocalFileMeta.newBuilder().setChecksum(checksum).build());
+            }
+        }
+        checkpoint.writeManifest(manifest.build());
+        writer.addFile(MANIFEST);
+        Files.delete(staging);
+    }
+
+    private Path resolveFile(String name) {
+        return directory.resolve(FILE_PREFIX + name);
+    }
+
+    private boolean holdsSameFile(String name, Path other) throws IOException {
+        return Files.exists(resolveFile(name)) && Files.isSameFile(resolveFile(name), other);
+    }
+
+    private Map<String, CheckpointManifest.File> listFilesIfIntact() {
+        try {
+            return readManifest().getFilesList().stream()
+                    .collect(Collectors.toMap(CheckpointManifest.File::getName, file -> file));
+        } catch (IOException e) {
+            return Map.of(); // Every checksum is computed afresh.
+        }
+    }
+
+    private static CheckpointManifest.File describeFile(String name, Path path) throws IOException {
+        CRC32C checksum = new CRC32C();
+        try (FileChannel channel = FileChannel.open(path)) {
+            ByteBuffer buffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
+            while (channel.read(buffer.clear()) >= 0) {
+                checksum.update(buffer.flip());
+            }
+            return CheckpointManifest.File.newBuilder()
+                    .setName(name)
+                    .setSize(channel.position())
+                    .setCrc32C((int) checksum.getValue())
+                    .build();
+        }
+    }
+
+    private void writeManifest(CheckpointManifest manifest) throws IOException {
+        byte[] encoded = manifest.toByteArray();
+        ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + encoded.length);
+        content.putInt(computeChecksum(ByteBuffer.wrap(encoded))).put(encoded);
+        DurableFiles.sync(Files.write(directory.resolve(MANIFEST), content.array()));
+        DurableFiles.sync(directory);
+    }
+
+    CheckpointManifest readManifest() throws IOException {
+        try {
+            ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(MANIFEST)));
+            if (content.remaining() < Integer.BYTES || content.getInt() != computeChecksum(content.slice())) {
+                throw new DamagedException("the manifest of checkpoint " + directory + " fails its checksum", null);
+            }
+            return CheckpointManifest.parseFrom(content);
+        } catch (NoSuchFileException e) {
+            throw new DamagedException("checkpoint " + directory + " has no manifest", e);
+        }
+    }
+
+    private static int computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+
+    /** Reads every file, and throws {@link DamagedException} if one differs from the manifest. */
+    void verify() throws IOException {
+        for (CheckpointManifest.File expected : readManifest().getFilesList()) {
+            Path path = resolveFile(expected.getName());
+            if (!Files.exists(path) || !describeFile(expected.getName(), path).equals(expected)) {
+                throw new DamagedException("checkpoint file " + path + " is missing or fails its checksum", null);
+            }
+        }
+    }
+
+    /** Creates {@code staging} with hard links to the state machine's files, under their original names. */
+    void linkFilesInto(Path staging) throws IOException {
+        Files.createDirectory(staging);
+        for (CheckpointManifest.File file : readManifest().getFilesList()) {
+            Files.createLink(staging.resolve(file.getName()), resolveFile(file.getName()));
+        }
+    }
+}

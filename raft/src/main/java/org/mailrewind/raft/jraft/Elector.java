@@ -1,0 +1,316 @@
+package org.mailrewind.raft.jraft;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.fence.RecoveryFence;
+import org.mailrewind.raft.fence.ReplicaReport;
+import org.mailrewind.raft.proto.ProbeRequest;
+import org.mailrewind.raft.proto.ProbeResponse;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcException;
+
+/**
+ * Decides when a replica campaigns and whom it may support: failure detection, the pre-vote and the {@link
+ * RecoveryFence}. One message, the probe, serves all three. No method blocks.
+ */
+final class Elector {
+    /** After this many ticks without a heartbeat a follower starts probing, which exposes a dead leader process. */
+    private static final int SUSPICION_TICKS = 3;
+
+    private static final int GRANT_LIFETIME_TICKS = 3;
+    private static final int TICKS_PER_RANK = 2;
+    private static final int MAX_BACKOFF_FACTOR = 8;
+    /** After 5 s without a leader, a replica probes once a second, or when a peer probes it. */
+    private static final int EAGER_PROBING_TICKS = 50;
+
+    private static final int SLOW_PROBING_TICKS = 10;
+    private static final int MAX_CONTACT_COUNT = 16;
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final NodeContext context;
+    private final LibraryNode node;
+    private final BooleanSupplier storageAllowsCampaign;
+    /** Peers that addressed this group; an empty or outdated replica learns the voters from them. */
+    private final Set<NodeAddress> contacts = new LinkedHashSet<>();
+
+    private final Set<NodeAddress> probesInFlight = new HashSet<>();
+    private final Map<NodeAddress, Long> grantTicks = new HashMap<>();
+
+    private volatile RecoveryFence fence;
+    private volatile @Nullable NodeAddress leader;
+    private volatile boolean retired;
+    private long tick;
+    private long lastHeartbeatTick = -SUSPICION_TICKS;
+    private long lastActivityTick;
+    private long earliestCampaignTick;
+    private long highestTerm;
+    private int failedCampaignCount;
+
+    Elector(NodeContext context, LibraryNode node, BooleanSupplier storageAllowsCampaign) {
+        this.context = context;
+        this.node = node;
+        this.storageAllowsCampaign = storageAllowsCampaign;
+        this.fence = RecoveryFence.raise(context.address());
+    }
+
+    RecoveryFence getFence() {
+        return fence;
+    }
+
+    /** Returns the other node whose heartbeats are arriving. */
+    @Nullable
+    NodeAddress getRemoteLeader() {
+        return leader;
+    }
+
+    synchronized long getHighestTerm() {
+        return Math.max(
+                Math.max(highestTerm, fence.getTermFloor()),
+                Math.max(node.getTerm(), node.getLastEntry().term()));
+    }
+
+    List<NodeAddress> listAwaitedVoters() {
+        return fence.listAwaitedVoters(createOwnReport());
+    }
+
+    /** Stops campaigning for good, because the replica is about to stop. */
+    void retire() {
+        retired = true;
+    }
+
+    synchronized void overrideFence() {
+        fence = fence.override();
+        leader = null;
+    }
+
+    boolean mayCampaign(long term) {
+        // When the library asks, it has already entered the term in memory.
+        return !retired && refreshFence(term - 1).allowsCampaign(term) && storageAllowsCampaign.getAsBoolean();
+    }
+
+    private synchronized RecoveryFence refreshFence(long ownTerm) {
+        if (!fence.lifted()) {
+            ReplicaReport own = createOwnReport();
+            replaceFence(fence.withOwnState(new ReplicaReport(ownTerm, own.lastEntry(), own.voters())));
+        }
+        return fence;
+    }
+
+    private void replaceFence(RecoveryFence next) {
+        if (next.lifted() && !fence.lifted()) {
+            deferCampaignByRank(null);
+        }
+        fence = next;
+    }
+
+    /** The log is read before the configuration, so that the configuration is at least as recent. */
+    private ReplicaReport createOwnReport() {
+        LogPosition lastEntry = node.getLastEntry();
+        return new ReplicaReport(node.getTerm(), lastEntry, node.getMembership().listAllVoters());
+    }
+
+    synchronized void onTick() {
+        tick++;
+        if (node.getLeaderTerm() != 0) {
+            recordLeaderContact(null);
+            deferCampaign(context.getElectionTicks() / 2);
+            return;
+        }
+        refreshFence(node.getTerm());
+        long silentTicks = tick - lastHeartbeatTick;
+        if (leader != null && silentTicks > context.getElectionTicks()) {
+            forgetLeader();
+        }
+        boolean due = tick - lastActivityTick < EAGER_PROBING_TICKS || tick % SLOW_PROBING_TICKS == 0;
+        if (due && (fence.floors() == null || silentTicks >= SUSPICION_TICKS)) {
+            probePeers();
+        }
+        campaignIfSupported();
+    }
+
+    private void recordLeaderContact(@Nullable NodeAddress remoteLeader) {
+        leader = remoteLeader;
+        lastHeartbeatTick = tick;
+        lastActivityTick = tick;
+        failedCampaignCount = 0;
+        grantTicks.clear();
+    }
+
+    private void forgetLeader() {
+        deferCampaignByRank(leader);
+        leader = null;
+    }
+
+    /** Voters campaign in the order of the configuration, which avoids split votes and spreads the leaders. */
+    private void deferCampaignByRank(@Nullable NodeAddress lostLeader) {
+        List<NodeAddress> candidates = new ArrayList<>(node.getMembership().listAllVoters());
+        candidates.remove(lostLeader);
+        deferCampaign(Math.max(0, candidates.indexOf(context.address())) * TICKS_PER_RANK);
+    }
+
+    private void deferCampaign(int ticks) {
+        earliestCampaignTick = Math.max(earliestCampaignTick, tick + ticks);
+    }
+
+    private void probePeers() {
+        ReplicaReport own = createOwnReport();
+        Set<NodeAddress> peers = new LinkedHashSet<>(own.voters());
+        peers.addAll(fence.findNewestVoters(own));
+        if (!fence.lifted()) {
+            peers.addAll(contacts);
+        }
+        if (leader != null) {
+            peers.add(leader);
+        }
+        peers.forEach(peer -> probe(peer, own.lastEntry()));
+    }
+
+    private void probe(NodeAddress peer, LogPosition lastEntry) {
+        if (peer.equals(context.address()) || !probesInFlight.add(peer)) {
+            return;
+        }
+        ProbeRequest request = ProbeRequest.newBuilder()
+                .setGroupId(node.getGroupId())
+                .setSender(context.address().toString())
+                .setLastLogTerm(lastEntry.term())
+                .setLastLogIndex(lastEntry.index())
+                .build();
+        long sendTick = tick;
+        context.client()
+                .call(peer, LibraryProtocol.PROBE, request, PROBE_TIMEOUT)
+                .whenCompleteAsync(
+                        (response, failure) -> onProbeResult(peer, sendTick, response, failure), Workers::runBlocking);
+    }
+
+    private synchronized void onProbeResult(
+            NodeAddress peer, long sendTick, @Nullable ProbeResponse response, @Nullable Throwable failure) {
+        probesInFlight.remove(peer);
+        if (!node.getNodeState().isActive()) {
+            return;
+        }
+        boolean notLeading = response != null
+                ? !response.getLeader()
+                : RpcException.findIn(failure)
+                        .filter(RpcException::isOutcomeUnknown)
+                        .isEmpty();
+        if (notLeading && peer.equals(leader) && lastHeartbeatTick < sendTick) {
+            forgetLeader();
+        }
+        grantTicks.remove(peer);
+        if (response != null && response.getRunning()) {
+            highestTerm = Math.max(highestTerm, response.getTerm());
+            ReplicaReport report = new ReplicaReport(
+                    response.getTerm(),
+                    new LogPosition(response.getLastLogTerm(), response.getLastLogIndex()),
+                    response.getVotersList().stream().map(NodeAddress::parse).toList());
+            replaceFence(fence.withReport(peer, report, createOwnReport()));
+            if (response.getWouldVote()) {
+                grantTicks.put(peer, tick);
+            }
+        }
+        campaignIfSupported();
+    }
+
+    private void campaignIfSupported() {
+        if (leader != null || tick < earliestCampaignTick || node.getLeaderTerm() != 0) {
+            return;
+        }
+        Membership membership = node.getMembership();
+        long term = getHighestTerm();
+        if (membership.listAllVoters().contains(context.address())
+                && membership.hasQuorum(this::hasGranted)
+                && mayCampaign(term + 1)) {
+            // The backoff grows so that an election can finish even when syncing a vote is slow.
+            int backoffTicks = context.getElectionTicks() / 2 * Math.min(++failedCampaignCount, MAX_BACKOFF_FACTOR);
+            deferCampaign(backoffTicks + ThreadLocalRandom.current().nextInt(backoffTicks + 1));
+            grantTicks.clear();
+            context.registry().counter("mailrewind.raft.campaigns").increment();
+            Workers.runBlocking(() -> node.campaignAfter(term));
+        }
+    }
+
+    private boolean hasGranted(NodeAddress voter) {
+        Long grantTick = grantTicks.get(voter);
+        return voter.equals(context.address()) || (grantTick != null && tick - grantTick <= GRANT_LIFETIME_TICKS);
+    }
+
+    private void addContact(NodeAddress peer) {
+        if (fence.floors() == null && !fence.reports().containsKey(peer)) {
+            if (contacts.size() >= MAX_CONTACT_COUNT) {
+                contacts.clear();
+            }
+            if (contacts.add(peer)) {
+                probePeers();
+            }
+        }
+    }
+
+    synchronized ProbeResponse onProbe(ProbeRequest request) {
+        NodeAddress sender = NodeAddress.parse(request.getSender());
+        addContact(sender);
+        if (!fence.lifted() && !fence.reports().containsKey(sender)) {
+            probe(sender, node.getLastEntry());
+        }
+        if (node.getMembership().listAllVoters().contains(sender)
+                && tick - lastActivityTick > 2 * EAGER_PROBING_TICKS) {
+            lastActivityTick = tick;
+        }
+        ReplicaReport own = createOwnReport();
+        LogPosition candidateEntry = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+        boolean leading = node.getLeaderTerm() != 0;
+        return ProbeResponse.newBuilder()
+                .setRunning(true)
+                .setTerm(Math.max(own.term(), fence.getTermFloor()))
+                .setLastLogTerm(own.lastEntry().term())
+                .setLastLogIndex(own.lastEntry().index())
+                .addAllVoters(own.voters().stream().map(NodeAddress::toString).toList())
+                .setLeader(leading)
+                .setWouldVote(!leading
+                        && leader == null
+                        && candidateEntry.isAtLeast(own.lastEntry())
+                        && fence.allowsVote(Long.MAX_VALUE, candidateEntry))
+                .build();
+    }
+
+    /** Returns whether this replica supports {@code sender} as the leader of {@code term}. */
+    synchronized boolean onHeartbeat(NodeAddress sender, long term) {
+        if (term < node.getTerm()) {
+            return false;
+        }
+        recordLeaderContact(sender);
+        addContact(sender);
+        return fence.allowsAcknowledgement(term);
+    }
+
+    /** Returns whether the library may decide on the vote. If so, the candidate gets time to finish its election. */
+    synchronized boolean onVoteRequest(RequestVoteRequest request) {
+        LogPosition candidateEntry = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+        if (!refreshFence(node.getTerm()).allowsVote(request.getTerm(), candidateEntry)) {
+            return false;
+        }
+        if (request.getTerm() > node.getTerm()) {
+            leader = null;
+            if (candidateEntry.isAtLeast(node.getLastEntry())) {
+                deferCampaign(context.getElectionTicks());
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether this replica accepts the leadership that the leader of {@code term} hands over. */
+    synchronized boolean onHandOver(long term) {
+        deferCampaign(context.getElectionTicks());
+        return mayCampaign(term + 1);
+    }
+}

@@ -1,0 +1,184 @@
+package org.mailrewind.raft.jraft;
+
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.proto.HeartbeatRequest;
+import org.mailrewind.raft.proto.HeartbeatResponse;
+import org.mailrewind.raft.proto.ProbeRequest;
+import org.mailrewind.raft.proto.ProbeResponse;
+import org.mailrewind.raft.proto.VerifyCheckpointRequest;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes the Raft layer's requests to the node's replicas, and refuses those that the recovery fence forbids. */
+final class InboundMessages {
+    private static final Logger LOG = LoggerFactory.getLogger(InboundMessages.class);
+    private static final ErrorResponse NOT_RUNNING =
+            LibraryProtocol.createError(RaftError.ENOENT, "the replica is not running");
+    private static final ErrorResponse FENCED = LibraryProtocol.createError(RaftError.EBUSY, "the replica is fenced");
+    private static final ErrorResponse DISK_FULL = LibraryProtocol.createError(RaftError.EBUSY, "the disk is full");
+
+    private final NodeContext context;
+    private final Map<String, ReplicaSupervisor<?, ?>> replicas;
+
+    /** Returns the response, or null if it is passed to {@code done}. */
+    private interface LibraryHandler {
+        @Nullable
+        Message handle(Incarnation<?, ?> replica, RpcRequestClosure done);
+    }
+
+    InboundMessages(NodeContext context, Map<String, ReplicaSupervisor<?, ?>> replicas) {
+        this.context = context;
+        this.replicas = replicas;
+    }
+
+    void register(RpcServer server) {
+        server.register(LibraryProtocol.APPEND_ENTRIES, this::handleAppendEntries);
+        server.register(LibraryProtocol.REQUEST_VOTE, this::handleVoteRequest);
+        server.register(LibraryProtocol.TIMEOUT_NOW, this::handleHandOver);
+        server.register(LibraryProtocol.INSTALL_CHECKPOINT, this::handleInstallCheckpoint);
+        server.register(LibraryProtocol.GET_FILE, this::handleGetFile);
+        server.register(LibraryProtocol.HEARTBEAT, this::handleHeartbeat);
+        server.register(LibraryProtocol.PROBE, this::handleProbe);
+        server.register(LibraryProtocol.VERIFY_CHECKPOINT, this::handleVerifyCheckpoint);
+    }
+
+    private @Nullable Incarnation<?, ?> findRunning(String groupId, boolean senderHasData) {
+        ReplicaSupervisor<?, ?> supervisor = replicas.get(groupId);
+        if (supervisor == null) {
+            return null;
+        }
+        Incarnation<?, ?> running = supervisor.getRunning();
+        if (running == null && senderHasData) {
+            supervisor.recordPeerWithData();
+        }
+        return running;
+    }
+
+    private <R extends Message> CompletableFuture<R> dispatch(
+            String groupId, Class<R> responseType, Executor executor, LibraryHandler handler) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        executor.execute(() -> {
+            Incarnation<?, ?> replica = findRunning(groupId, false);
+            // A replica that fails meanwhile may have misjudged the request, so its answer is withheld.
+            Consumer<Message> respond = response -> result.complete(LibraryProtocol.toResponse(
+                    replica != null && replica.isInService() ? response : NOT_RUNNING, responseType));
+            try {
+                Message response =
+                        replica == null ? NOT_RUNNING : handler.handle(replica, LibraryProtocol.createClosure(respond));
+                if (response != null) {
+                    respond.accept(response);
+                }
+            } catch (RuntimeException e) {
+                LOG.debug("Group {} failed to handle a request", groupId, e);
+                respond.accept(LibraryProtocol.createError(RaftError.EINTERNAL, e.toString()));
+            }
+        });
+        return result;
+    }
+
+    private CompletableFuture<AppendEntriesResponse> handleAppendEntries(AppendEntriesRequest request) {
+        Executor executor = Workers.getReplicationExecutor(request.getGroupId());
+        return dispatch(request.getGroupId(), AppendEntriesResponse.class, executor, (replica, done) -> {
+            if (!replica.elector.getFence().allowsAcknowledgement(request.getTerm())) {
+                return FENCED;
+            }
+            if (context.disk().isExhausted() && !request.getData().isEmpty()) {
+                return DISK_FULL;
+            }
+            return replica.node.handleAppendEntriesRequest(request, done);
+        });
+    }
+
+    private CompletableFuture<RequestVoteResponse> handleVoteRequest(RequestVoteRequest request) {
+        return dispatch(
+                request.getGroupId(),
+                RequestVoteResponse.class,
+                Workers::runBlocking,
+                (replica, _) -> replica.elector.onVoteRequest(request)
+                        ? replica.node.handleRequestVoteRequest(request)
+                        : FENCED);
+    }
+
+    private CompletableFuture<TimeoutNowResponse> handleHandOver(TimeoutNowRequest request) {
+        return dispatch(
+                request.getGroupId(),
+                TimeoutNowResponse.class,
+                Workers::runBlocking,
+                (replica, done) -> replica.elector.onHandOver(request.getTerm())
+                        ? replica.node.handleTimeoutNowRequest(request, done)
+                        : FENCED);
+    }
+
+    private CompletableFuture<InstallSnapshotResponse> handleInstallCheckpoint(InstallSnapshotRequest request) {
+        return dispatch(request.getGroupId(), InstallSnapshotResponse.class, Workers::runBlocking, (replica, done) -> {
+            if (!replica.elector.getFence().allowsAcknowledgement(request.getTerm())) {
+                return FENCED;
+            }
+            return context.disk().isLow() ? DISK_FULL : replica.node.handleInstallSnapshot(request, done);
+        });
+    }
+
+    private CompletableFuture<GetFileResponse> handleGetFile(GetFileRequest request) {
+        return CompletableFuture.supplyAsync(
+                        () -> LibraryProtocol.toResponse(
+                                FileService.getInstance().handleGetFile(request, null), GetFileResponse.class),
+                        Workers::runBlocking)
+                .thenCompose(context.transferThrottle()::delay);
+    }
+
+    private CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request) {
+        NodeAddress leader = NodeAddress.parse(request.getLeader());
+        HeartbeatResponse.Builder response =
+                HeartbeatResponse.newBuilder().setDiskLow(context.disk().isLow());
+        for (HeartbeatRequest.Group group : request.getGroupsList()) {
+            HeartbeatResponse.Group.Builder answer = HeartbeatResponse.Group.newBuilder();
+            Incarnation<?, ?> replica = findRunning(group.getId(), true);
+            if (replica != null) {
+                answer.setAcknowledged(replica.elector.onHeartbeat(leader, group.getTerm()))
+                        .setFenced(replica.isFenced())
+                        .setLastLogIndex(replica.node.getLastIndex())
+                        .setTerm(Math.max(
+                                replica.node.getTerm(),
+                                replica.elector.getFence().getTermFloor()));
+            }
+            response.addGroups(answer);
+        }
+        return CompletableFuture.completedFuture(response.build());
+    }
+
+    private CompletableFuture<ProbeResponse> handleProbe(ProbeRequest request) {
+        Incarnation<?, ?> replica = findRunning(request.getGroupId(), request.getLastLogIndex() > 0);
+        return CompletableFuture.completedFuture(
+                replica == null ? ProbeResponse.getDefaultInstance() : replica.elector.onProbe(request));
+    }
+
+    private CompletableFuture<Empty> handleVerifyCheckpoint(VerifyCheckpointRequest request) {
+        ReplicaSupervisor<?, ?> supervisor = replicas.get(request.getGroupId());
+        if (supervisor != null) {
+            supervisor.scheduleCheckpointVerification();
+        }
+        return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    }
+}

@@ -1,0 +1,323 @@
+package org.mailrewind.raft.jraft;
+
+import com.alipay.sofa.jraft.core.State;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.GroupStatus;
+import org.mailrewind.raft.RaftException;
+import org.mailrewind.raft.RaftException.Reason;
+import org.mailrewind.raft.StateMachine;
+import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.proto.VerifyCheckpointRequest;
+import org.mailrewind.raft.wal.GroupLog;
+import org.mailrewind.rpc.NodeAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a replica, from its start behind the fence until it stops or fails. */
+final class Incarnation<A, R> implements StateMachineDriver.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
+
+    final LibraryNode node;
+    final Elector elector;
+
+    private final NodeContext context;
+    private final GroupLog log;
+    private final GroupDirectory directory;
+    private final Repair.Trigger supervisor;
+    private final StateMachineDriver<A, R> driver;
+    private final WalLogStorage logStorage;
+    private final WalVoteStorage voteStorage;
+    private final OutboundMessages outbound;
+    private final Proposals<A, R> proposals;
+    private final MembershipChanges membershipChanges;
+    private final CheckpointScheduler checkpoints;
+
+    private volatile boolean inService = true;
+    private volatile boolean rolledBack;
+    /** Set from the library's election until it steps down. */
+    private volatile @Nullable Leadership leadership;
+    /** The same object, but only while the state machine is told that it leads. */
+    private volatile @Nullable Leadership serving;
+    /** While set, requests are redirected to it. */
+    private volatile @Nullable NodeAddress successor;
+
+    Incarnation(
+            NodeContext context,
+            String groupId,
+            GroupLog log,
+            GroupDirectory directory,
+            StateMachine<A, R> stateMachine,
+            Repair.Trigger supervisor) {
+        this.context = context;
+        this.log = log;
+        this.directory = directory;
+        this.supervisor = supervisor;
+        this.rolledBack = directory.isRolledBack();
+        this.driver = new StateMachineDriver<>(stateMachine, directory, this);
+        this.node = new LibraryNode(groupId, context.address());
+        this.elector = new Elector(context, node, this::isStorageComplete);
+        this.logStorage = new WalLogStorage(log, this);
+        this.voteStorage = new WalVoteStorage(log, context.address(), elector::mayCampaign, this::getDataTerm, this);
+        this.outbound = new OutboundMessages(context, groupId);
+        this.proposals = new Proposals<>(node);
+        this.membershipChanges = new MembershipChanges(context, node);
+        this.checkpoints = new CheckpointScheduler(context, node, log);
+    }
+
+    /** Loads the checkpoint and the log; on failure the replica is out of service. Blocks. */
+    void start(List<NodeAddress> initialVoters) {
+        try {
+            if (node.init(new LibraryOptions(
+                    initialVoters, driver, logStorage, voteStorage, outbound, directory.getCheckpointRoot()))) {
+                node.getFsmCaller().addLastAppliedLogIndexListener(_ -> releaseReadBarriers());
+            } else if (inService) {
+                fail(
+                        Repair.REBUILD_FROM_PEERS,
+                        new IOException("the checkpoint is unreadable or does not meet the log"));
+            }
+        } catch (RuntimeException e) {
+            fail(Repair.RESTART, e);
+        }
+    }
+
+    /** Blocks until the library makes no more calls to the state machine or the log. */
+    void stop() throws InterruptedException {
+        leaveService();
+        node.shutdown();
+        node.join();
+        proposals.close();
+        membershipChanges.abandonRequest();
+    }
+
+    private void leaveService() {
+        inService = false;
+        elector.retire();
+        onServingStop();
+    }
+
+    @Override
+    public void fail(Repair repair, Throwable cause) {
+        boolean wasInService = inService;
+        leaveService();
+        // The library's errors while it stops are only echoes.
+        if (wasInService || repair != Repair.RESTART) {
+            supervisor.fail(repair, cause);
+        }
+    }
+
+    @Override
+    public boolean isInService() {
+        return inService;
+    }
+
+    long getFirstDamagedIndex() {
+        return logStorage.getFirstDamagedIndex();
+    }
+
+    /** A log that ends before the state machine's last command would reuse the indexes of applied entries. */
+    boolean isStateAheadOfLog() {
+        return driver.getCommandIndex() > node.getLastIndex();
+    }
+
+    private boolean isStorageComplete() {
+        return !isStateAheadOfLog() && !(rolledBack && isSoleVoter());
+    }
+
+    private boolean isSoleVoter() {
+        return node.getMembership().listAllVoters().equals(List.of(context.address()));
+    }
+
+    boolean isFenced() {
+        return !elector.getFence().lifted() || !isStorageComplete();
+    }
+
+    private long getDataTerm() {
+        LogPosition lastEntry = node.getLastEntry();
+        return lastEntry.index() > 0 || driver.getCommandIndex() > 0 ? lastEntry.term() : -1;
+    }
+
+    /** Returns the leadership that needs a heartbeat, if any. */
+    @Nullable
+    Leadership onTick() {
+        Leadership current = refreshLeadership();
+        elector.onTick();
+        if (current != null) {
+            current.onTick();
+        }
+        Leadership servingNow = getServingLeadership();
+        if (servingNow != null) {
+            membershipChanges.onTick(servingNow);
+        } else if (current == null) {
+            membershipChanges.onTickWithoutLeadership();
+        }
+        checkpoints.onTick(driver.getBytesSinceCheckpoint(), outbound.isTransferringCheckpoint());
+        if (rolledBack && !isFenced()) {
+            Workers.runBlocking(this::clearRollbackMarker);
+        }
+        return current;
+    }
+
+    private void clearRollbackMarker() {
+        try {
+            directory.clearRollbackMarker();
+            rolledBack = false;
+        } catch (IOException e) {
+            fail(Repair.RESTART, e);
+        }
+    }
+
+    private synchronized @Nullable Leadership refreshLeadership() {
+        long term = node.getLeaderTerm();
+        Leadership current = leadership;
+        if (current == null ? term != 0 : current.getTerm() != term) {
+            if (current != null) {
+                current.end();
+            }
+            leadership = term == 0 ? null : new Leadership(context, node, term);
+        }
+        return leadership;
+    }
+
+    @Override
+    public void onServingStart(long term) {
+        Leadership current = refreshLeadership();
+        if (current != null && current.getTerm() == term) {
+            LOG.info("{} leads group {} in term {}", context.address(), node.getGroupId(), term);
+            serving = current;
+            context.heartbeats().broadcast(List.of(current));
+        }
+    }
+
+    @Override
+    public synchronized void onServingStop() {
+        serving = null;
+        Leadership current = leadership;
+        if (current != null) {
+            leadership = null;
+            current.end();
+        }
+    }
+
+    @Override
+    public void onDamagedCheckpoint() {
+        NodeAddress source = elector.getRemoteLeader();
+        if (source != null) {
+            VerifyCheckpointRequest request = VerifyCheckpointRequest.newBuilder()
+                    .setGroupId(node.getGroupId())
+                    .build();
+            context.client().call(source, LibraryProtocol.VERIFY_CHECKPOINT, request, Duration.ofSeconds(5));
+        }
+    }
+
+    private void releaseReadBarriers() {
+        Leadership current = serving;
+        if (current != null) {
+            current.releaseAppliedRounds();
+        }
+    }
+
+    @Nullable
+    Leadership getServingLeadership() {
+        Leadership current = serving;
+        return current != null && inService && successor == null && node.getLeaderTerm() == current.getTerm()
+                ? current
+                : null;
+    }
+
+    <T> CompletableFuture<T> runAsLeader(Function<Leadership, CompletableFuture<T>> operation) {
+        Leadership current = getServingLeadership();
+        if (current != null) {
+            return operation.apply(current);
+        }
+        NodeAddress next = successor;
+        String message = context.address() + " does not lead group " + node.getGroupId();
+        return CompletableFuture.failedFuture(
+                new RaftException(Reason.NOT_LEADER, message, next != null ? next : elector.getRemoteLeader()));
+    }
+
+    CompletableFuture<R> propose(ByteString command, @Nullable A attachment, boolean essential) {
+        return runAsLeader(current -> {
+            DiskMonitor disk = context.disk();
+            if (essential ? disk.isExhausted() : (disk.isLow() || !current.hasSpaceOnQuorum())) {
+                String message = "the leader or a quorum of group " + node.getGroupId() + " has less than "
+                        + context.settings().diskReserveBytes() + " bytes of free disk space";
+                return CompletableFuture.failedFuture(new RaftException(Reason.DISK_FULL, message));
+            }
+            return proposals.submit(command, attachment, current.getTerm());
+        });
+    }
+
+    CompletableFuture<Void> changeReplicas(List<NodeAddress> replicas) {
+        return runAsLeader(_ -> membershipChanges.request(replicas));
+    }
+
+    CompletableFuture<Void> writeCheckpoint() {
+        return checkpoints.writeCheckpoint();
+    }
+
+    /** Redirects new requests to {@code target}, or with null serves them again. */
+    void redirectRequests(@Nullable NodeAddress target) {
+        successor = target;
+    }
+
+    boolean hasPendingProposals() {
+        return !proposals.isEmpty();
+    }
+
+    /** Makes this replica the only voter of a new epoch, and campaigns. Blocks. */
+    void forceElection() {
+        LOG.warn("Forcing the recovery of group {} from its entry {}", node.getGroupId(), node.getLastEntry());
+        clearRollbackMarker();
+        long term = voteStorage.startEpochAfter(Math.max(elector.getHighestTerm(), log.getTerm()));
+        node.stepDownTo(term, "forced recovery");
+        node.overrideMembership(Membership.of(List.of(context.address()), List.of()));
+        elector.overrideFence();
+        node.campaignAfter(node.getTerm());
+    }
+
+    GroupStatus getStatus() {
+        Leadership current = leadership;
+        boolean leading = node.getLeaderTerm() != 0;
+        boolean campaigning = node.getNodeState() == State.STATE_CANDIDATE;
+        Membership membership = node.getMembership();
+        LogPosition lastEntry = node.getLastEntry();
+        return new GroupStatus(
+                node.getGroupId(),
+                leading
+                        ? GroupStatus.Role.LEADER
+                        : campaigning ? GroupStatus.Role.CANDIDATE : GroupStatus.Role.FOLLOWER,
+                node.getTerm(),
+                findLeader(),
+                isFenced(),
+                elector.listAwaitedVoters(),
+                membership.listAllVoters(),
+                membership.learners().stream()
+                        .filter(learner -> !membership.oldVoters().contains(learner))
+                        .toList(),
+                lastEntry.term(),
+                lastEntry.index(),
+                node.getCommitIndex(),
+                node.getFsmCaller().getLastAppliedIndex(),
+                leading && current != null ? describeFollowers(current, lastEntry.index()) : List.of());
+    }
+
+    Optional<NodeAddress> findLeader() {
+        return Optional.ofNullable(node.getLeaderTerm() != 0 ? context.address() : elector.getRemoteLeader());
+    }
+
+    private static List<GroupStatus.Follower> describeFollowers(Leadership current, long lastIndex) {
+        return current.listFollowerAddresses().stream()
+                .map(peer -> new GroupStatus.Follower(
+                        peer,
+                        Math.min(current.getFollower(peer).lagEntries(), lastIndex),
+                        current.getFollower(peer).silentTicks() * NodeContext.TICK.toMillis()))
+                .toList();
+    }
+}

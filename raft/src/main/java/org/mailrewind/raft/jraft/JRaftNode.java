@@ -1,0 +1,224 @@
+package org.mailrewind.raft.jraft;
+
+import com.alipay.sofa.jraft.NodeManager;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.RaftNode;
+import org.mailrewind.raft.RaftSettings;
+import org.mailrewind.raft.StateMachine;
+import org.mailrewind.raft.wal.DurableFiles;
+import org.mailrewind.raft.wal.WriteAheadLog;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The production {@link RaftNode}. */
+public final class JRaftNode implements RaftNode {
+    private static final Logger LOG = LoggerFactory.getLogger(JRaftNode.class);
+    private static final String GROUP_ID_PATTERN = "[A-Za-z][A-Za-z0-9_-]{0,63}";
+    private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
+
+    static {
+        Workers.configureLibrary();
+    }
+
+    private final NodeContext context;
+    private final Path groupsDirectory;
+    private final WriteAheadLog log;
+    private final Map<String, ReplicaSupervisor<?, ?>> replicas = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService tickThread = Workers.createTimerThread("raft-tick");
+    private final ScheduledExecutorService maintenanceThread = Workers.createTimerThread("raft-log-maintenance");
+    private boolean maintenanceFailing;
+
+    private JRaftNode(NodeContext context, Path groupsDirectory, WriteAheadLog log) {
+        this.context = context;
+        this.groupsDirectory = groupsDirectory;
+        this.log = log;
+    }
+
+    /**
+     * Recovers the write-ahead log and registers the Raft methods on {@code server}. No group runs yet. The caller
+     * ensures that no other process uses the directory.
+     */
+    public static JRaftNode open(RaftSettings settings, RpcServer server, RpcClient client, MeterRegistry registry)
+            throws IOException {
+        return open(settings, server, client, registry, settings.directory().toFile()::getUsableSpace);
+    }
+
+    static JRaftNode open(
+            RaftSettings settings, RpcServer server, RpcClient client, MeterRegistry registry, LongSupplier freeBytes)
+            throws IOException {
+        Path groupsDirectory = settings.directory().resolve("groups");
+        DurableFiles.createDirectories(groupsDirectory);
+        WriteAheadLog log = WriteAheadLog.open(
+                settings.directory().resolve("log"),
+                settings.segmentBytes(),
+                description -> markAllRolledBack(groupsDirectory, description),
+                registry);
+        NodeContext context = new NodeContext(
+                server.address(),
+                settings,
+                client,
+                new HeartbeatSender(server.address(), client),
+                new DiskMonitor(freeBytes, settings.diskReserveBytes()),
+                new TransferThrottle(settings.transferBytesPerSecond()),
+                registry);
+        JRaftNode node = new JRaftNode(context, groupsDirectory, log);
+        NodeManager.getInstance()
+                .addAddress(Membership.toPeerId(server.address()).getEndpoint());
+        new InboundMessages(context, node.replicas).register(server);
+        long tickMillis = NodeContext.TICK.toMillis();
+        node.tickThread.scheduleWithFixedDelay(node::tick, tickMillis, tickMillis, TimeUnit.MILLISECONDS);
+        node.maintenanceThread.scheduleWithFixedDelay(
+                node::maintainLog, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        return node;
+    }
+
+    private static void markAllRolledBack(Path groupsDirectory, String description) throws IOException {
+        LOG.error("Cutting the write-ahead log, since {}. The replicas will catch up from their peers.", description);
+        for (String groupId : listGroupDirectories(groupsDirectory)) {
+            new GroupDirectory(groupsDirectory.resolve(groupId)).markRolledBack();
+        }
+    }
+
+    private static List<String> listGroupDirectories(Path groupsDirectory) throws IOException {
+        try (Stream<Path> children = Files.list(groupsDirectory)) {
+            return children.filter(Files::isDirectory)
+                    .map(child -> child.getFileName().toString())
+                    .toList();
+        }
+    }
+
+    private void tick() {
+        List<Leadership> leaderships = new ArrayList<>();
+        replicas.forEach((groupId, replica) -> {
+            try {
+                Optional.ofNullable(replica.onTick()).ifPresent(leaderships::add);
+            } catch (RuntimeException e) {
+                replica.fail(Repair.RESTART, e);
+            }
+        });
+        context.heartbeats().broadcast(leaderships);
+    }
+
+    private void maintainLog() {
+        try {
+            context.disk().refresh();
+            log.reclaimSegments();
+            maintenanceFailing = false;
+        } catch (IOException | RuntimeException e) {
+            if (!maintenanceFailing) {
+                LOG.error("Failed to recycle or allocate a log segment; trying again periodically", e);
+            }
+            maintenanceFailing = true;
+        }
+    }
+
+    @Override
+    public NodeAddress address() {
+        return context.address();
+    }
+
+    @Override
+    public <A, R> RaftGroup<A, R> startGroup(
+            String groupId, List<NodeAddress> initialVoters, StateMachine<A, R> stateMachine) throws IOException {
+        Replica.checkReplicaList(initialVoters);
+        GroupDirectory directory = getDirectory(groupId);
+        directory.create();
+        ReplicaSupervisor<A, R> supervisor = new ReplicaSupervisor<>(
+                context, groupId, initialVoters, stateMachine, log.openGroup(groupId), directory);
+        if (tickThread.isShutdown() || replicas.putIfAbsent(groupId, supervisor) != null) {
+            throw new IllegalStateException("group " + groupId + " is already running, or the node is closed");
+        }
+        runToCompletion(List.of(supervisor::restart));
+        return new Replica<>(context, groupId, supervisor);
+    }
+
+    private GroupDirectory getDirectory(String groupId) {
+        if (!groupId.matches(GROUP_ID_PATTERN)) {
+            throw new IllegalArgumentException("group id '" + groupId + "' does not match " + GROUP_ID_PATTERN);
+        }
+        return new GroupDirectory(groupsDirectory.resolve(groupId));
+    }
+
+    /** Runs tasks in parallel, on threads that no caller can interrupt in the middle of log I/O. */
+    private static void runToCompletion(List<Runnable> tasks) {
+        CompletableFuture.allOf(tasks.stream()
+                        .map(task -> CompletableFuture.runAsync(task, Workers::runBlocking))
+                        .toArray(CompletableFuture[]::new))
+                .join();
+    }
+
+    @Override
+    public void stopGroup(String groupId) {
+        ReplicaSupervisor<?, ?> supervisor = replicas.get(groupId);
+        if (supervisor != null) {
+            runToCompletion(List.of(supervisor::stop));
+            replicas.remove(groupId, supervisor);
+        }
+    }
+
+    @Override
+    public void deleteGroup(String groupId) throws IOException {
+        GroupDirectory directory = getDirectory(groupId);
+        stopGroup(groupId);
+        try {
+            runToCompletion(List.of(() -> deleteLog(groupId)));
+        } catch (CompletionException e) {
+            throw new IOException("failed to delete the log of group " + groupId, e.getCause());
+        }
+        directory.delete();
+    }
+
+    private void deleteLog(String groupId) {
+        try {
+            log.deleteGroup(groupId);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public Set<String> listGroups() {
+        Set<String> groupIds = new TreeSet<>(log.listGroups());
+        try {
+            groupIds.addAll(listGroupDirectories(groupsDirectory));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return groupIds;
+    }
+
+    @Override
+    public void close() {
+        runToCompletion(replicas.values().stream()
+                .<Runnable>map(supervisor -> supervisor::stop)
+                .toList());
+        replicas.clear();
+        runToCompletion(List.of(tickThread::close, maintenanceThread::close));
+        try {
+            log.close();
+        } catch (IOException e) {
+            LOG.warn("Failed to close the write-ahead log", e);
+        }
+    }
+}

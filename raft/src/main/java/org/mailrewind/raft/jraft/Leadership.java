@@ -1,0 +1,228 @@
+package org.mailrewind.raft.jraft;
+
+import com.alipay.sofa.jraft.core.State;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.RaftException;
+import org.mailrewind.raft.proto.HeartbeatRequest;
+import org.mailrewind.raft.proto.HeartbeatResponse;
+import org.mailrewind.rpc.NodeAddress;
+
+/**
+ * One term of a replica's leadership: what its followers last answered, and the read barriers that wait for them.
+ *
+ * <p>Heartbeats are numbered in rounds. A barrier belongs to the first round that starts after it was requested. It
+ * passes once a quorum has acknowledged that round or a later one, and the entries that were committed when the round
+ * started have been applied (ReadIndex, section 6.4 of Ongaro's dissertation).
+ */
+final class Leadership {
+    /** Barriers ask only as many followers as a quorum needs, and all of them once a round takes this long. */
+    private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    /** The leader's knowledge of one other replica. {@code silentTicks} counts from its last acknowledgement. */
+    record FollowerState(long acknowledgedRound, long silentTicks, long lagEntries, boolean fenced, boolean diskLow) {
+        static final FollowerState UNKNOWN = new FollowerState(0, 0, Long.MAX_VALUE, true, false);
+    }
+
+    private static final class Round {
+        final CompletableFuture<Void> barrier = new CompletableFuture<>();
+        final long requestNanos = System.nanoTime();
+        long number;
+        long commitIndex;
+        boolean hedged;
+    }
+
+    private final NodeContext context;
+    private final LibraryNode node;
+    private final long term;
+    private final HeartbeatRequest.Group heartbeat;
+    private final Map<NodeAddress, FollowerState> followers = new ConcurrentHashMap<>();
+    private final Deque<Round> unconfirmedRounds = new ArrayDeque<>();
+    private final Deque<Round> unappliedRounds = new ArrayDeque<>();
+
+    private @Nullable Round nextRound;
+    private long lastRoundNumber;
+    private List<NodeAddress> fastestVoters = List.of();
+    private boolean ended;
+    private volatile boolean quorumHasSpace = true;
+    private int transferTicks;
+
+    Leadership(NodeContext context, LibraryNode node, long term) {
+        this.context = context;
+        this.node = node;
+        this.term = term;
+        this.heartbeat = HeartbeatRequest.Group.newBuilder()
+                .setId(node.getGroupId())
+                .setTerm(term)
+                .build();
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    HeartbeatRequest.Group getHeartbeat() {
+        return heartbeat;
+    }
+
+    List<NodeAddress> listFollowerAddresses() {
+        return excludeSelf(node.getMembership().listReplicas());
+    }
+
+    private List<NodeAddress> excludeSelf(List<NodeAddress> nodes) {
+        return nodes.stream().filter(peer -> !peer.equals(context.address())).toList();
+    }
+
+    FollowerState getFollower(NodeAddress peer) {
+        return followers.getOrDefault(peer, FollowerState.UNKNOWN);
+    }
+
+    boolean hasSpaceOnQuorum() {
+        return quorumHasSpace;
+    }
+
+    /** Steps down when a quorum has been silent for two election timeouts, or a hand-over has lasted for one. */
+    void onTick() {
+        List<NodeAddress> peers = listFollowerAddresses();
+        followers.keySet().retainAll(peers);
+        for (NodeAddress peer : peers) {
+            followers.compute(peer, (_, known) -> {
+                FollowerState old = known == null ? FollowerState.UNKNOWN : known;
+                return new FollowerState(
+                        old.acknowledgedRound(), old.silentTicks() + 1, old.lagEntries(), old.fenced(), old.diskLow());
+            });
+        }
+        int timeoutTicks = context.getElectionTicks();
+        Membership membership = node.getMembership();
+        boolean connected = membership.hasQuorum(peer -> getFollower(peer).silentTicks() <= 2L * timeoutTicks);
+        quorumHasSpace = !connected
+                || membership.hasQuorum(peer ->
+                        !getFollower(peer).diskLow() && getFollower(peer).silentTicks() <= 2L * timeoutTicks);
+        transferTicks = node.getNodeState() == State.STATE_TRANSFERRING ? transferTicks + 1 : 0;
+        if (!connected || transferTicks > timeoutTicks) {
+            String reason = connected ? "the hand-over timed out" : "a quorum is silent";
+            Workers.runBlocking(() -> node.stepDownTo(term, reason));
+        }
+    }
+
+    CompletableFuture<Void> requestBarrier() {
+        Round round;
+        List<NodeAddress> targets;
+        synchronized (this) {
+            if (ended) {
+                return CompletableFuture.failedFuture(createEndedException());
+            }
+            Round oldest = unconfirmedRounds.isEmpty() ? nextRound : unconfirmedRounds.getFirst();
+            boolean slow = oldest != null && System.nanoTime() - oldest.requestNanos > HEDGE_DELAY_NANOS;
+            if (nextRound != null && (nextRound.hedged || !slow)) {
+                return nextRound.barrier.copy();
+            }
+            round = nextRound != null ? nextRound : new Round();
+            round.hedged = slow || fastestVoters.isEmpty();
+            nextRound = round;
+            targets = round.hedged ? excludeSelf(node.getMembership().listAllVoters()) : fastestVoters;
+        }
+        if (targets.isEmpty()) {
+            startRound();
+            confirmRounds();
+        }
+        for (NodeAddress peer : targets) {
+            context.heartbeats().requestConfirmation(peer, this);
+        }
+        return round.barrier.copy();
+    }
+
+    /** Returns the round number of a heartbeat that is about to be sent. */
+    synchronized long startRound() {
+        if (nextRound != null) {
+            nextRound.number = ++lastRoundNumber;
+            nextRound.commitIndex = node.getCommitIndex();
+            unconfirmedRounds.add(nextRound);
+            nextRound = null;
+        }
+        return lastRoundNumber;
+    }
+
+    void onResponse(NodeAddress peer, long round, HeartbeatResponse.Group response, boolean diskLow) {
+        if (response.getTerm() > term && node.getTerm() == term) {
+            Workers.runBlocking(() -> node.stepDownTo(term, peer + " has seen a later term"));
+        } else if (response.getAcknowledged()) {
+            long lagEntries = Math.max(0, node.getLastIndex() - response.getLastLogIndex());
+            followers.compute(peer, (_, old) -> {
+                long acknowledgedRound = old == null ? round : Math.max(round, old.acknowledgedRound());
+                return new FollowerState(acknowledgedRound, 0, lagEntries, response.getFenced(), diskLow);
+            });
+            confirmRounds();
+        }
+    }
+
+    private void confirmRounds() {
+        synchronized (this) {
+            if (unconfirmedRounds.isEmpty() || node.getTerm() != term) {
+                return;
+            }
+            Membership membership = node.getMembership();
+            long confirmedNumber = 0;
+            for (Round round; (round = unconfirmedRounds.peekFirst()) != null; ) {
+                long number = round.number;
+                if (!membership.hasQuorum(peer -> hasAcknowledged(peer, number))) {
+                    break;
+                }
+                unappliedRounds.add(unconfirmedRounds.removeFirst());
+                confirmedNumber = round.hedged ? number : confirmedNumber;
+            }
+            if (confirmedNumber > 0) {
+                long number = confirmedNumber;
+                fastestVoters = excludeSelf(membership.listAllVoters()).stream()
+                        .filter(peer -> hasAcknowledged(peer, number))
+                        .toList();
+            }
+        }
+        releaseAppliedRounds();
+    }
+
+    private boolean hasAcknowledged(NodeAddress peer, long round) {
+        return peer.equals(context.address()) || getFollower(peer).acknowledgedRound() >= round;
+    }
+
+    /** Called whenever the applied index advances. */
+    void releaseAppliedRounds() {
+        for (Round round; (round = pollAppliedRound()) != null; ) {
+            round.barrier.complete(null);
+        }
+    }
+
+    private synchronized @Nullable Round pollAppliedRound() {
+        Round round = unappliedRounds.peekFirst();
+        return round != null && round.commitIndex <= node.getFsmCaller().getLastAppliedIndex()
+                ? unappliedRounds.removeFirst()
+                : null;
+    }
+
+    /** Fails all waiting and future barriers. */
+    void end() {
+        List<Round> failed = new ArrayList<>();
+        synchronized (this) {
+            ended = true;
+            startRound();
+            failed.addAll(unappliedRounds);
+            failed.addAll(unconfirmedRounds);
+            unappliedRounds.clear();
+            unconfirmedRounds.clear();
+        }
+        Workers.runBlocking(() -> failed.forEach(round -> round.barrier.completeExceptionally(createEndedException())));
+    }
+
+    private RaftException createEndedException() {
+        return new RaftException(
+                RaftException.Reason.NOT_LEADER,
+                context.address() + " no longer leads group " + node.getGroupId() + " in term " + term);
+    }
+}

@@ -1,0 +1,72 @@
+package org.mailrewind.raft.jraft;
+
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.mailrewind.rpc.NodeAddress;
+
+/** The library's settings for one replica, and its link to the adapter's storage and transport. */
+final class LibraryOptions extends NodeOptions {
+    /** Above {@link Proposals#MAX_PENDING_COUNT}, so that publishing to the library's queues never blocks. */
+    private static final int QUEUE_CAPACITY = 2048;
+    /** The library's heartbeats (every 312 ms) only carry the commit index to idle followers and pace its retries. */
+    private static final int HEARTBEATS_PER_TIMEOUT = 16;
+
+    private static final long MAX_UNAPPLIED_BYTES = 32L << 20;
+    private static final int MAX_APPENDS_IN_FLIGHT = 4;
+    private static final Duration CHECKPOINT_TRANSFER_TIMEOUT = Duration.ofHours(24);
+
+    private final OutboundMessages outbound;
+    private final Path checkpointDirectory;
+
+    LibraryOptions(
+            List<NodeAddress> initialVoters,
+            StateMachineDriver<?, ?> driver,
+            LogStorage logStorage,
+            RaftMetaStorage voteStorage,
+            OutboundMessages outbound,
+            Path checkpointDirectory) {
+        this.outbound = outbound;
+        this.checkpointDirectory = checkpointDirectory;
+        setInitialConf(Membership.of(initialVoters, List.of()).toConfiguration());
+        setFsm(driver);
+        setElectionTimeoutMs(LibraryNode.TIMEOUT_MILLIS);
+        setSnapshotIntervalSecs(0);
+        setFilterBeforeCopyRemote(true);
+        setRpcInstallSnapshotTimeout((int) CHECKPOINT_TRANSFER_TIMEOUT.toMillis());
+        setServiceFactory(new DefaultJRaftServiceFactory() {
+            @Override
+            public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+                return logStorage;
+            }
+
+            @Override
+            public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions raftOptions) {
+                return voteStorage;
+            }
+        });
+        RaftOptions options = getRaftOptions();
+        options.setElectionHeartbeatFactor(HEARTBEATS_PER_TIMEOUT);
+        options.setDisruptorBufferSize(QUEUE_CAPACITY);
+        options.setApplyBatch(256);
+        options.setMaxAppendBufferSize(4 << 20);
+        options.setMaxLogsInMemoryBytes(MAX_UNAPPLIED_BYTES);
+        options.setMaxReplicatorInflightMsgs(MAX_APPENDS_IN_FLIGHT);
+        options.setMaxByteCountPerRpc(Workers.TRANSFER_CHUNK_BYTES);
+    }
+
+    /** Overridden because the setter needs the library's default transport on the class path. */
+    @Override
+    public String getSnapshotUri() {
+        return checkpointDirectory.toString();
+    }
+
+    OutboundMessages getOutboundMessages() {
+        return outbound;
+    }
+}

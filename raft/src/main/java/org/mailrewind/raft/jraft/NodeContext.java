@@ -1,0 +1,32 @@
+package org.mailrewind.raft.jraft;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import org.mailrewind.raft.RaftSettings;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+
+/** What the replicas of one node share. */
+record NodeContext(
+        NodeAddress address,
+        RaftSettings settings,
+        RpcClient client,
+        HeartbeatSender heartbeats,
+        DiskMonitor disk,
+        TransferThrottle transferThrottle,
+        MeterRegistry registry) {
+
+    /**
+     * The period of heartbeats and of all timeouts. Timeouts count ticks, not elapsed time, so a pause of this process
+     * is not mistaken for the silence of its peers, and no clock adjustment affects them.
+     */
+    static final Duration TICK = Duration.ofMillis(100);
+
+    static int toTicks(Duration duration) {
+        return (int) Math.ceilDiv(duration.toMillis(), TICK.toMillis());
+    }
+
+    int getElectionTicks() {
+        return toTicks(settings.electionTimeout());
+    }
+}

@@ -1,0 +1,66 @@
+package org.mailrewind.raft.jraft;
+
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.protobuf.Message;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+
+/** Sends one replica's library messages. Responses never run on the sending thread, which holds library locks. */
+final class OutboundMessages {
+    private final NodeContext context;
+    private final Executor replicationExecutor;
+    private final Map<Endpoint, NodeAddress> addresses = new ConcurrentHashMap<>();
+    private final AtomicInteger transferCount = new AtomicInteger();
+
+    OutboundMessages(NodeContext context, String groupId) {
+        this.context = context;
+        this.replicationExecutor = Workers.getReplicationExecutor(groupId);
+    }
+
+    /** Returns whether a follower is downloading this replica's checkpoint. */
+    boolean isTransferringCheckpoint() {
+        return transferCount.get() > 0;
+    }
+
+    void send(Endpoint endpoint, Object request, InvokeCallback callback, Duration timeout) {
+        NodeAddress peer = addresses.computeIfAbsent(endpoint, _ -> NodeAddress.parse(endpoint.toString()));
+        RpcClient client = context.client();
+        CompletableFuture<? extends Message> response = switch (request) {
+            case AppendEntriesRequest append -> client.call(peer, LibraryProtocol.APPEND_ENTRIES, append, timeout);
+            case RequestVoteRequest vote
+            when vote.getPreVote() ->
+                CompletableFuture.completedFuture(RequestVoteResponse.newBuilder()
+                        .setTerm(0)
+                        .setGranted(false)
+                        .build()); // Only the Elector starts elections.
+            case RequestVoteRequest vote -> client.call(peer, LibraryProtocol.REQUEST_VOTE, vote, timeout);
+            case TimeoutNowRequest handOver -> client.call(peer, LibraryProtocol.TIMEOUT_NOW, handOver, timeout);
+            case InstallSnapshotRequest install -> {
+                transferCount.incrementAndGet();
+                yield client.call(peer, LibraryProtocol.INSTALL_CHECKPOINT, install, timeout)
+                        .whenComplete((_, _) -> transferCount.decrementAndGet());
+            }
+            case GetFileRequest read ->
+                client.call(peer, LibraryProtocol.GET_FILE, read, timeout)
+                        .thenCompose(chunk -> context.transferThrottle().delay(chunk));
+            default ->
+                throw new IllegalArgumentException(
+                        "unsupported message " + request.getClass().getName());
+        };
+        Executor executor = request instanceof AppendEntriesRequest ? replicationExecutor : Workers::runBlocking;
+        response.whenCompleteAsync(callback::complete, executor);
+    }
+}

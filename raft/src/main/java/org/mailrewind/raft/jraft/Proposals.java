@@ -1,0 +1,104 @@
+package org.mailrewind.raft.jraft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.google.protobuf.ByteString;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.RaftException;
+import org.mailrewind.raft.RaftException.Reason;
+import org.mailrewind.raft.StateMachine;
+
+/** The commands that one replica has proposed and not yet answered. Every one of them is answered in the end. */
+final class Proposals<A, R> {
+    static final int MAX_PENDING_COUNT = 1024;
+    private static final long MAX_PENDING_BYTES = 16L << 20;
+
+    private final LibraryNode node;
+    private final Set<Proposal> pending = ConcurrentHashMap.newKeySet();
+    private final AtomicLong pendingBytes = new AtomicLong();
+    private volatile boolean closed;
+
+    Proposals(LibraryNode node) {
+        this.node = node;
+    }
+
+    CompletableFuture<R> submit(ByteString command, @Nullable A attachment, long term) {
+        Proposal proposal = new Proposal(command, attachment);
+        pending.add(proposal);
+        if (pendingBytes.addAndGet(command.size()) > MAX_PENDING_BYTES || pending.size() > MAX_PENDING_COUNT) {
+            proposal.fail(
+                    Reason.OVERLOADED,
+                    "more than " + MAX_PENDING_COUNT + " proposals or " + MAX_PENDING_BYTES + " bytes are pending");
+        } else if (closed) {
+            proposal.fail(Reason.NOT_LEADER, "the replica has stopped");
+        } else {
+            try {
+                node.apply(new Task(command.asReadOnlyByteBuffer(), proposal, term));
+            } catch (IllegalStateException e) {
+                proposal.fail(Reason.NOT_LEADER, "the replica is stopping");
+            }
+        }
+        return proposal.future;
+    }
+
+    boolean isEmpty() {
+        return pending.isEmpty();
+    }
+
+    /** Fails the proposals whose callbacks the library dropped when it stopped. */
+    void close() {
+        closed = true;
+        pending.forEach(proposal -> proposal.fail(Reason.OUTCOME_UNKNOWN, "the replica has stopped"));
+    }
+
+    final class Proposal implements Closure {
+        private final ByteString command;
+        private final @Nullable A attachment;
+        private final CompletableFuture<R> future = new CompletableFuture<>();
+        private @Nullable R result;
+
+        private Proposal(ByteString command, @Nullable A attachment) {
+            this.command = command;
+            this.attachment = attachment;
+        }
+
+        void applyTo(StateMachine<A, R> stateMachine, long index) {
+            result = stateMachine.apply(index, command, attachment);
+        }
+
+        void complete() {
+            release();
+            future.complete(result);
+        }
+
+        /** The library calls this only on failure. It uses EPERM both before and after logging an entry. */
+        @Override
+        public void run(Status status) {
+            String message = String.valueOf(status.getErrorMsg());
+            if (message.startsWith("Is not leader")
+                    || message.startsWith("Is transferring")
+                    || message.startsWith("expected_term")) {
+                fail(Reason.NOT_LEADER, message);
+            } else {
+                fail(status.getRaftError() == RaftError.EBUSY ? Reason.OVERLOADED : Reason.OUTCOME_UNKNOWN, message);
+            }
+        }
+
+        private void fail(Reason reason, String cause) {
+            release();
+            future.completeExceptionally(new RaftException(reason, "group " + node.getGroupId() + ": " + cause));
+        }
+
+        private void release() {
+            if (pending.remove(this)) {
+                pendingBytes.addAndGet(-command.size());
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package org.mailrewind.raft.jraft;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.GroupStatus;
+import org.mailrewind.raft.RaftException;
+import org.mailrewind.raft.RaftException.Reason;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.rpc.NodeAddress;
+
+/** The handle of a replica, which stays valid while the replica restarts underneath it. */
+final class Replica<A, R> implements RaftGroup<A, R> {
+    private static final Duration FORCED_ELECTION_TIMEOUT = Duration.ofMinutes(5);
+
+    private final NodeContext context;
+    private final String groupId;
+    private final ReplicaSupervisor<A, R> supervisor;
+
+    Replica(NodeContext context, String groupId, ReplicaSupervisor<A, R> supervisor) {
+        this.context = context;
+        this.groupId = groupId;
+        this.supervisor = supervisor;
+    }
+
+    static void checkReplicaList(List<NodeAddress> replicas) {
+        if (Set.copyOf(replicas).size() != replicas.size()) {
+            throw new IllegalArgumentException("the replica list " + replicas + " names a node twice");
+        }
+    }
+
+    private <T> CompletableFuture<T> runIfInService(Function<Incarnation<A, R>, CompletableFuture<T>> operation) {
+        Incarnation<A, R> running = supervisor.getRunning();
+        return running != null
+                ? operation.apply(running)
+                : CompletableFuture.failedFuture(createOutOfServiceException());
+    }
+
+    private RaftException createOutOfServiceException() {
+        return new RaftException(
+                Reason.NOT_LEADER,
+                "the replica of group " + groupId + " on " + context.address() + " is out of service");
+    }
+
+    @Override
+    public String id() {
+        return groupId;
+    }
+
+    @Override
+    public CompletableFuture<R> propose(ByteString command, @Nullable A attachment) {
+        return propose(command, attachment, false);
+    }
+
+    private CompletableFuture<R> propose(ByteString command, @Nullable A attachment, boolean essential) {
+        if (command.isEmpty() || command.size() > MAX_COMMAND_BYTES) {
+            throw new IllegalArgumentException(
+                    "a command must have 1 to " + MAX_COMMAND_BYTES + " bytes, not " + command.size());
+        }
+        return runIfInService(running -> running.propose(command, attachment, essential));
+    }
+
+    @Override
+    public CompletableFuture<R> proposeEssential(ByteString command, @Nullable A attachment) {
+        return propose(command, attachment, true);
+    }
+
+    @Override
+    public CompletableFuture<Void> readBarrier() {
+        return runIfInService(running -> running.runAsLeader(Leadership::requestBarrier));
+    }
+
+    @Override
+    public boolean isLeader() {
+        Incarnation<A, R> running = supervisor.getRunning();
+        return running != null && running.getServingLeadership() != null;
+    }
+
+    @Override
+    public Optional<NodeAddress> getLeader() {
+        return Optional.ofNullable(supervisor.getRunning()).flatMap(Incarnation::findLeader);
+    }
+
+    @Override
+    public long getTerm() {
+        Incarnation<A, R> running = supervisor.getRunning();
+        return running == null ? 0 : running.node.getTerm();
+    }
+
+    @Override
+    public GroupStatus getStatus() {
+        Incarnation<A, R> running = supervisor.getRunning();
+        if (running != null) {
+            return running.getStatus();
+        }
+        GroupStatus.Role role = supervisor.isStopped() ? GroupStatus.Role.STOPPED : GroupStatus.Role.RECOVERING;
+        return new GroupStatus(
+                groupId, role, 0, Optional.empty(), true, List.of(), List.of(), List.of(), 0, 0, 0, 0, List.of());
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(NodeAddress target) {
+        return runIfInService(running -> running.runAsLeader(leadership -> target.equals(context.address())
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(
+                        () -> LeaderHandOver.handOver(running, leadership, target), Workers::runBlocking)));
+    }
+
+    @Override
+    public CompletableFuture<Void> changeReplicas(List<NodeAddress> replicas) {
+        checkReplicaList(replicas);
+        if (replicas.isEmpty()) {
+            throw new IllegalArgumentException("group " + groupId + " needs at least one replica");
+        }
+        return runIfInService(running -> running.changeReplicas(replicas));
+    }
+
+    @Override
+    public CompletableFuture<Void> forceRecover() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    if (supervisor.forceElection() == null) {
+                        throw createOutOfServiceException();
+                    }
+                    if (!LeaderHandOver.waitUntil(this::isLeader, FORCED_ELECTION_TIMEOUT)) {
+                        throw new RaftException(Reason.OUTCOME_UNKNOWN, "group " + groupId + " has no leader yet");
+                    }
+                },
+                Workers::runBlocking);
+    }
+
+    @Override
+    public CompletableFuture<Void> checkpoint() {
+        return runIfInService(Incarnation::writeCheckpoint);
+    }
+
+    @Override
+    public void reportCorruption(Throwable cause) {
+        supervisor.fail(Repair.RESET_STATE, cause);
+    }
+}

@@ -1,0 +1,218 @@
+package org.mailrewind.raft.jraft;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.StateMachine;
+import org.mailrewind.raft.wal.GroupLog;
+import org.mailrewind.rpc.NodeAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one {@link Incarnation} of a replica after another, and repairs the replica's storage in between. */
+final class ReplicaSupervisor<A, R> {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
+    private static final int MAX_RESTART_DELAY_TICKS = 100;
+    /** A replica that has run this long starts again without delay after its next failure. */
+    private static final int STABLE_TICKS = 300;
+
+    private final NodeContext context;
+    private final String groupId;
+    private final List<NodeAddress> initialVoters;
+    private final StateMachine<A, R> stateMachine;
+    private final GroupLog log;
+    private final GroupDirectory directory;
+    private final AtomicReference<@Nullable Repair> neededRepair = new AtomicReference<>();
+    private final AtomicBoolean restartScheduled = new AtomicBoolean();
+    private final AtomicBoolean verifying = new AtomicBoolean();
+
+    private volatile @Nullable Incarnation<A, R> incarnation;
+    private volatile boolean peerHasData;
+    private volatile boolean stopped;
+    private int ticksInState;
+    private int restartDelayTicks;
+
+    ReplicaSupervisor(
+            NodeContext context,
+            String groupId,
+            List<NodeAddress> initialVoters,
+            StateMachine<A, R> stateMachine,
+            GroupLog log,
+            GroupDirectory directory) {
+        this.context = context;
+        this.groupId = groupId;
+        this.initialVoters = List.copyOf(initialVoters);
+        this.stateMachine = stateMachine;
+        this.log = log;
+        this.directory = directory;
+    }
+
+    /** Returns the current incarnation, unless it has failed or stopped. */
+    @Nullable
+    Incarnation<A, R> getRunning() {
+        Incarnation<A, R> current = incarnation;
+        return current != null && current.isInService() ? current : null;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    /** Notes that another replica is running with data, so that discarding the local copy does not destroy the last. */
+    void recordPeerWithData() {
+        peerHasData = true;
+    }
+
+    /** Takes the replica out of service; never blocks. */
+    void fail(Repair repair, Throwable cause) {
+        Incarnation<A, R> current = incarnation;
+        if (current != null) {
+            current.fail(repair, cause);
+        } else {
+            recordFailure(repair, cause);
+        }
+    }
+
+    private void recordFailure(Repair repair, Throwable cause) {
+        Repair previous = neededRepair.getAndUpdate(old -> old == null || repair.compareTo(old) > 0 ? repair : old);
+        if (previous == null || repair.compareTo(previous) > 0) {
+            peerHasData = false;
+            context.registry()
+                    .counter("mailrewind.raft.failures", "repair", repair.name())
+                    .increment();
+            LOG.error("Replica of group {} on {} is out of service: {}", groupId, context.address(), repair, cause);
+        }
+    }
+
+    /** Returns the leadership that needs a heartbeat, if any. Called by one thread. */
+    @Nullable
+    Leadership onTick() {
+        Incarnation<A, R> running = getRunning();
+        ticksInState++;
+        if (running != null && neededRepair.get() == null) {
+            restartDelayTicks = ticksInState > STABLE_TICKS ? 0 : restartDelayTicks;
+            return running.onTick();
+        }
+        if (neededRepair.get() != null
+                && ticksInState > restartDelayTicks
+                && restartScheduled.compareAndSet(false, true)) {
+            ticksInState = 0;
+            restartDelayTicks = Math.min(2 * restartDelayTicks + 1, MAX_RESTART_DELAY_TICKS);
+            Workers.runBlocking(() -> {
+                restart();
+                restartScheduled.set(false);
+            });
+        }
+        return null;
+    }
+
+    /** Stops the current incarnation, if any, and starts the next one once the storage is fit for it. Blocks. */
+    synchronized void restart() {
+        try {
+            stopIncarnation();
+            if (stopped || !repairStorage()) {
+                return;
+            }
+            Incarnation<A, R> next =
+                    new Incarnation<>(context, groupId, log, directory, stateMachine, this::recordFailure);
+            next.start(initialVoters);
+            incarnation = next;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            LOG.error("Failed to restart the replica of group {}; trying again later", groupId, e);
+            neededRepair.compareAndSet(null, Repair.RESTART);
+        }
+    }
+
+    private void stopIncarnation() throws IOException, InterruptedException {
+        Incarnation<A, R> current = incarnation;
+        if (current != null) {
+            current.stop();
+            if (current.getFirstDamagedIndex() <= log.getLastIndex()) {
+                directory.markRolledBack();
+                log.truncateSuffix(current.getFirstDamagedIndex() - 1);
+            }
+            incarnation = null;
+        }
+    }
+
+    /** Returns false if the replica has to wait for a peer. */
+    private boolean repairStorage() throws IOException {
+        if (neededRepair.get() == Repair.RESET_STATE) {
+            verifyCheckpoint();
+        }
+        Repair repair = neededRepair.get();
+        if (repair == Repair.REBUILD_FROM_PEERS && !peerHasData) {
+            LOG.error(
+                    "Group {} keeps its damaged data on {} until another replica is running",
+                    groupId,
+                    context.address());
+            return false;
+        }
+        if (repair == Repair.REBUILD_FROM_PEERS || repair == Repair.ADOPT_NEW_HISTORY) {
+            directory.markRolledBack();
+            stateMachine.reset();
+            directory.deleteCheckpoints();
+            log.reset(1);
+        } else if (repair == Repair.RESET_STATE) {
+            stateMachine.reset();
+        }
+        return neededRepair.compareAndSet(repair, null);
+    }
+
+    /** Reads the whole latest checkpoint, and fails the replica if it is damaged. Blocks. */
+    void verifyCheckpoint() throws IOException {
+        Optional<Checkpoint> checkpoint = directory.findLatestCheckpoint();
+        try {
+            if (checkpoint.isPresent()) {
+                checkpoint.get().verify();
+            }
+        } catch (Checkpoint.DamagedException e) {
+            // A newer checkpoint may have replaced this one meanwhile.
+            if (checkpoint.equals(directory.findLatestCheckpoint())) {
+                fail(Repair.REBUILD_FROM_PEERS, e);
+            }
+        }
+    }
+
+    void scheduleCheckpointVerification() {
+        if (verifying.compareAndSet(false, true)) {
+            Workers.runBlocking(() -> {
+                try {
+                    verifyCheckpoint();
+                } catch (IOException e) {
+                    LOG.warn("Failed to verify the checkpoint of group {}", groupId, e);
+                } finally {
+                    verifying.set(false);
+                }
+            });
+        }
+    }
+
+    /** Returns the incarnation that campaigns as the only voter, or null if the local data is unusable. Blocks. */
+    synchronized @Nullable Incarnation<A, R> forceElection() {
+        Incarnation<A, R> running = getRunning();
+        if (running != null && running.isStateAheadOfLog()) {
+            running.fail(Repair.RESET_STATE, new IOException("the state is ahead of the log that is being recovered"));
+            restart();
+            running = getRunning();
+        }
+        if (running != null) {
+            running.forceElection();
+        }
+        return running;
+    }
+
+    /** Hands over leadership and stops for good. Blocks. */
+    void stop() {
+        Incarnation<A, R> running = getRunning();
+        if (running != null) {
+            running.elector.retire();
+            LeaderHandOver.handOverToAnyVoter(running);
+        }
+        stopped = true;
+        restart();
+    }
+}

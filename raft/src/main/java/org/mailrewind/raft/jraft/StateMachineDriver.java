@@ -1,0 +1,215 @@
+package org.mailrewind.raft.jraft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.StateMachine;
+import org.mailrewind.raft.proto.CheckpointManifest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns the library's callbacks, all on the group's apply thread, into the contract of {@link StateMachine}. */
+final class StateMachineDriver<A, R> extends StateMachineAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
+    private static final int MAX_BATCH_ENTRIES = 256;
+    private static final int MAX_BATCH_BYTES = 4 << 20;
+    /** Counting small entries as this large bounds the number of entries between checkpoints, and so the log index. */
+    private static final int MIN_ENTRY_COST_BYTES = 1024;
+
+    /** The rest of the replica. */
+    interface Listener extends Repair.Trigger {
+        boolean isInService();
+
+        void onServingStart(long term);
+
+        void onServingStop();
+
+        /** Called on the apply thread before a checkpoint that failed verification is discarded. */
+        void onDamagedCheckpoint();
+    }
+
+    private final StateMachine<A, R> stateMachine;
+    private final GroupDirectory directory;
+    private final Listener listener;
+    private final List<Proposals<A, R>.Proposal> appliedProposals = new ArrayList<>();
+    private final AtomicLong bytesSinceCheckpoint = new AtomicLong();
+    private volatile long commandIndex;
+    private boolean leading;
+
+    StateMachineDriver(StateMachine<A, R> stateMachine, GroupDirectory directory, Listener listener) {
+        this.stateMachine = stateMachine;
+        this.directory = directory;
+        this.listener = listener;
+        this.commandIndex = stateMachine.getAppliedIndex();
+    }
+
+    /** Returns the index of the last command that the state machine contains. */
+    long getCommandIndex() {
+        return commandIndex;
+    }
+
+    long getBytesSinceCheckpoint() {
+        return bytesSinceCheckpoint.get();
+    }
+
+    @Override
+    public void onApply(Iterator entries) {
+        try {
+            while (entries.hasNext() && listener.isInService()) {
+                applyBatch(entries);
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            listener.fail(Repair.RESET_STATE, e);
+        }
+        if (entries.hasNext()) {
+            entries.setErrorAndRollback(1, new Status(RaftError.ESTATEMACHINE, "the replica is out of service"));
+        }
+    }
+
+    private void applyBatch(Iterator entries) throws IOException {
+        long lastIndex = commandIndex;
+        long batchBytes = 0;
+        for (int count = 0; count < MAX_BATCH_ENTRIES && batchBytes < MAX_BATCH_BYTES && entries.hasNext(); count++) {
+            batchBytes += Math.max(entries.getData().remaining(), MIN_ENTRY_COST_BYTES);
+            if (entries.getIndex() > lastIndex) {
+                lastIndex = entries.getIndex();
+                applyEntry(entries);
+            }
+            entries.next();
+        }
+        if (lastIndex > commandIndex) {
+            stateMachine.endBatch(lastIndex);
+            commandIndex = lastIndex;
+        }
+        bytesSinceCheckpoint.addAndGet(batchBytes);
+        appliedProposals.forEach(Proposals.Proposal::complete);
+        appliedProposals.clear();
+    }
+
+    @SuppressWarnings("unchecked") // The only callbacks attached to commands are this group's proposals.
+    private void applyEntry(Iterator entries) {
+        Proposals<A, R>.Proposal proposal = (Proposals<A, R>.Proposal) entries.done();
+        if (proposal == null) {
+            stateMachine.apply(entries.getIndex(), UnsafeByteOperations.unsafeWrap(entries.getData()), null);
+        } else {
+            proposal.applyTo(stateMachine, entries.getIndex());
+            appliedProposals.add(proposal);
+        }
+    }
+
+    @Override
+    public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+        long includedIndex = commandIndex;
+        long includedBytes = bytesSinceCheckpoint.get();
+        try {
+            if (!listener.isInService()) {
+                throw new IOException("the replica is out of service");
+            }
+            Path staging = directory.clearStagingDirectory();
+            stateMachine
+                    .writeCheckpoint(staging)
+                    .thenRunAsync(() -> assembleCheckpoint(staging, writer, includedIndex), Workers::runBlocking)
+                    .thenRun(() -> bytesSinceCheckpoint.addAndGet(-includedBytes))
+                    .whenComplete((_, failure) -> finishCheckpoint(done, failure));
+        } catch (IOException | RuntimeException e) {
+            finishCheckpoint(done, e);
+        }
+    }
+
+    private void assembleCheckpoint(Path staging, SnapshotWriter writer, long includedIndex) {
+        try {
+            Checkpoint.assemble(staging, writer, includedIndex, directory.findLatestCheckpoint());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Any code but EIO leaves the replica in service. */
+    private void finishCheckpoint(Closure done, @Nullable Throwable failure) {
+        if (failure != null) {
+            LOG.warn("Failed to write a checkpoint in {}", directory.getCheckpointRoot(), failure);
+        }
+        Status status = failure == null ? Status.OK() : new Status(RaftError.ECANCELED, "%s", failure);
+        Workers.runBlocking(() -> done.run(status));
+    }
+
+    @Override
+    public boolean onSnapshotLoad(SnapshotReader reader) {
+        Checkpoint checkpoint = new Checkpoint(Path.of(reader.getPath()));
+        try {
+            CheckpointManifest manifest = checkpoint.readManifest();
+            if (!manifest.getRaftMetadata().equals(reader.load().toByteString())) {
+                throw new Checkpoint.DamagedException("the metadata of " + checkpoint + " is damaged", null);
+            }
+            if (manifest.getCommandIndex() > commandIndex) {
+                checkpoint.verify();
+                Path staging = directory.clearStagingDirectory();
+                checkpoint.linkFilesInto(staging);
+                stateMachine.installCheckpoint(staging);
+                directory.clearStagingDirectory();
+                commandIndex = Math.max(manifest.getCommandIndex(), stateMachine.getAppliedIndex());
+            }
+            bytesSinceCheckpoint.set(0);
+            return true;
+        } catch (Checkpoint.DamagedException e) {
+            listener.onDamagedCheckpoint();
+            listener.fail(Repair.REBUILD_FROM_PEERS, e);
+        } catch (IOException | RuntimeException e) {
+            listener.fail(Repair.RESET_STATE, e);
+        }
+        return false;
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        if (listener.isInService()) {
+            leading = true;
+            listener.onServingStart(term);
+            notifyStateMachine(() -> stateMachine.onLeaderStart(term));
+        }
+    }
+
+    @Override
+    public void onLeaderStop(Status status) {
+        stopLeading();
+    }
+
+    @Override
+    public void onShutdown() {
+        stopLeading();
+    }
+
+    private void stopLeading() {
+        if (leading) {
+            leading = false;
+            listener.onServingStop();
+            notifyStateMachine(stateMachine::onLeaderStop);
+        }
+    }
+
+    private void notifyStateMachine(Runnable notification) {
+        try {
+            notification.run();
+        } catch (RuntimeException e) {
+            listener.fail(Repair.RESET_STATE, e);
+        }
+    }
+
+    @Override
+    public void onError(RaftException error) {
+        listener.fail(Repair.RESTART, error);
+    }
+}

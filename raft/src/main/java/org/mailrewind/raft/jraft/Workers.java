@@ -1,0 +1,106 @@
+package org.mailrewind.raft.jraft;
+
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The threads that all replicas of the process share, besides the four that the library starts per group. */
+final class Workers {
+    /** The payload of one checkpoint transfer RPC. */
+    static final int TRANSFER_CHUNK_BYTES = 1 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
+    private static final ExecutorService BLOCKING_POOL = Executors.newCachedThreadPool(BlockingThread::new);
+    private static final List<ThreadPoolExecutor> REPLICATION_THREADS = Stream.<ThreadPoolExecutor>generate(
+                    ReplicationThread::new)
+            .limit(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4))
+            .toList();
+    private static final Map<String, ThreadPoolExecutor> THREADS_BY_GROUP = new ConcurrentHashMap<>();
+
+    private Workers() {}
+
+    /** Sets the library's process-wide options, which it reads when its classes load. */
+    static void configureLibrary() {
+        // Sizes the library's own pools, which carry only timer events here.
+        System.setProperty("jraft.available_processors", "2");
+        System.setProperty("jraft.byte_buf.size", Integer.toString(TRANSFER_CHUNK_BYTES));
+        // The library's message classes predate protobuf 21.7, so crafted input can make their parsing slow
+        // (CVE-2022-3171). They parse only local files and the messages of authenticated nodes.
+        System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+    }
+
+    /** Runs a task that may wait for the disk or for a library lock. */
+    static void runBlocking(Runnable task) {
+        BLOCKING_POOL.execute(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                LOG.error("Unexpected failure of a Raft background task", e);
+            }
+        });
+    }
+
+    /** Returns the one thread that handles a group's replication messages, in order. */
+    static Executor getReplicationExecutor(String groupId) {
+        ThreadPoolExecutor assigned = THREADS_BY_GROUP.get(groupId);
+        return assigned != null ? assigned : assignReplicationThread(groupId);
+    }
+
+    private static synchronized Executor assignReplicationThread(String groupId) {
+        ThreadPoolExecutor next = REPLICATION_THREADS.get(THREADS_BY_GROUP.size() % REPLICATION_THREADS.size());
+        return THREADS_BY_GROUP.computeIfAbsent(groupId, _ -> {
+            ThreadPoolsFactory.registerThreadPool(groupId, next);
+            return next;
+        });
+    }
+
+    static ScheduledThreadPoolExecutor createTimerThread(String name) {
+        ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name(name).daemon().factory());
+        timer.setRemoveOnCancelPolicy(true);
+        return timer;
+    }
+
+    private static final class BlockingThread extends Thread {
+        BlockingThread(Runnable task) {
+            super(task, "raft-blocking");
+            setDaemon(true);
+        }
+    }
+
+    /**
+     * The library submits both short replication steps and long waits (downloads, shutdown) to a group's executor. The
+     * long ones are all submitted from within {@link #runBlocking}, and stay in that pool.
+     */
+    private static final class ReplicationThread extends ThreadPoolExecutor {
+        ReplicationThread() {
+            super(
+                    1,
+                    1,
+                    0,
+                    TimeUnit.SECONDS,
+                    new LinkedBlockingQueue<>(),
+                    Thread.ofPlatform().name("raft-replication").daemon().factory());
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            if (Thread.currentThread() instanceof BlockingThread) {
+                BLOCKING_POOL.execute(task);
+            } else {
+                super.execute(task);
+            }
+        }
+    }
+}

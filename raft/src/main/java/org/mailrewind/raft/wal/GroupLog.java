@@ -1,0 +1,112 @@
+package org.mailrewind.raft.wal;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.wal.GroupIndex.Location;
+
+/**
+ * One group's share of the {@link WriteAheadLog}. Every change is durable on return. One thread at a time changes the
+ * entries; any thread may read them or store the vote.
+ */
+public final class GroupLog {
+    private final WriteAheadLog log;
+    private final String groupId;
+    private final GroupIndex index;
+
+    GroupLog(WriteAheadLog log, String groupId, GroupIndex index) {
+        this.log = log;
+        this.groupId = groupId;
+        this.index = index;
+    }
+
+    public long getFirstIndex() {
+        return index.getFirstIndex();
+    }
+
+    /** Returns the last index, or one less than the first if the log is empty. */
+    public long getLastIndex() {
+        return index.getLastIndex();
+    }
+
+    public long getTerm() {
+        return index.getTerm();
+    }
+
+    /** Returns the vote of {@link #getTerm()}, or the empty string. */
+    public String getVote() {
+        return index.getVote();
+    }
+
+    public long getLiveBytes() {
+        return index.getLiveBytes();
+    }
+
+    /** Returns the indexes of the entries that are not commands, in order. */
+    public List<Long> listControlIndexes() {
+        return index.listIndexes(Location::control);
+    }
+
+    /** Appends entries whose indexes continue the log. */
+    public void append(List<WalEntry> entries) throws IOException {
+        List<LogRecord> records = new ArrayList<>(entries.size());
+        long expectedIndex = getLastIndex() + 1;
+        for (WalEntry entry : entries) {
+            if (entry.index() != expectedIndex + records.size()) {
+                throw new IllegalArgumentException("group " + groupId + " expects index "
+                        + (expectedIndex + records.size()) + ", not " + entry.index());
+            }
+            LogRecord.Type type = entry.command() ? LogRecord.Type.COMMAND : LogRecord.Type.CONTROL;
+            records.add(new LogRecord(type, groupId, entry.index(), entry.term(), entry.payload()));
+        }
+        log.write(index, records);
+    }
+
+    /**
+     * Returns an entry whose append has returned, or null if the log does not hold the index.
+     *
+     * @throws DamagedLogException if the stored bytes fail their checksum
+     */
+    public @Nullable WalEntry read(long entryIndex) throws IOException {
+        for (Location location = index.find(entryIndex); location != null; ) {
+            IOException failure;
+            try {
+                LogRecord record = location.segment().read(location.offset(), location.size());
+                if (record != null && record.index() == entryIndex) {
+                    return new WalEntry(
+                            entryIndex, record.term(), record.type() == LogRecord.Type.COMMAND, record.payload());
+                }
+                failure = new DamagedLogException("entry " + entryIndex + " of group " + groupId + " in log segment "
+                        + location.segment().sequence + " fails its checksum");
+            } catch (IOException e) {
+                failure = e;
+            }
+            // The segment may have been recycled during the read.
+            Location current = index.find(entryIndex);
+            if (location.equals(current)) {
+                throw failure;
+            }
+            location = current;
+        }
+        return null;
+    }
+
+    public synchronized void storeVote(long term, String vote) throws IOException {
+        log.write(index, List.of(index.createStateRecord(getFirstIndex(), term, vote)));
+    }
+
+    /** Removes the entries before {@code firstIndexKept}, which may lie beyond the last entry. */
+    public synchronized void truncatePrefix(long firstIndexKept) throws IOException {
+        log.write(index, List.of(index.createStateRecord(firstIndexKept, getTerm(), getVote())));
+    }
+
+    public void truncateSuffix(long lastIndexKept) throws IOException {
+        log.write(index, List.of(index.createRecord(LogRecord.Type.TRUNCATE, lastIndexKept)));
+    }
+
+    /** Removes all entries and keeps the vote. */
+    public synchronized void reset(long nextIndex) throws IOException {
+        log.write(index, List.of(index.createRecord(LogRecord.Type.RESET, nextIndex)));
+    }
+}

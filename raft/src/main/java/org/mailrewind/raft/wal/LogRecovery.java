@@ -1,0 +1,113 @@
+package org.mailrewind.raft.wal;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.mailrewind.raft.wal.GroupIndex.Location;
+
+/**
+ * Reads the segments at start-up and seals the last one after its last valid record.
+ *
+ * <p>An invalid record is a torn tail if nothing shows that it was ever synced, and damage otherwise. The log is cut
+ * there in both cases, so what remains is always a state that the disk once had.
+ */
+final class LogRecovery {
+    final Deque<Segment> segments = new ArrayDeque<>();
+    final Map<String, GroupIndex> groups = new HashMap<>();
+
+    private enum Ending {
+        SEALED,
+        TORN,
+        DAMAGED
+    }
+
+    private final SegmentFiles files;
+    private final WriteAheadLog.DamageListener damageListener;
+    private int endOffset;
+
+    LogRecovery(SegmentFiles files, WriteAheadLog.DamageListener damageListener) {
+        this.files = files;
+        this.damageListener = damageListener;
+    }
+
+    void run() throws IOException {
+        List<Long> sequences = files.listSequences();
+        Ending ending = Ending.SEALED;
+        long sequence = sequences.isEmpty() ? 0 : sequences.getFirst() - 1;
+        while (ending == Ending.SEALED && sequences.contains(sequence + 1)) {
+            ending = readSegment(++sequence);
+        }
+        if (ending == Ending.DAMAGED || (!sequences.isEmpty() && sequence != sequences.getLast())) {
+            damageListener.onDamage(
+                    files.getPath(sequence) + " is damaged or lacks its successor, at offset " + endOffset);
+            quarantineTail(sequences, sequence);
+        }
+        if (!segments.isEmpty() && segments.getLast().sequence == sequence) {
+            ByteBuffer seal = ByteBuffer.allocate(LogRecord.SEAL.size());
+            LogRecord.SEAL.writeTo(seal, segments.getLast().salt, 0);
+            segments.getLast().write(seal.flip(), endOffset);
+            segments.getLast().sync();
+        }
+    }
+
+    private void quarantineTail(List<Long> sequences, long damagedSequence) throws IOException {
+        long lastKept = segments.isEmpty() ? 0 : segments.getLast().sequence;
+        for (long sequence : sequences.reversed()) {
+            if (sequence > lastKept) {
+                files.quarantine(sequence);
+            }
+        }
+        if (lastKept == damagedSequence) {
+            Files.copy(files.getPath(lastKept), files.getQuarantinePath(lastKept), StandardCopyOption.REPLACE_EXISTING);
+        }
+    }
+
+    private Ending readSegment(long sequence) throws IOException {
+        Path file = files.getPath(sequence);
+        try (Arena arena = Arena.ofConfined();
+                FileChannel channel = FileChannel.open(file)) {
+            ByteBuffer content = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
+                    .asByteBuffer();
+            Segment segment = Segment.open(file, sequence, content);
+            if (segment == null) {
+                endOffset = 0;
+                return Ending.DAMAGED;
+            }
+            segments.add(segment);
+            for (endOffset = Segment.HEADER_BYTES; ; ) {
+                LogRecord record = LogRecord.readFrom(content, endOffset, segment.salt);
+                if (record == null) {
+                    return wasSyncedBeyond(content, endOffset, segment.salt) ? Ending.DAMAGED : Ending.TORN;
+                }
+                if (record.type() == LogRecord.Type.SEAL) {
+                    return Ending.SEALED;
+                }
+                groups.computeIfAbsent(record.groupId(), GroupIndex::new)
+                        .apply(record, new Location(segment, endOffset, record));
+                if (record.type() == LogRecord.Type.DELETE) {
+                    groups.remove(record.groupId());
+                }
+                endOffset += record.size();
+            }
+        }
+    }
+
+    private static boolean wasSyncedBeyond(ByteBuffer content, int invalidOffset, int salt) {
+        for (int offset = invalidOffset + 1; offset < content.limit(); offset++) {
+            if (LogRecord.readFrom(content, offset, salt) != null
+                    && LogRecord.readSyncedOffset(content, offset) > invalidOffset) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,94 @@
+package org.mailrewind.raft.wal;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** One file of the log: {@code CRC-32C of the header's rest (4) | format (4) | salt (4) | sequence (8)}, then records. */
+final class Segment implements Closeable {
+    static final int HEADER_BYTES = 20;
+    /** "MRW" and the format version. */
+    private static final int FORMAT = 0x4D525701;
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    final long sequence;
+    final int salt;
+    /** The total size of the records that some group's index points to. */
+    final AtomicLong liveBytes = new AtomicLong();
+
+    private final FileChannel channel;
+
+    private Segment(long sequence, int salt, FileChannel channel) {
+        this.sequence = sequence;
+        this.salt = salt;
+        this.channel = channel;
+    }
+
+    /** Turns an allocated file into an empty segment, durably. */
+    static Segment format(Path file, long sequence) throws IOException {
+        Segment segment = new Segment(sequence, RANDOM.nextInt() | 1, openChannel(file));
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        header.putInt(0).putInt(FORMAT).putInt(segment.salt).putLong(sequence).flip();
+        try {
+            segment.write(header.putInt(0, LogRecord.computeChecksum(header, 0, HEADER_BYTES)), 0);
+            segment.sync();
+        } catch (IOException e) {
+            segment.close();
+            throw e;
+        }
+        return segment;
+    }
+
+    /** Opens the segment whose bytes are {@code content}, or returns null if its header is damaged. */
+    static @Nullable Segment open(Path file, long sequence, ByteBuffer content) throws IOException {
+        if (content.limit() < HEADER_BYTES
+                || content.getInt(0) != LogRecord.computeChecksum(content, 0, HEADER_BYTES)) {
+            return null;
+        }
+        ByteBuffer header = content.slice(Integer.BYTES, HEADER_BYTES - Integer.BYTES);
+        if (header.getInt() != FORMAT) {
+            throw new IOException(file + " has a log format of a newer release; upgrade this node");
+        }
+        int salt = header.getInt();
+        return header.getLong() == sequence ? new Segment(sequence, salt, openChannel(file)) : null;
+    }
+
+    private static FileChannel openChannel(Path file) throws IOException {
+        return FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    }
+
+    void write(ByteBuffer bytes, int offset) throws IOException {
+        long position = offset;
+        while (bytes.hasRemaining()) {
+            position += channel.write(bytes, position);
+        }
+    }
+
+    /** Returns the record at {@code offset}, or null if it is invalid. */
+    @Nullable
+    LogRecord read(int offset, int size) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(size);
+        while (bytes.hasRemaining()) {
+            if (channel.read(bytes, (long) offset + bytes.position()) < 0) {
+                return null;
+            }
+        }
+        return LogRecord.readFrom(bytes, 0, salt);
+    }
+
+    void sync() throws IOException {
+        channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

@@ -1,0 +1,96 @@
+package org.mailrewind.raft.wal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/**
+ * The directory of segment files. A segment starts as a spare file that is already written in full, with zeros or as an
+ * earlier segment. Appends therefore cannot run out of space, and their sync needs no file system journal commit.
+ */
+final class SegmentFiles {
+    private static final String SUFFIX = ".wal";
+    private static final int ZERO_FILL_BYTES = 256 << 10;
+
+    private final Path directory;
+    private final Path spare;
+    private final int segmentBytes;
+
+    SegmentFiles(Path directory, int segmentBytes) throws IOException {
+        this.directory = directory;
+        this.spare = directory.resolve("spare");
+        this.segmentBytes = segmentBytes;
+        DurableFiles.createDirectories(directory);
+    }
+
+    Path getPath(long sequence) {
+        return directory.resolve(String.format(Locale.ROOT, "%016d%s", sequence, SUFFIX));
+    }
+
+    List<Long> listSequences() throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.matches("[0-9]{16}\\" + SUFFIX))
+                    .map(name -> Long.parseLong(name.substring(0, name.length() - SUFFIX.length())))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Ensures that the spare file exists and has its full size. */
+    synchronized void prepareSpare() throws IOException {
+        if (Files.exists(spare) && Files.size(spare) >= segmentBytes) {
+            return;
+        }
+        try (FileChannel channel = FileChannel.open(spare, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+            ByteBuffer zeros = ByteBuffer.allocate(ZERO_FILL_BYTES);
+            for (long missing = segmentBytes - channel.size(); missing > 0; ) {
+                missing -= channel.write(zeros.clear().limit((int) Math.min(missing, ZERO_FILL_BYTES)));
+            }
+            channel.force(true);
+        }
+    }
+
+    /** Turns the spare file into the segment {@code sequence}, durably. */
+    synchronized Segment activateSpare(long sequence) throws IOException {
+        Segment segment = Segment.format(spare, sequence);
+        try {
+            Files.move(spare, getPath(sequence), StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.sync(directory);
+        } catch (IOException e) {
+            segment.close();
+            throw e;
+        }
+        return segment;
+    }
+
+    /** Removes a segment durably, so that removals reach the disk in order. */
+    void recycle(Segment segment) throws IOException {
+        segment.close();
+        Path file = getPath(segment.sequence);
+        synchronized (this) {
+            if (!Files.exists(spare)) {
+                Files.move(file, spare, StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
+        Files.deleteIfExists(file);
+        DurableFiles.sync(directory);
+    }
+
+    /** Returns the name under which a segment is kept for diagnosis after damage. It is never read again. */
+    Path getQuarantinePath(long sequence) {
+        return Path.of(getPath(sequence) + ".damaged");
+    }
+
+    void quarantine(long sequence) throws IOException {
+        Files.move(getPath(sequence), getQuarantinePath(sequence), StandardCopyOption.REPLACE_EXISTING);
+        DurableFiles.sync(directory);
+    }
+}

@@ -1,0 +1,310 @@
+package org.mailrewind.raft.wal;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.wal.GroupIndex.Location;
+
+/**
+ * The logs and votes of all groups of a node, in one sequence of checksummed segment files.
+ *
+ * <p>Group commit needs no thread of its own: a writer that finds no sync in progress writes and syncs the records of
+ * all waiting writers. After a failed write or sync the state of the file is unknown, so every later write fails until
+ * the process restarts. A full disk is not such a failure, because it shows before a segment is started.
+ *
+ * <p>Callers must not be interrupted, since an interrupt closes the shared file channel.
+ */
+public final class WriteAheadLog implements Closeable {
+    private static final int BUFFER_BYTES = 1 << 20;
+    /** Entries are copied out of the oldest segment once the log exceeds twice its live size plus this many. */
+    private static final int SLACK_SEGMENTS = 4;
+
+    /** Told that synced records are lost, before the log is cut. */
+    @FunctionalInterface
+    public interface DamageListener {
+        void onDamage(String description) throws IOException;
+    }
+
+    private final SegmentFiles files;
+    private final int segmentBytes;
+    private final Timer syncTimer;
+    private final Map<String, GroupIndex> groups;
+    private final Deque<Segment> segments;
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition syncFinished = lock.newCondition();
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    private int firstDataOffset;
+    private int writtenOffset;
+    private int syncedOffset;
+    private long appendedRecordCount;
+    private long syncedRecordCount;
+    private boolean syncInProgress;
+    private @Nullable IOException failure;
+
+    private WriteAheadLog(SegmentFiles files, int segmentBytes, LogRecovery recovery, MeterRegistry registry) {
+        this.files = files;
+        this.segmentBytes = segmentBytes;
+        this.groups = new ConcurrentHashMap<>(recovery.groups);
+        this.segments = new ConcurrentLinkedDeque<>(recovery.segments);
+        this.syncTimer = registry.timer("mailrewind.raft.log.sync");
+    }
+
+    /** Recovers the log in {@code directory}, or creates it. */
+    public static WriteAheadLog open(
+            Path directory, int segmentBytes, DamageListener damageListener, MeterRegistry registry)
+            throws IOException {
+        SegmentFiles files = new SegmentFiles(directory, segmentBytes);
+        LogRecovery recovery = new LogRecovery(files, damageListener);
+        recovery.run();
+        WriteAheadLog log = new WriteAheadLog(files, segmentBytes, recovery, registry);
+        files.prepareSpare();
+        log.startSegment();
+        for (Map.Entry<String, GroupIndex> group : log.groups.entrySet()) {
+            long lastIndex = group.getValue().getLastContiguousIndex();
+            if (lastIndex != group.getValue().getLastIndex()) {
+                damageListener.onDamage("entry " + (lastIndex + 1) + " of group " + group.getKey() + " is missing");
+                log.openGroup(group.getKey()).truncateSuffix(lastIndex);
+            }
+        }
+        registry.gauge("mailrewind.raft.log.bytes", log, WriteAheadLog::getTotalBytes);
+        return log;
+    }
+
+    /** Returns the log of {@code groupId}, which is ASCII and at most 127 characters long. */
+    public GroupLog openGroup(String groupId) {
+        return new GroupLog(this, groupId, groups.computeIfAbsent(groupId, GroupIndex::new));
+    }
+
+    public Set<String> listGroups() {
+        return Set.copyOf(groups.keySet());
+    }
+
+    /** Deletes a group durably. Its {@link GroupLog} must not be used again. */
+    public void deleteGroup(String groupId) throws IOException {
+        GroupIndex index = groups.remove(groupId);
+        if (index != null) {
+            write(index, List.of(index.createRecord(LogRecord.Type.DELETE, 1)));
+        }
+    }
+
+    public long getTotalBytes() {
+        return (long) segments.size() * segmentBytes;
+    }
+
+    void write(GroupIndex index, List<LogRecord> records) throws IOException {
+        lock.lock();
+        try {
+            for (LogRecord record : records) {
+                ensureSpace(record.size());
+                index.apply(record, append(record));
+            }
+            awaitSync();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** May release the lock while it waits. A record larger than a segment gets one of its own. */
+    private void ensureSpace(int recordBytes) throws IOException {
+        checkUsable();
+        while (getEndOffset() > firstDataOffset
+                && (long) getEndOffset() + recordBytes + LogRecord.SEAL.size() > segmentBytes) {
+            if (syncInProgress) {
+                syncFinished.awaitUninterruptibly();
+                checkUsable();
+                continue;
+            }
+            files.prepareSpare();
+            try {
+                append(LogRecord.SEAL);
+                flushBuffer();
+                segments.getLast().sync();
+                startSegment();
+            } catch (IOException e) {
+                throw recordFailure(e);
+            }
+        }
+    }
+
+    /** Each segment begins with every group's state, so earlier segments are needed only for their entries. */
+    private void startSegment() throws IOException {
+        segments.add(files.activateSpare(segments.isEmpty() ? 1 : segments.getLast().sequence + 1));
+        writtenOffset = Segment.HEADER_BYTES;
+        syncedOffset = Segment.HEADER_BYTES;
+        for (GroupIndex index : groups.values()) {
+            append(index.createStateRecord());
+        }
+        firstDataOffset = getEndOffset();
+    }
+
+    private int getEndOffset() {
+        return writtenOffset + buffer.position();
+    }
+
+    private Location append(LogRecord record) throws IOException {
+        Segment segment = segments.getLast();
+        Location location = new Location(segment, getEndOffset(), record);
+        if (record.size() > buffer.remaining()) {
+            flushBuffer();
+        }
+        ByteBuffer target = record.size() <= buffer.remaining() ? buffer : ByteBuffer.allocate(record.size());
+        record.writeTo(target, segment.salt, syncedOffset);
+        if (!target.isDirect()) {
+            writeToSegment(target);
+        }
+        appendedRecordCount++;
+        return location;
+    }
+
+    private void flushBuffer() throws IOException {
+        writeToSegment(buffer);
+        buffer.clear();
+    }
+
+    private void writeToSegment(ByteBuffer bytes) throws IOException {
+        try {
+            segments.getLast().write(bytes.flip(), writtenOffset);
+        } catch (IOException e) {
+            throw recordFailure(e);
+        }
+        writtenOffset += bytes.limit();
+    }
+
+    /** Returns once every record appended so far is durable. Releases the lock while it waits or syncs. */
+    private void awaitSync() throws IOException {
+        long requiredCount = appendedRecordCount;
+        while (syncedRecordCount < requiredCount) {
+            checkUsable();
+            if (syncInProgress) {
+                syncFinished.awaitUninterruptibly();
+            } else {
+                flushBuffer();
+                syncWrittenRecords();
+            }
+        }
+    }
+
+    private void syncWrittenRecords() throws IOException {
+        long recordCount = appendedRecordCount;
+        int offset = writtenOffset;
+        IOException syncFailure = syncWithoutLock(segments.getLast());
+        if (syncFailure != null) {
+            throw recordFailure(syncFailure);
+        }
+        syncedRecordCount = recordCount;
+        syncedOffset = offset;
+    }
+
+    private @Nullable IOException syncWithoutLock(Segment segment) {
+        syncInProgress = true;
+        lock.unlock();
+        try {
+            long startNanos = System.nanoTime();
+            segment.sync();
+            syncTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            return null;
+        } catch (IOException e) {
+            return e;
+        } finally {
+            lock.lock();
+            syncInProgress = false;
+            syncFinished.signalAll();
+        }
+    }
+
+    private IOException recordFailure(IOException cause) {
+        failure = cause;
+        return cause;
+    }
+
+    private void checkUsable() throws IOException {
+        if (failure != null) {
+            throw new IOException("the write-ahead log is unusable; check the disk and restart the node", failure);
+        }
+    }
+
+    /**
+     * Recycles the segments that hold no live entry and prepares the next one. If an idle or stopped group keeps too
+     * many segments alive, its entries are copied to the end of the log first. Call periodically, from one thread.
+     *
+     * @throws DamagedLogException if an entry to copy is damaged; its segment stays until the entry is truncated
+     */
+    public void reclaimSegments() throws IOException {
+        for (int remaining = segments.size() - 1; remaining > 0; remaining--) {
+            Segment oldest = segments.getFirst();
+            if (oldest.liveBytes.get() > 0 && isMostlyGarbage()) {
+                relocateEntries(oldest);
+            }
+            if (oldest.liveBytes.get() > 0) {
+                break;
+            }
+            // The truncations and copies that emptied the segment must be durable before it disappears.
+            lock.lock();
+            try {
+                awaitSync();
+                segments.removeFirst();
+            } finally {
+                lock.unlock();
+            }
+            files.recycle(oldest);
+        }
+        files.prepareSpare();
+    }
+
+    private boolean isMostlyGarbage() {
+        long liveBytes =
+                groups.values().stream().mapToLong(GroupIndex::getLiveBytes).sum();
+        return getTotalBytes() > 2 * liveBytes + (long) SLACK_SEGMENTS * segmentBytes;
+    }
+
+    private void relocateEntries(Segment source) throws IOException {
+        for (GroupIndex index : groups.values()) {
+            for (long entryIndex : index.listIndexes(entry -> entry.segment().sequence == source.sequence)) {
+                Location location = index.find(entryIndex);
+                if (location != null && location.segment().sequence == source.sequence) {
+                    relocateEntry(index, location);
+                }
+            }
+        }
+    }
+
+    private void relocateEntry(GroupIndex index, Location location) throws IOException {
+        LogRecord record = location.segment().read(location.offset(), location.size());
+        if (record == null) {
+            throw new DamagedLogException(
+                    "log segment " + location.segment().sequence + " is damaged at offset " + location.offset());
+        }
+        lock.lock();
+        try {
+            ensureSpace(record.size());
+            if (location.equals(index.find(record.index()))) {
+                Location copy = append(record);
+                flushBuffer();
+                index.apply(record, copy);
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Segment segment : segments) {
+            segment.close();
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package org.mailrewind.raft.jraft;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.mailrewind.raft.StateMachine;
+
+/** Appends each command to a list. The object outlives a restart of its node only if a test keeps it. */
+final class ListStateMachine implements StateMachine<String, Integer> {
+    final List<String> values = Collections.synchronizedList(new ArrayList<>());
+    final AtomicInteger installCount = new AtomicInteger();
+    final AtomicInteger resetCount = new AtomicInteger();
+    volatile boolean failNextApply;
+    private volatile long appliedIndex;
+
+    List<String> copyValues() {
+        return new ArrayList<>(values);
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    @Override
+    public Integer apply(long index, ByteString command, String attachment) {
+        if (failNextApply) {
+            failNextApply = false;
+            values.add("garbage");
+            throw new IllegalStateException("injected failure");
+        }
+        values.add(attachment != null ? attachment : command.toStringUtf8());
+        return values.size();
+    }
+
+    @Override
+    public void endBatch(long lastIndex) {
+        appliedIndex = lastIndex;
+    }
+
+    @Override
+    public CompletableFuture<Void> writeCheckpoint(Path directory) throws IOException {
+        Files.write(Files.createDirectory(directory).resolve("values"), copyValues());
+        Files.writeString(directory.resolve("index"), Long.toString(appliedIndex));
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void installCheckpoint(Path directory) throws IOException {
+        values.clear();
+        values.addAll(Files.readAllLines(directory.resolve("values")));
+        appliedIndex = Long.parseLong(Files.readString(directory.resolve("index")));
+        installCount.incrementAndGet();
+    }
+
+    @Override
+    public void reset() {
+        values.clear();
+        appliedIndex = 0;
+        resetCount.incrementAndGet();
+    }
+}

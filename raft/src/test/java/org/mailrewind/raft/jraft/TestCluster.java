@@ -1,0 +1,199 @@
+package org.mailrewind.raft.jraft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.mailrewind.raft.RaftException;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.RaftSettings;
+import org.mailrewind.rpc.InMemoryNetwork;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcServer;
+
+/** The replicas of one group on the real adapter and real files, connected by an in-memory network. */
+final class TestCluster implements AutoCloseable {
+    static final String GROUP = "group";
+    static final Duration NO_DEMOTION = Duration.ofHours(1);
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final long DISK_RESERVE_BYTES = 1 << 20;
+    /** The library keeps a process-wide registry by address, and tests run in parallel. */
+    private static final AtomicInteger NEXT_CLUSTER_NUMBER = new AtomicInteger();
+
+    final InMemoryNetwork network = new InMemoryNetwork();
+    final List<Node> nodes = new ArrayList<>();
+
+    private final String host = "cluster" + NEXT_CLUSTER_NUMBER.incrementAndGet();
+    private final Path root;
+    private final Duration demotionTimeout;
+    private final List<NodeAddress> initialVoters;
+
+    TestCluster(Path root, int voterCount, Duration demotionTimeout) throws IOException {
+        this.root = root;
+        this.demotionTimeout = demotionTimeout;
+        for (int i = 0; i < voterCount; i++) {
+            addNode();
+        }
+        initialVoters = nodes.stream().map(node -> node.address).toList();
+        for (Node node : nodes) {
+            node.start();
+        }
+    }
+
+    Node addNode() {
+        nodes.add(new Node(new NodeAddress(host, nodes.size() + 1)));
+        return nodes.getLast();
+    }
+
+    static void waitUntil(String description, BooleanSupplier condition) {
+        assertThat(LeaderHandOver.waitUntil(condition, TIMEOUT)).as(description).isTrue();
+    }
+
+    static RaftException.Reason getFailureReason(CompletableFuture<?> result) {
+        return RaftException.findIn(catchThrowable(result::join)).orElseThrow().reason();
+    }
+
+    /** Returns a leader whose read barrier has just passed. */
+    Node waitForLeader() {
+        return waitForLeaderAmong(nodes);
+    }
+
+    Node waitForLeaderAmong(List<Node> candidates) {
+        AtomicReference<Node> leader = new AtomicReference<>();
+        waitUntil("a leader", () -> {
+            candidates.stream().filter(Node::passesReadBarrier).findFirst().ifPresent(leader::set);
+            return leader.get() != null;
+        });
+        return leader.get();
+    }
+
+    List<Node> listOthers(Node excluded) {
+        return nodes.stream().filter(node -> !node.equals(excluded)).toList();
+    }
+
+    /** Appends each value exactly once, whatever happens to the leader. */
+    void append(String... values) {
+        for (String value : values) {
+            waitUntil("commit of " + value, () -> {
+                Node leader = waitForLeader();
+                return leader.state.values.contains(value)
+                        || leader.propose(value)
+                                .handle((_, failure) -> failure == null)
+                                .join();
+            });
+        }
+    }
+
+    /** Waits until every running replica is unfenced and holds exactly {@code expected}. */
+    void waitForValues(String... expected) {
+        for (Node node : nodes) {
+            if (node.isRunning()) {
+                LeaderHandOver.waitUntil(() -> node.state.copyValues().equals(List.of(expected)), TIMEOUT);
+                assertThat(node.state.copyValues())
+                        .as("values of %s", node.group.getStatus())
+                        .containsExactly(expected);
+                waitUntil(
+                        "the fence of " + node.address,
+                        () -> !node.group.getStatus().fenced());
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        nodes.forEach(Node::kill);
+    }
+
+    final class Node {
+        final NodeAddress address;
+        final Path directory;
+        volatile long freeBytes = Long.MAX_VALUE;
+        volatile ListStateMachine state = new ListStateMachine();
+        volatile RaftGroup<String, Integer> group;
+        JRaftNode raft;
+        private RpcServer server;
+        private RpcClient client;
+
+        private Node(NodeAddress address) {
+            this.address = address;
+            this.directory = root.resolve("node" + address.port());
+        }
+
+        boolean isRunning() {
+            return raft != null;
+        }
+
+        /** Starts with an empty state machine, like one whose unflushed writes were lost. */
+        void start() throws IOException {
+            startWith(new ListStateMachine());
+        }
+
+        void startWith(ListStateMachine initialState) throws IOException {
+            RaftSettings settings = new RaftSettings(
+                    directory,
+                    Duration.ofMillis(500),
+                    demotionTimeout,
+                    256 << 10,
+                    64 << 10,
+                    DISK_RESERVE_BYTES,
+                    100 << 20);
+            state = initialState;
+            server = network.newServer(address);
+            client = network.newClient(address);
+            raft = JRaftNode.open(settings, server, client, new SimpleMeterRegistry(), () -> freeBytes);
+            group = raft.startGroup(GROUP, initialVoters.contains(address) ? initialVoters : List.of(), state);
+        }
+
+        /** Stops without a word to the peers. */
+        void kill() {
+            if (isRunning()) {
+                server.close();
+                client.close();
+                stop();
+            }
+        }
+
+        void stop() {
+            raft.close();
+            server.close();
+            client.close();
+            raft = null;
+        }
+
+        void wipeDisk() throws IOException {
+            FileUtils.deleteDirectory(directory.toFile());
+        }
+
+        Path findFile(String name) throws IOException {
+            try (Stream<Path> files = Files.walk(directory)) {
+                return files.filter(file -> file.endsWith(name)).findFirst().orElseThrow();
+            }
+        }
+
+        CompletableFuture<Integer> propose(String value) {
+            return group.propose(ByteString.copyFromUtf8(value), value);
+        }
+
+        boolean passesReadBarrier() {
+            return group != null
+                    && group.readBarrier()
+                            .handle((_, failure) -> failure == null)
+                            .join();
+        }
+    }
+}
