@@ -1,0 +1,270 @@
+package org.mailrewind.imap;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.imap.command.CommandDispatcher;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.Transport;
+import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.security.Connection;
+import org.mailrewind.security.Protocol;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects a channel to its session. The event loop only queues bytes. Commands run one after another on a virtual
+ * thread, which starts when there is work and ends when there is none, so an idle connection holds no stack.
+ */
+final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implements Transport {
+    private static final Logger LOG = LoggerFactory.getLogger(ImapConnection.class);
+    private static final ThreadFactory SESSION_THREADS =
+            Thread.ofVirtual().name("imap-session").factory();
+    /** How long a closing connection waits for the client to read the last responses. */
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Connection connection;
+    private final Channel channel;
+    private final ImapOptions options;
+    private final CommandDispatcher dispatcher;
+    private final InputQueue input;
+    private final Session session;
+    /** The wake-ups that the session's thread has not handled. The thread exists while this is above zero. */
+    private final AtomicInteger wakeUpCount = new AtomicInteger();
+
+    private volatile boolean plaintextLoginAllowed;
+    private volatile boolean tlsAvailable;
+    private volatile boolean authenticated;
+    private volatile boolean draining;
+    private volatile long lastActivityNanos;
+    /** Accessed on the event loop only. */
+    private @Nullable Future<?> timeoutTask;
+
+    ImapConnection(
+            Connection connection, ImapOptions options, Session.Services services, CommandDispatcher dispatcher) {
+        super(ByteBuf.class);
+        this.connection = connection;
+        this.channel = connection.getChannel();
+        this.options = options;
+        this.dispatcher = dispatcher;
+        this.input = new InputQueue(channel);
+        this.session = new Session(services, this);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        // A client may send its commands and shut down its output before it reads the responses.
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        readTlsState();
+        scheduleTimeoutCheck(options.loginTimeout());
+        channel.writeAndFlush(encode("* OK [CAPABILITY " + session.getCapabilities() + "] Mailrewind ready\r\n"));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+        lastActivityNanos = System.nanoTime();
+        input.add(ByteBufUtil.getBytes(bytes));
+        wakeUp();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            endInput("Connection closed by the client");
+        } else if (event == Protocol.Event.DRAIN) {
+            draining = true;
+            wakeUp();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        cancelTimeoutCheck();
+        endInput("Connection closed");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("Closing the IMAP connection from {}: {}", getClientAddress(), cause.toString());
+        channel.close();
+    }
+
+    @Override
+    public byte[] readLine(int maxBytes) {
+        return input.readLine(maxBytes);
+    }
+
+    @Override
+    public void readBytes(long sizeBytes, Consumer<ByteBuffer> consumer) {
+        input.readBytes(sizeBytes, consumer);
+    }
+
+    @Override
+    public void requestLiteral() {
+        session.getWriter().writeLine("+ Ready for the literal");
+        session.getWriter().flush();
+    }
+
+    @Override
+    public InetAddress getClientAddress() {
+        return connection.getClientAddress();
+    }
+
+    @Override
+    public boolean allowsPlaintextLogin() {
+        return plaintextLoginAllowed;
+    }
+
+    @Override
+    public boolean canStartTls() {
+        return tlsAvailable;
+    }
+
+    @Override
+    public void startTls(String reply) {
+        channel.eventLoop()
+                .submit(() -> {
+                    input.clear();
+                    connection.startTls(encode(reply));
+                    readTlsState();
+                })
+                .syncUninterruptibly();
+    }
+
+    @Override
+    public void send(ByteBuf bytes) {
+        if (!channel.isActive()) {
+            bytes.release();
+            throw ImapException.bye("Connection closed");
+        }
+        ChannelFuture written = channel.writeAndFlush(bytes);
+        // The timeout check closes the channel of a client that stops reading, which completes the future.
+        if (!channel.isWritable()) {
+            written.awaitUninterruptibly();
+        }
+        if (!session.getIdleWatcher().isIdling()) {
+            lastActivityNanos = System.nanoTime();
+        }
+    }
+
+    @Override
+    public void scheduleWakeUp(Duration delay) {
+        if (delay.isZero()) {
+            wakeUp();
+        } else if (channel.isActive()) {
+            channel.eventLoop().schedule(this::wakeUp, delay.toNanos(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void wakeUp() {
+        if (wakeUpCount.getAndIncrement() == 0) {
+            SESSION_THREADS.newThread(this::runSession).start();
+        }
+    }
+
+    /** Leaves {@code wakeUpCount} above zero when the session ends, so that no thread starts again. */
+    private void runSession() {
+        boolean open = false;
+        try {
+            int handledCount;
+            do {
+                handledCount = wakeUpCount.get();
+                handlePendingWork();
+            } while (wakeUpCount.addAndGet(-handledCount) > 0);
+            open = true;
+        } catch (ImapException e) {
+            LOG.debug("IMAP session from {} ended: {}", getClientAddress(), e.getText());
+        } finally {
+            if (!open) {
+                closeAfterOutput();
+            }
+        }
+    }
+
+    /** Throws a BYE if the session has ended. */
+    private void handlePendingWork() {
+        while (!session.isClosing() && !draining && input.isReadable()) {
+            dispatcher.executeNextCommand(session);
+            authenticated = session.isAuthenticated();
+            session.getWriter().flush();
+        }
+        if (draining) {
+            session.close("[UNAVAILABLE] Server is shutting down; connect again");
+        } else if (!session.isClosing()) {
+            dispatcher.handleWakeUp(session);
+        }
+        session.getWriter().flush();
+        if (session.isClosing()) {
+            throw ImapException.bye("Session closed");
+        }
+    }
+
+    private void closeAfterOutput() {
+        input.end("Connection closed");
+        input.clear();
+        if (channel.isActive()) {
+            Future<?> forcedClose =
+                    channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            channel.closeFuture().addListener(_ -> forcedClose.cancel(false));
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+
+    private void endInput(String reason) {
+        input.end(reason);
+        wakeUp();
+    }
+
+    private void checkTimeout() {
+        Duration remaining = options.inactivityTimeout().minusNanos(System.nanoTime() - lastActivityNanos);
+        if (authenticated && remaining.isPositive()) {
+            scheduleTimeoutCheck(remaining);
+        } else if (channel.isWritable()) {
+            endInput(
+                    authenticated
+                            ? "Logged out after " + options.inactivityTimeout().toSeconds() + " seconds of inactivity"
+                            : "No login within " + options.loginTimeout().toSeconds() + " seconds");
+            timeoutTask =
+                    channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        } else {
+            channel.close();
+        }
+    }
+
+    private void scheduleTimeoutCheck(Duration delay) {
+        timeoutTask = channel.eventLoop().schedule(this::checkTimeout, delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void cancelTimeoutCheck() {
+        if (timeoutTask != null) {
+            timeoutTask.cancel(false);
+        }
+    }
+
+    private void readTlsState() {
+        plaintextLoginAllowed = connection.allowsPlaintextLogin();
+        tlsAvailable = connection.canStartTls();
+    }
+
+    private static ByteBuf encode(String ascii) {
+        return Unpooled.wrappedBuffer(ascii.getBytes(US_ASCII));
+    }
+}

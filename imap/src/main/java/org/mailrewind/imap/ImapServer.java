@@ -1,0 +1,32 @@
+package org.mailrewind.imap;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import org.mailrewind.client.MailboxClient;
+import org.mailrewind.imap.command.CommandDispatcher;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.security.Connection;
+import org.mailrewind.security.LoginVerifier;
+import org.mailrewind.security.Protocol;
+
+/** Serves IMAP4rev1 and IMAP4rev2 on the connections of any number of listeners. It holds no resources. */
+public final class ImapServer implements Protocol {
+    private final ImapOptions options;
+    private final Session.Services services;
+    private final CommandDispatcher dispatcher;
+
+    public ImapServer(MailboxClient client, LoginVerifier loginVerifier, ImapOptions options, MeterRegistry registry) {
+        this.options = options;
+        this.services = new Session.Services(client, loginVerifier, options.spoolDirectory(), options.maxAppendBytes());
+        this.dispatcher = new CommandDispatcher(registry);
+    }
+
+    @Override
+    public void initializeConnection(Connection connection) {
+        connection.getChannel().pipeline().addLast(new ImapConnection(connection, options, services, dispatcher));
+    }
+
+    @Override
+    public String getConnectionLimitReply() {
+        return "* BYE [UNAVAILABLE] Too many connections; try again later\r\n";
+    }
+}

@@ -1,0 +1,161 @@
+package org.mailrewind.imap.command;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.UnavailableException;
+import org.mailrewind.imap.session.SelectedFolder;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.syntax.CommandReader;
+import org.mailrewind.imap.syntax.ImapException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads, runs and completes commands. It is the one place that turns failures into responses. Thread-safe. */
+public final class CommandDispatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(CommandDispatcher.class);
+    private static final int MAX_COMMAND_BYTES = 1 << 20;
+    private static final int MAX_COMMAND_BYTES_BEFORE_LOGIN = 16 * 1024;
+    private static final int MAX_DONE_LINE_BYTES = 1024;
+
+    private record TimerKey(String command, String status) {}
+
+    private final MeterRegistry registry;
+    private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
+
+    public CommandDispatcher(MeterRegistry registry) {
+        this.registry = registry;
+    }
+
+    /** Blocks until the next command, or the DONE of an IDLE, has been read and answered. */
+    public void executeNextCommand(Session session) {
+        if (session.isAuthenticated()) {
+            session.getMailbox().beginCommand();
+        }
+        try {
+            if (session.getIdleWatcher().isIdling()) {
+                finishIdle(session);
+            } else {
+                int maxBytes = session.isAuthenticated() ? MAX_COMMAND_BYTES : MAX_COMMAND_BYTES_BEFORE_LOGIN;
+                executeCommand(session, new CommandReader(session.getTransport(), maxBytes, session.usesUtf8Names()));
+            }
+        } catch (RuntimeException e) {
+            session.close(classifyFailure(session, e).getText());
+        }
+    }
+
+    /** Lets an idling session report changes. */
+    public void handleWakeUp(Session session) {
+        try {
+            session.getIdleWatcher().handleWakeUp();
+        } catch (RuntimeException e) {
+            session.close(classifyFailure(session, e).getText());
+        }
+    }
+
+    private void executeCommand(Session session, CommandReader reader) {
+        long startNanos = System.nanoTime();
+        String name = "UNKNOWN";
+        String status = "OK";
+        try {
+            reader.readTag();
+            CommandType type = CommandType.read(reader);
+            name = type.name();
+            type.checkState(session);
+            completeCommand(session, reader, type.parseArguments(reader));
+        } catch (RuntimeException e) {
+            ImapException failure = classifyFailure(session, e);
+            status = failure.getStatus().name();
+            failCommand(session, reader, failure);
+        }
+        timers.computeIfAbsent(
+                        new TimerKey(name, status),
+                        key -> registry.timer(
+                                "mailrewind.imap.commands", "command", key.command(), "status", key.status()))
+                .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private static void completeCommand(Session session, CommandReader reader, Command command) {
+        String text = command.execute(session);
+        if (text == null) {
+            return;
+        }
+        SelectedFolder folder = session.findSelectedFolder();
+        // Changes left from an earlier command are reported only together with those since.
+        if (folder != null && session.getMailbox().hasSynchronizedFolder()) {
+            folder.reportChanges(command.allowsExpunges());
+        }
+        session.getWriter().writeOk(reader.getTag(), command.amendCompletion(session, text));
+    }
+
+    private static void failCommand(Session session, CommandReader reader, ImapException failure) {
+        if (failure.getStatus() == ImapException.Status.BYE
+                || session.getWriter().isInsideResponse()) {
+            session.close(failure.getText());
+            return;
+        }
+        session.getWriter().writeStatus(reader.getTag(), failure.getStatus().name(), failure.getText());
+        session.getWriter().flush();
+        // Twice the limit, so that an email that is somewhat too large costs the client no connection.
+        long maxDiscardBytes = session.isAuthenticated()
+                ? 2L * Math.max(MAX_COMMAND_BYTES, session.getServices().maxAppendBytes())
+                : MAX_COMMAND_BYTES_BEFORE_LOGIN;
+        if (!reader.discardRest(maxDiscardBytes)) {
+            session.close("[TOOBIG] Literal is too large to skip");
+        }
+    }
+
+    private static void finishIdle(Session session) {
+        String line = new String(session.getTransport().readLine(MAX_DONE_LINE_BYTES), US_ASCII);
+        String tag = session.getIdleWatcher().stop();
+        if (line.strip().equalsIgnoreCase("DONE")) {
+            session.getWriter().writeOk(tag, "Done");
+        } else {
+            session.getWriter().writeStatus(tag, "BAD", "Expected DONE");
+        }
+    }
+
+    /**
+     * A tagged NO tells the client that nothing was applied, and clients then drop a queued action. So a command that
+     * may have written, or whose write timed out, ends with BYE, after which clients retry.
+     */
+    private static ImapException classifyFailure(Session session, RuntimeException exception) {
+        ImapException failure = switch (exception) {
+            case ImapException known -> known;
+            case RefusedException refusal -> translateRefusal(refusal);
+            case UnavailableException _ -> ImapException.no("[UNAVAILABLE] The mailbox is not reachable; try again");
+            default -> {
+                LOG.error("IMAP command from {} failed", session.getTransport().getClientAddress(), exception);
+                yield ImapException.bye("[UNAVAILABLE] Internal error; connect again");
+            }
+        };
+        boolean mayHaveWritten =
+                session.isAuthenticated() && session.getMailbox().mayHaveWritten();
+        if (failure.getStatus() != ImapException.Status.BYE && mayHaveWritten) {
+            return ImapException.bye("[UNAVAILABLE] The command may not have completed; connect again and retry");
+        }
+        return failure;
+    }
+
+    private static ImapException translateRefusal(RefusedException refusal) {
+        String code = switch (refusal.getCode()) {
+            case FAILURE_CODE_NO_SUCH_MAILBOX -> null;
+            case FAILURE_CODE_NO_SUCH_FOLDER -> "NONEXISTENT";
+            case FAILURE_CODE_NO_SUCH_DESTINATION -> "TRYCREATE";
+            case FAILURE_CODE_NO_SUCH_EMAIL -> "EXPUNGEISSUED";
+            case FAILURE_CODE_ALREADY_EXISTS -> "ALREADYEXISTS";
+            case FAILURE_CODE_NOT_PERMITTED, FAILURE_CODE_INVALID_ARGUMENT -> "CANNOT";
+            case FAILURE_CODE_OVER_QUOTA -> "OVERQUOTA";
+            case FAILURE_CODE_LIMIT_EXCEEDED -> "LIMIT";
+            default -> "UNAVAILABLE";
+        };
+        return code == null
+                ? ImapException.bye("The mailbox has been deleted")
+                : ImapException.no("[" + code + "] " + refusal.getMessage());
+    }
+}

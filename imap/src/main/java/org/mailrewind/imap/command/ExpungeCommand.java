@@ -1,0 +1,95 @@
+package org.mailrewind.imap.command;
+
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ExpungeMessages;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.imap.session.Extension;
+import org.mailrewind.imap.session.MailboxAccess;
+import org.mailrewind.imap.session.SelectedFolder;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.syntax.CommandReader;
+
+/**
+ * EXPUNGE, UID EXPUNGE and CLOSE.
+ *
+ * @param messages null for the whole folder
+ */
+record ExpungeCommand(@Nullable MessageSet messages) implements Command {
+    static ExpungeCommand parse(CommandReader reader, boolean byUid) {
+        return new ExpungeCommand(byUid ? MessageSet.parse(reader, true) : null);
+    }
+
+    static Command parseClose(CommandReader reader) {
+        return session -> {
+            if (!session.getSelectedFolder().isReadOnly()) {
+                expungeFolder(session);
+            }
+            session.unselectFolder();
+            return "Done";
+        };
+    }
+
+    @Override
+    public String execute(Session session) {
+        session.getSelectedFolder().checkWritable();
+        if (messages == null) {
+            expungeFolder(session);
+        } else {
+            Selection selection = messages.resolveForWrite(session);
+            expungeSelection(session, selection);
+            session.getSelectedFolder().getUidsMarkedDeleted().removeAll(UidSet.fromProto(selection.getUids()));
+        }
+        return "Done";
+    }
+
+    /** VANISHED has no MODSEQ, so the completion carries it (RFC 7162 section 3.2.7). */
+    @Override
+    public String amendCompletion(Session session, String text) {
+        return session.isEnabled(Extension.QRESYNC)
+                ? "[HIGHESTMODSEQ " + session.getSelectedFolder().getReportedModseq() + "] " + text
+                : text;
+    }
+
+    private static void expungeFolder(Session session) {
+        SelectedFolder folder = session.getSelectedFolder();
+        Selection.Builder selection =
+                Selection.newBuilder().setFolderId(folder.getView().getFolderId());
+        UidSet markedUids = folder.getUidsMarkedDeleted().toUidSet();
+        try {
+            if (!MailboxAccess.fitsOneRequest(markedUids)) {
+                expungeSelection(
+                        session, selection.setUids(markedUids.toProto()).build());
+                markedUids = UidSet.EMPTY;
+            }
+            long firstUid = 1;
+            while (firstUid != 0) {
+                selection.setUids(markedUids.startingAt(firstUid).toProto());
+                ExpungeMessages.Builder request =
+                        ExpungeMessages.newBuilder().setSelection(selection).setFirstUid((int) firstUid);
+                firstUid = Integer.toUnsignedLong(session.getMailbox()
+                        .write(MailboxRequest.newBuilder().setExpunge(request))
+                        .getResumeUid());
+            }
+        } catch (RefusedException e) {
+            if (e.getCode() != FailureCode.FAILURE_CODE_NO_SUCH_FOLDER) {
+                throw e;
+            }
+            // A deleted folder has nothing to expunge, and CLOSE must still leave it.
+            session.getMailbox().poll();
+        }
+        folder.getUidsMarkedDeleted().clear();
+    }
+
+    private static void expungeSelection(Session session, Selection selection) {
+        session.getMailbox()
+                .writePages(
+                        selection,
+                        page -> MailboxRequest.newBuilder()
+                                .setExpunge(ExpungeMessages.newBuilder().setSelection(page)),
+                        _ -> {});
+    }
+}

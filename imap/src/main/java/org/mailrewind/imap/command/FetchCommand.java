@@ -1,0 +1,204 @@
+package org.mailrewind.imap.command;
+
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.client.proto.StoreFlags;
+import org.mailrewind.imap.fetch.Attribute;
+import org.mailrewind.imap.fetch.EmailReader;
+import org.mailrewind.imap.fetch.FetchItem;
+import org.mailrewind.imap.session.Extension;
+import org.mailrewind.imap.session.SelectedFolder;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.UidBitmap;
+import org.mailrewind.imap.syntax.CommandReader;
+import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.imap.syntax.ResponseWriter;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.proto.FlagOperation;
+import org.mailrewind.model.proto.ShownLevel;
+
+/** FETCH and UID FETCH. The shard logs what a page shows before it returns the page. */
+final class FetchCommand implements Command {
+    private static final int MAX_ITEM_COUNT = 1000;
+
+    private final MessageSet messages;
+    private final Set<FetchItem> items = new LinkedHashSet<>();
+    private OptionalLong changedSince = OptionalLong.empty();
+    private boolean vanished;
+    /** The messages that were sent and await \Seen. */
+    private final UidBitmap uidsToMarkSeen = new UidBitmap();
+
+    private boolean firstPage = true;
+
+    private FetchCommand(MessageSet messages) {
+        this.messages = messages;
+    }
+
+    static FetchCommand parse(CommandReader reader, boolean byUid) {
+        FetchCommand command = new FetchCommand(MessageSet.parse(reader, byUid));
+        reader.expect(' ');
+        if (byUid) {
+            command.items.add(Attribute.UID);
+        }
+        command.items.addAll(FetchItem.parseAll(reader));
+        if (command.items.size() > MAX_ITEM_COUNT) {
+            throw ImapException.bad("[LIMIT] FETCH takes " + MAX_ITEM_COUNT + " data items at most");
+        }
+        if (reader.accept(' ') && reader.peek() == '(') {
+            reader.readEach(() -> command.parseModifier(reader));
+        }
+        if (command.vanished && (!byUid || command.changedSince.isEmpty())) {
+            throw ImapException.bad("VANISHED needs UID FETCH and CHANGEDSINCE");
+        }
+        return command;
+    }
+
+    @Override
+    public boolean allowsExpunges() {
+        return messages.byUid();
+    }
+
+    @Override
+    public String execute(Session session) {
+        if (vanished && !session.isEnabled(Extension.QRESYNC)) {
+            throw ImapException.bad("Send ENABLE QRESYNC first");
+        }
+        SelectedFolder folder = session.getSelectedFolder();
+        UidSet uids = messages.resolveForRead(session);
+        if (changedSince.isPresent() || items.contains(Attribute.MODSEQ)) {
+            session.enable(Extension.CONDSTORE);
+            items.add(Attribute.MODSEQ);
+        }
+        if (vanished) {
+            folder.reportVanishedSince(
+                    changedSince.orElseThrow(), uids.union(messages.set().resolve(UidSet.MAX_UID)));
+        }
+        boolean showsBody = items.stream().anyMatch(FetchItem::showsBody);
+        FetchMessages.Builder request = FetchMessages.newBuilder()
+                .setShow(showsBody ? ShownLevel.SHOWN_LEVEL_BODY : ShownLevel.SHOWN_LEVEL_METADATA)
+                .setContent(items.stream()
+                        .map(FetchItem::getScope)
+                        .max(Comparator.naturalOrder())
+                        .orElseThrow())
+                .setChangedSince(changedSince.orElse(0));
+        boolean listsFolder = items.contains(Attribute.UID)
+                && (changedSince.isEmpty() || vanished)
+                && folder.getView().isCoveredBy(uids);
+        folder.fetchPages(request, uids, (page, lastPage) -> sendPage(session, page, lastPage));
+        markSeen(session, uidsToMarkSeen.toUidSet());
+        if (listsFolder) {
+            folder.markListed();
+        }
+        return messages.describeCompletion(session, uids);
+    }
+
+    /**
+     * A fetch of one page stores \Seen first, so that its responses carry the flag. A longer one stores it at the end:
+     * a write per page could name a single message, which the undo rules take for a user opening it.
+     */
+    private void sendPage(Session session, List<MessageInfo> page, boolean lastPage) {
+        SelectedFolder folder = session.getSelectedFolder();
+        boolean setsSeen = !folder.isReadOnly() && items.stream().anyMatch(FetchItem::setsSeen);
+        boolean seenStored = setsSeen && firstPage && lastPage && items.stream().noneMatch(FetchItem::decodes);
+        firstPage = false;
+        if (messages.byUid()) {
+            folder.announceNewMessages();
+        }
+        if (seenStored) {
+            markSeen(
+                    session,
+                    UidSet.of(page.stream()
+                            .mapToLong(SelectedFolder::getUid)
+                            .filter(folder::isVisible)
+                            .toArray()));
+        }
+        for (MessageInfo message : page) {
+            long uid = SelectedFolder.getUid(message);
+            if (folder.isVisible(uid)) {
+                sendMessage(session, message, seenStored);
+                if (setsSeen && !seenStored) {
+                    uidsToMarkSeen.add(uid);
+                }
+            }
+        }
+    }
+
+    private void sendMessage(Session session, MessageInfo fetched, boolean seenStored) {
+        SelectedFolder folder = session.getSelectedFolder();
+        MessageInfo message = folder.getLatest(fetched);
+        boolean reportsChange = (seenStored || items.contains(Attribute.FLAGS)) && folder.hasPendingFlags(message);
+        Set<FetchItem> responseItems = reportsChange ? addFlagItems(session) : items;
+        try (EmailReader email = new EmailReader(session, fetched)) {
+            responseItems.forEach(item -> item.prepare(email));
+            if (responseItems.contains(Attribute.FLAGS)) {
+                folder.announceKeywords(message.getFlags());
+                folder.markFlagsKnown(message);
+            }
+            long uid = SelectedFolder.getUid(message);
+            ResponseWriter writer =
+                    session.getWriter().write("* ").write(folder.getView().getSequenceNumber(uid));
+            String separator = " FETCH (";
+            for (FetchItem item : responseItems) {
+                item.write(
+                        writer.write(separator),
+                        message,
+                        email,
+                        folder.getView().isRecent(uid));
+                separator = " ";
+            }
+            writer.writeLine(")");
+        }
+    }
+
+    /** Returns the items of a response that also reports a flag change (RFC 7162 section 3.1). */
+    private Set<FetchItem> addFlagItems(Session session) {
+        Set<FetchItem> extendedItems = new LinkedHashSet<>();
+        if (session.isEnabled(Extension.CONDSTORE)) {
+            extendedItems.addAll(List.of(Attribute.UID, Attribute.MODSEQ));
+        } else if (items.contains(Attribute.UID)) {
+            extendedItems.add(Attribute.UID);
+        }
+        extendedItems.add(Attribute.FLAGS);
+        extendedItems.addAll(items);
+        return extendedItems;
+    }
+
+    /** Also names the messages that have \Seen already, because they may not have it on another timeline. */
+    private static void markSeen(Session session, UidSet uids) {
+        if (uids.isEmpty()) {
+            return;
+        }
+        Selection selection = Selection.newBuilder()
+                .setFolderId(session.getSelectedFolder().getView().getFolderId())
+                .setUids(uids.toProto())
+                .build();
+        StoreFlags.Builder request = StoreFlags.newBuilder()
+                .setOperation(FlagOperation.FLAG_OPERATION_ADD)
+                .setFlags(Flags.of(Flags.SEEN));
+        session.getMailbox()
+                .writePages(
+                        selection,
+                        page -> MailboxRequest.newBuilder().setStoreFlags(request.setSelection(page)),
+                        _ -> {});
+    }
+
+    private void parseModifier(CommandReader reader) {
+        String name = reader.readName();
+        switch (name) {
+            case "CHANGEDSINCE" -> {
+                reader.expect(' ');
+                changedSince = OptionalLong.of(reader.readModseq());
+            }
+            case "VANISHED" -> vanished = true;
+            default -> throw ImapException.bad("Unknown FETCH modifier " + name);
+        }
+    }
+}

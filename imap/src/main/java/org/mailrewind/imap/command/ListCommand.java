@@ -1,0 +1,185 @@
+package org.mailrewind.imap.command;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeSet;
+import org.mailrewind.client.proto.FolderList;
+import org.mailrewind.client.proto.FolderStatus;
+import org.mailrewind.client.proto.ListFolders;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.imap.session.Extension;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.syntax.CommandReader;
+import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.imap.syntax.ResponseWriter;
+import org.mailrewind.model.FolderNames;
+
+/** LIST with its extensions (RFC 5258, RFC 5819, RFC 6154), and LSUB. */
+final class ListCommand implements Command {
+    private static final int MAX_PATTERN_COUNT = 1000;
+    private static final Set<String> SELECTION_OPTIONS =
+            Set.of("SUBSCRIBED", "REMOTE", "RECURSIVEMATCH", "SPECIAL-USE");
+
+    private final boolean lsub;
+    private final List<FolderPattern> patterns = new ArrayList<>();
+    private Set<String> selection = Set.of();
+    private Set<StatusItem> statusItems = Set.of();
+    private boolean returnsSubscribed;
+    private boolean extended;
+    private boolean delimiterQuery;
+
+    private ListCommand(boolean lsub) {
+        this.lsub = lsub;
+    }
+
+    static ListCommand parseLsub(CommandReader reader) {
+        ListCommand command = new ListCommand(true);
+        command.selection = Set.of("SUBSCRIBED", "RECURSIVEMATCH");
+        reader.expect(' ');
+        command.parsePatterns(reader);
+        return command;
+    }
+
+    static ListCommand parseList(CommandReader reader) {
+        ListCommand command = new ListCommand(false);
+        reader.expect(' ');
+        if (reader.peek() == '(') {
+            command.parseSelectionOptions(reader);
+            reader.expect(' ');
+        }
+        command.parsePatterns(reader);
+        if (reader.accept(" RETURN ")) {
+            command.extended = true;
+            reader.readEach(() -> command.parseReturnOption(reader));
+        }
+        return command;
+    }
+
+    @Override
+    public String execute(Session session) {
+        if (delimiterQuery && !extended && !lsub) {
+            session.getWriter().writeLine("* LIST (\\Noselect) \"/\" \"\"");
+            return "Done";
+        }
+        FolderTree tree = new FolderTree(session.getMailbox()
+                .read(MailboxRequest.newBuilder().setListFolders(ListFolders.getDefaultInstance()))
+                .getFolderList());
+        boolean recursive = selection.contains("RECURSIVEMATCH");
+        NavigableSet<String> listed = new TreeSet<>();
+        Set<String> parentsOfSelected = new HashSet<>();
+        for (String name : selection.contains("SUBSCRIBED") ? tree.subscriptions : tree.names) {
+            if (selection.contains("SPECIAL-USE") && !isSpecialUse(name)) {
+                continue;
+            }
+            List<String> ancestors = recursive ? FolderNames.listAncestors(name) : List.of();
+            parentsOfSelected.addAll(ancestors);
+            if (matchesPattern(name)) {
+                listed.add(name);
+            } else {
+                ancestors.stream().filter(this::matchesPattern).forEach(listed::add);
+            }
+        }
+        for (String name : listed) {
+            writeEntry(session, tree, name, parentsOfSelected.contains(name));
+        }
+        return "Done";
+    }
+
+    private void writeEntry(Session session, FolderTree tree, String name, boolean hasSelectedChild) {
+        FolderStatus status = tree.folders.get(name);
+        boolean subscribed = tree.subscriptions.contains(name);
+        StringJoiner attributes = new StringJoiner(" ", "(", ")");
+        if (status == null || (lsub && !subscribed)) {
+            attributes.add(
+                    !lsub && (extended || session.isEnabled(Extension.IMAP4REV2)) ? "\\NonExistent" : "\\Noselect");
+        }
+        if (!lsub) {
+            attributes.add(tree.parents.contains(name) ? "\\HasChildren" : "\\HasNoChildren");
+        }
+        if (subscribed && returnsSubscribed) {
+            attributes.add("\\Subscribed");
+        }
+        if (isSpecialUse(name)) {
+            attributes.add("\\" + name);
+        }
+        ResponseWriter writer = session.getWriter();
+        writer.write(lsub ? "* LSUB " : "* LIST ")
+                .write(attributes.toString())
+                .write(" \"/\" ")
+                .writeFolderName(name);
+        writer.writeLine(hasSelectedChild && !lsub ? " (\"CHILDINFO\" (\"SUBSCRIBED\"))" : "");
+        if (status != null && !statusItems.isEmpty()) {
+            StatusCommand.writeStatus(session, status, statusItems);
+        }
+    }
+
+    /** Each permanent folder other than INBOX has the name of its special use. */
+    private static boolean isSpecialUse(String name) {
+        return FolderNames.isPermanent(name) && !name.equals(FolderNames.INBOX);
+    }
+
+    private boolean matchesPattern(String name) {
+        return patterns.stream().anyMatch(pattern -> pattern.matches(name));
+    }
+
+    private void parseSelectionOptions(CommandReader reader) {
+        extended = true;
+        selection = Set.copyOf(reader.readList(reader::readName));
+        returnsSubscribed = selection.contains("SUBSCRIBED");
+        if (!SELECTION_OPTIONS.containsAll(selection)) {
+            throw ImapException.bad("Unknown LIST selection option");
+        }
+        if (selection.contains("RECURSIVEMATCH") && !returnsSubscribed) {
+            throw ImapException.bad("RECURSIVEMATCH needs SUBSCRIBED");
+        }
+    }
+
+    private void parsePatterns(CommandReader reader) {
+        String reference = reader.readFolderPattern();
+        reader.expect(' ');
+        boolean isList = reader.peek() == '(';
+        List<String> texts = isList ? reader.readList(reader::readFolderPattern) : List.of(reader.readFolderPattern());
+        if (texts.size() > MAX_PATTERN_COUNT || reference.length() > FolderNames.MAX_LENGTH_BYTES) {
+            throw ImapException.bad("[LIMIT] LIST takes " + MAX_PATTERN_COUNT + " patterns and a reference of "
+                    + FolderNames.MAX_LENGTH_BYTES + " characters at most");
+        }
+        extended |= isList;
+        delimiterQuery = texts.equals(List.of(""));
+        texts.forEach(text -> patterns.add(new FolderPattern(reference + text)));
+    }
+
+    private void parseReturnOption(CommandReader reader) {
+        String option = reader.readName();
+        switch (option) {
+            case "SUBSCRIBED" -> returnsSubscribed = true;
+            case "STATUS" -> statusItems = StatusItem.parseList(reader);
+            // These attributes are always returned.
+            case "CHILDREN", "SPECIAL-USE" -> {}
+            default -> throw ImapException.bad("Unknown LIST return option " + option);
+        }
+    }
+
+    /** A mailbox's folders, and the names that exist only as their ancestors. */
+    private static final class FolderTree {
+        final Map<String, FolderStatus> folders = new HashMap<>();
+        final Set<String> parents = new HashSet<>();
+        final Set<String> names = new HashSet<>();
+        final Set<String> subscriptions;
+
+        FolderTree(FolderList list) {
+            for (FolderStatus folder : list.getFoldersList()) {
+                folders.put(folder.getName(), folder);
+                parents.addAll(FolderNames.listAncestors(folder.getName()));
+            }
+            names.addAll(folders.keySet());
+            names.addAll(parents);
+            subscriptions = Set.copyOf(list.getSubscriptionsList());
+        }
+    }
+}

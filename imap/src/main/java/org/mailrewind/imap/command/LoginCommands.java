@@ -1,0 +1,131 @@
+package org.mailrewind.imap.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.MailboxClient;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.GetAccount;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.imap.session.MailboxAccess;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.syntax.CommandReader;
+import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.model.Address;
+import org.mailrewind.security.LoginVerifier;
+
+/** STARTTLS, LOGIN and AUTHENTICATE PLAIN. */
+final class LoginCommands {
+    private LoginCommands() {}
+
+    static Command parseStartTls(CommandReader reader) {
+        return session -> {
+            if (!session.getTransport().canStartTls()) {
+                throw ImapException.bad("TLS is already active, or is not configured on this port");
+            }
+            session.getTransport().startTls(reader.getTag() + " OK Begin the TLS handshake\r\n");
+            return null;
+        };
+    }
+
+    static Command parseLogin(CommandReader reader) {
+        reader.expect(' ');
+        String login = reader.readString();
+        reader.expect(' ');
+        String password = reader.readString();
+        return session -> {
+            checkPrivacy(session);
+            return logIn(session, login, password);
+        };
+    }
+
+    static Command parseAuthenticate(CommandReader reader) {
+        reader.expect(' ');
+        String mechanism = reader.readName();
+        String initialResponse = reader.accept(' ') ? reader.readAtom() : null;
+        return session -> {
+            if (!mechanism.equals("PLAIN")) {
+                throw ImapException.no("Unsupported mechanism; use PLAIN");
+            }
+            checkPrivacy(session);
+            if (initialResponse != null) {
+                return authenticatePlain(session, initialResponse.equals("=") ? "" : initialResponse);
+            }
+            session.getWriter().writeLine("+ ");
+            session.getWriter().flush();
+            return authenticatePlain(session, reader.readContinuationLine());
+        };
+    }
+
+    /** RFC 4616. A client cancels with {@code *}, which is not base64 and so gets the BAD that it expects. */
+    private static String authenticatePlain(Session session, String base64) {
+        String[] fields;
+        try {
+            fields = new String(Base64.getDecoder().decode(base64), UTF_8).split("\0", -1);
+        } catch (IllegalArgumentException e) {
+            throw ImapException.bad("Authentication cancelled, or the response is not base64");
+        }
+        if (fields.length != 3) {
+            throw createLoginFailure();
+        }
+        if (!fields[0].isEmpty() && !fields[0].equalsIgnoreCase(fields[1])) {
+            throw ImapException.no("[AUTHORIZATIONFAILED] A login cannot act as another");
+        }
+        return logIn(session, fields[1], fields[2]);
+    }
+
+    private static void checkPrivacy(Session session) {
+        if (!session.getTransport().allowsPlaintextLogin()) {
+            throw ImapException.no("[PRIVACYREQUIRED] Use TLS before sending a password");
+        }
+    }
+
+    private static String logIn(Session session, String login, String password) {
+        String address;
+        try {
+            address = new Address(login).value();
+        } catch (IllegalArgumentException e) {
+            throw createLoginFailure();
+        }
+        Session.Services services = session.getServices();
+        String passwordHash = findPasswordHash(services.client(), address);
+        LoginVerifier.Result result = MailboxAccess.awaitResult(services.loginVerifier()
+                .verifyLogin(
+                        address, password, passwordHash, session.getTransport().getClientAddress()));
+        return switch (result) {
+            case ACCEPTED -> {
+                session.authenticate(address);
+                yield "[CAPABILITY " + session.getCapabilities() + "] Logged in";
+            }
+            case REJECTED -> throw createLoginFailure();
+            case THROTTLED -> throw ImapException.no("[UNAVAILABLE] Too many login attempts; try again later");
+        };
+    }
+
+    /** Returns null for an unknown address, a deleted mailbox and an alias, which all fail like a wrong password. */
+    private static @Nullable String findPasswordHash(MailboxClient client, String address) {
+        MailboxRequest request = MailboxRequest.newBuilder()
+                .setAddress(address)
+                .setGetAccount(GetAccount.getDefaultInstance())
+                .build();
+        try {
+            Account account = MailboxAccess.awaitResult(client.call(request)).getAccount();
+            boolean canLogIn = account.getAddress().equals(address)
+                    && !account.getDeleted()
+                    && !account.getPasswordHash().isEmpty();
+            return canLogIn ? account.getPasswordHash() : null;
+        } catch (RefusedException e) {
+            if (e.getCode() != FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
+    private static ImapException createLoginFailure() {
+        return ImapException.no("[AUTHENTICATIONFAILED] Wrong address or password");
+    }
+}

@@ -1,0 +1,47 @@
+package org.mailrewind.imap.command;
+
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.imap.session.FolderView;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.syntax.CommandReader;
+import org.mailrewind.imap.syntax.SequenceSet;
+
+/** The messages that a command names, by sequence number or by UID. */
+record MessageSet(SequenceSet set, boolean byUid) {
+    /** Reads a space and a sequence set. */
+    static MessageSet parse(CommandReader reader, boolean byUid) {
+        reader.expect(' ');
+        return new MessageSet(SequenceSet.parse(reader), byUid);
+    }
+
+    UidSet resolveForRead(Session session) {
+        return getCheckedView(session).resolveForRead(set, byUid);
+    }
+
+    Selection resolveForWrite(Session session) {
+        FolderView view = getCheckedView(session);
+        if (byUid
+                && !set.hasStar()
+                && !set.ranges().startingAt(view.getUidNext()).isEmpty()) {
+            // The client may have learned these UIDs on another connection.
+            session.getMailbox().pollBeforeWrite();
+            session.getSelectedFolder().announceNewMessages();
+        }
+        return view.resolveForWrite(set, byUid);
+    }
+
+    /** Returns the completion text, which tells whether {@code uids} had a message that is gone (RFC 5530). */
+    String describeCompletion(Session session, UidSet uids) {
+        boolean skipped = !byUid && session.getSelectedFolder().hasPendingExpunge(uids);
+        return skipped ? "[EXPUNGEISSUED] Some of the messages no longer exist" : "Done";
+    }
+
+    private FolderView getCheckedView(Session session) {
+        FolderView view = session.getSelectedFolder().getView();
+        if (!byUid) {
+            view.checkSequenceNumbers(set);
+        }
+        return view;
+    }
+}

@@ -1,0 +1,100 @@
+package org.mailrewind.imap.command;
+
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.client.proto.StoreFlags;
+import org.mailrewind.client.proto.StoredFlags;
+import org.mailrewind.imap.session.Extension;
+import org.mailrewind.imap.session.SelectedFolder;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.UidBitmap;
+import org.mailrewind.imap.syntax.CommandReader;
+import org.mailrewind.imap.syntax.FlagSyntax;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.proto.FlagOperation;
+
+/**
+ * STORE and UID STORE. The FETCH responses go out with the folder's other changes.
+ *
+ * @param request lacks its selection
+ */
+record StoreCommand(MessageSet messages, StoreFlags request, boolean silent) implements Command {
+    static StoreCommand parse(CommandReader reader, boolean byUid) {
+        MessageSet messages = MessageSet.parse(reader, byUid);
+        StoreFlags.Builder request = StoreFlags.newBuilder().setOperation(FlagOperation.FLAG_OPERATION_REPLACE);
+        reader.expect(' ');
+        if (reader.accept("(UNCHANGEDSINCE ")) {
+            request.setUnchangedSince(reader.readModseq());
+            reader.expect(')');
+            reader.expect(' ');
+        }
+        if (reader.accept('+')) {
+            request.setOperation(FlagOperation.FLAG_OPERATION_ADD);
+        } else if (reader.accept('-')) {
+            request.setOperation(FlagOperation.FLAG_OPERATION_REMOVE);
+        }
+        if (!reader.accept("FLAGS")) {
+            throw reader.createSyntaxError("FLAGS, +FLAGS or -FLAGS");
+        }
+        boolean silent = reader.accept(".SILENT");
+        reader.expect(' ');
+        return new StoreCommand(
+                messages, request.setFlags(FlagSyntax.readList(reader)).build(), silent);
+    }
+
+    @Override
+    public boolean allowsExpunges() {
+        return messages.byUid();
+    }
+
+    @Override
+    public String execute(Session session) {
+        SelectedFolder folder = session.getSelectedFolder();
+        folder.checkWritable();
+        Selection selection = messages.resolveForWrite(session);
+        if (request.hasUnchangedSince()) {
+            session.enable(Extension.CONDSTORE);
+        }
+        UidBitmap modifiedUids = new UidBitmap();
+        long knownModseq = folder.getReportedModseq();
+        session.getMailbox()
+                .writePages(
+                        selection,
+                        page -> MailboxRequest.newBuilder()
+                                .setStoreFlags(request.toBuilder().setSelection(page)),
+                        response -> {
+                            modifiedUids.addAll(
+                                    UidSet.fromProto(response.getStoredFlags().getModified()));
+                            scheduleResponses(session, response.getStoredFlags(), knownModseq);
+                        });
+        UidSet uids = UidSet.fromProto(selection.getUids());
+        if (request.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE
+                && Flags.hasAny(request.getFlags(), Flags.DELETED)) {
+            folder.getUidsMarkedDeleted().addAll(uids);
+        }
+        if (modifiedUids.isEmpty()) {
+            return messages.describeCompletion(session, uids);
+        }
+        UidSet modified = modifiedUids.toUidSet();
+        return "[MODIFIED " + (messages.byUid() ? modified : folder.getView().convertToSequenceNumbers(modified))
+                + "] Some of the messages had changed";
+    }
+
+    private void scheduleResponses(Session session, StoredFlags stored, long knownModseq) {
+        SelectedFolder folder = session.getSelectedFolder();
+        if (messages.byUid()) {
+            folder.announceNewMessages();
+        }
+        for (MessageInfo message : stored.getMessagesList()) {
+            folder.announceKeywords(message.getFlags());
+            if (!silent || request.hasUnchangedSince()) {
+                folder.scheduleFlagReport(message);
+            } else if (message.getPreviousModseq() <= knownModseq && !session.isEnabled(Extension.CONDSTORE)) {
+                // Only this command changed the message, and the client does not track its MODSEQ.
+                folder.markFlagsKnown(message);
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package org.mailrewind.imap.fetch;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.imap.syntax.ResponseWriter;
+import org.mailrewind.mime.HeaderField;
+import org.mailrewind.mime.MimePart;
+import org.mailrewind.mime.ParameterizedValue;
+import org.mailrewind.mime.ParameterizedValue.Parameter;
+
+/** Writes BODY, or BODYSTRUCTURE with its extension data (RFC 9051 section 7.5.2). */
+final class BodyStructureWriter {
+    private final ResponseWriter writer;
+    private final boolean extended;
+
+    BodyStructureWriter(ResponseWriter writer, boolean extended) {
+        this.writer = writer;
+        this.extended = extended;
+    }
+
+    void write(MimePart part) {
+        writer.write("(");
+        if (part.kind() == MimePart.Kind.MULTIPART) {
+            writeMultipart(part);
+        } else {
+            writeSinglePart(part);
+        }
+        if (extended) {
+            writeDisposition(part.headers().findFirst("Content-Disposition"));
+            writeLanguages(part.headers().findFirst("Content-Language"));
+            writeField(part, "Content-Location");
+        }
+        writer.write(")");
+    }
+
+    private void writeMultipart(MimePart part) {
+        part.children().forEach(this::write);
+        writer.write(" ").writeString(part.subtype());
+        if (extended) {
+            writeParameters(part.parameters());
+        }
+    }
+
+    private void writeSinglePart(MimePart part) {
+        boolean text = part.type().equals("text");
+        boolean enclosesEmail = part.type().equals("message") && part.subtype().equals("rfc822");
+        // The grammar demands an envelope after message/rfc822, which an encoded one does not have. It has no such
+        // form for message/global in IMAP4rev1, where that type is opaque.
+        boolean opaque = enclosesEmail && part.kind() != MimePart.Kind.MESSAGE;
+        writer.writeString(opaque ? "application" : part.type())
+                .write(" ")
+                .writeString(opaque ? "octet-stream" : part.subtype());
+        List<Parameter> parameters = new ArrayList<>(part.parameters());
+        if (text && parameters.stream().noneMatch(parameter -> parameter.name().equalsIgnoreCase("charset"))) {
+            parameters.add(new Parameter("charset", "us-ascii"));
+        }
+        writeParameters(parameters);
+        writeField(part, "Content-ID");
+        writeField(part, "Content-Description");
+        writer.write(" ").writeString(part.transferEncoding()).write(" ").write(part.end() - part.bodyStart());
+        if (enclosesEmail && !opaque) {
+            MimePart enclosed = part.children().getFirst();
+            EnvelopeWriter.write(writer.write(" "), enclosed.headers());
+            writer.write(" ");
+            write(enclosed);
+        }
+        if (text || (enclosesEmail && !opaque)) {
+            writer.write(" ").write(part.countBodyLines());
+        }
+        if (extended) {
+            writeField(part, "Content-MD5");
+        }
+    }
+
+    private void writeField(MimePart part, String name) {
+        writer.write(" ").writeString(EnvelopeWriter.findValue(part.headers(), name));
+    }
+
+    private void writeParameters(List<Parameter> parameters) {
+        writeStrings(parameters.stream()
+                .flatMap(parameter -> Stream.of(parameter.name(), parameter.value()))
+                .toList());
+    }
+
+    private void writeDisposition(@Nullable HeaderField field) {
+        ParameterizedValue disposition = field == null ? null : field.parseParameterizedValue();
+        if (disposition == null || disposition.value().isEmpty()) {
+            writer.write(" NIL");
+            return;
+        }
+        writer.write(" (").writeString(disposition.value());
+        writeParameters(disposition.parameters());
+        writer.write(")");
+    }
+
+    private void writeLanguages(@Nullable HeaderField field) {
+        String languages = field == null ? "" : field.parseParameterizedValue().value();
+        writeStrings(Arrays.stream(languages.split(","))
+                .map(String::strip)
+                .filter(tag -> !tag.isEmpty())
+                .toList());
+    }
+
+    private void writeStrings(List<String> strings) {
+        for (int i = 0; i < strings.size(); i++) {
+            writer.write(i == 0 ? " (" : " ").writeString(strings.get(i));
+        }
+        writer.write(strings.isEmpty() ? " NIL" : ")");
+    }
+}

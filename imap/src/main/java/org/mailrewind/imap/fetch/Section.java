@@ -1,0 +1,145 @@
+package org.mailrewind.imap.fetch;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.imap.syntax.CommandReader;
+import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.imap.syntax.ResponseWriter;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.mime.HeaderField;
+import org.mailrewind.mime.MimePart;
+
+/**
+ * The part of an email that a BODY or BINARY item names (RFC 9051 section 6.4.5.1).
+ *
+ * @param path the part numbers, empty for the email itself
+ * @param fieldNames in upper case, for the HEADER.FIELDS kinds
+ */
+record Section(List<Integer> path, Kind kind, List<String> fieldNames) {
+    enum Kind {
+        CONTENT(""),
+        HEADER("HEADER"),
+        HEADER_FIELDS("HEADER.FIELDS"),
+        HEADER_FIELDS_NOT("HEADER.FIELDS.NOT"),
+        TEXT("TEXT"),
+        MIME("MIME");
+
+        private final String wireName;
+
+        Kind(String wireName) {
+            this.wireName = wireName;
+        }
+
+        boolean selectsFields() {
+            return this == HEADER_FIELDS || this == HEADER_FIELDS_NOT;
+        }
+    }
+
+    static Section parse(CommandReader reader) {
+        reader.expect('[');
+        List<Integer> path = new ArrayList<>();
+        boolean expectsKind = reader.peek() != ']';
+        while (expectsKind && reader.isAtDigit()) {
+            path.add((int) reader.readNumber(1, Integer.MAX_VALUE));
+            expectsKind = reader.accept('.');
+        }
+        Kind kind = expectsKind ? parseKind(reader.readName(), !path.isEmpty()) : Kind.CONTENT;
+        List<String> fieldNames = List.of();
+        if (kind.selectsFields()) {
+            reader.expect(' ');
+            fieldNames = reader.readList(() -> reader.readString().toUpperCase(Locale.ROOT));
+            if (fieldNames.isEmpty()) {
+                throw ImapException.bad("HEADER.FIELDS needs at least one field name");
+            }
+        }
+        reader.expect(']');
+        return new Section(path, kind, fieldNames);
+    }
+
+    void write(ResponseWriter writer) {
+        writer.write("[").write(path.stream().map(String::valueOf).collect(Collectors.joining(".")));
+        writer.write(path.isEmpty() || kind == Kind.CONTENT ? "" : ".").write(kind.wireName);
+        for (int i = 0; i < fieldNames.size(); i++) {
+            writer.write(i == 0 ? " (" : " ").writeAtomOrString(fieldNames.get(i));
+        }
+        writer.write(fieldNames.isEmpty() ? "]" : ")]");
+    }
+
+    /** Whether the section lies within the email's own header block. */
+    boolean isTopLevelHeader() {
+        return path.isEmpty() && kind != Kind.CONTENT && kind != Kind.TEXT;
+    }
+
+    /** Whether the section is a byte range that is known without parsing the email. */
+    boolean isPlainRange() {
+        return path.isEmpty() && !kind.selectsFields();
+    }
+
+    /** Returns the part at the section's path, or null if the email has none. */
+    @Nullable
+    MimePart findPart(MimePart root) {
+        MimePart part = root;
+        for (int i = 0; i < path.size(); i++) {
+            boolean entersEmail = i == 0 || part.kind() == MimePart.Kind.MESSAGE;
+            MimePart parent = i > 0 && entersEmail ? part.children().getFirst() : part;
+            int number = path.get(i);
+            if (parent.kind() == MimePart.Kind.MULTIPART
+                    && number <= parent.children().size()) {
+                part = parent.children().get(number - 1);
+            } else if (entersEmail && number == 1) {
+                // The body of an email that is not multipart is its part 1.
+                part = parent;
+            } else {
+                return null;
+            }
+        }
+        return part;
+    }
+
+    /** Returns the bytes of a section that is not a plain range; none if the email has no such section. */
+    ByteBuffer extract(EmailReader email) {
+        if (path.isEmpty()) {
+            return filterFields(email.getHeaders());
+        }
+        MimePart part = findPart(email.getStructure());
+        if (part == null || (kind != Kind.CONTENT && kind != Kind.MIME && part.kind() != MimePart.Kind.MESSAGE)) {
+            return ByteBuffer.allocate(0);
+        }
+        return switch (kind) {
+            case CONTENT -> part.getBody();
+            case MIME -> part.getHeaderBytes();
+            case HEADER -> part.children().getFirst().getHeaderBytes();
+            case TEXT -> part.children().getFirst().getBody();
+            case HEADER_FIELDS, HEADER_FIELDS_NOT ->
+                filterFields(part.children().getFirst().headers());
+        };
+    }
+
+    private ByteBuffer filterFields(HeaderBlock headers) {
+        Set<String> names = Set.copyOf(fieldNames);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (HeaderField field : headers.getFields()) {
+            if (names.contains(field.getName().toUpperCase(Locale.ROOT)) == (kind == Kind.HEADER_FIELDS)) {
+                bytes.writeBytes(field.getRawBytes());
+            }
+        }
+        bytes.writeBytes("\r\n".getBytes(US_ASCII));
+        return ByteBuffer.wrap(bytes.toByteArray());
+    }
+
+    private static Kind parseKind(String name, boolean hasPath) {
+        return Arrays.stream(Kind.values())
+                .filter(kind -> kind.wireName.equals(name) && (hasPath || kind != Kind.MIME))
+                .findFirst()
+                .orElseThrow(() -> ImapException.bad("Unknown section " + name));
+    }
+}

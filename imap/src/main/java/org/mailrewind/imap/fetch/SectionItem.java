@@ -1,0 +1,143 @@
+package org.mailrewind.imap.fetch;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.ContentScope;
+import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.imap.syntax.CommandReader;
+import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.imap.syntax.ResponseWriter;
+import org.mailrewind.mime.MimePart;
+
+/**
+ * A FETCH data item that returns bytes of the email, or their count.
+ *
+ * @param name the item's name in the response
+ * @param partial null for the whole section
+ */
+record SectionItem(
+        String name, Form form, Section section, @Nullable Partial partial, boolean setsSeen) implements FetchItem {
+    enum Form {
+        /** The RFC822 items, which imply their section. */
+        RFC822,
+        BODY,
+        BINARY,
+        BINARY_SIZE
+    }
+
+    record Partial(long offset, long length) {}
+
+    static SectionItem ofRfc822(String name, Section.Kind kind, boolean setsSeen) {
+        return new SectionItem(name, Form.RFC822, new Section(List.of(), kind, List.of()), null, setsSeen);
+    }
+
+    static SectionItem parse(String name, CommandReader reader) {
+        Form form = switch (name) {
+            case "BODY", "BODY.PEEK" -> Form.BODY;
+            case "BINARY", "BINARY.PEEK" -> Form.BINARY;
+            case "BINARY.SIZE" -> Form.BINARY_SIZE;
+            default -> throw ImapException.bad("FETCH data item " + name + " takes no section");
+        };
+        Section section = Section.parse(reader);
+        if (form != Form.BODY && section.kind() != Section.Kind.CONTENT) {
+            throw ImapException.bad("The section of " + name + " can only have part numbers");
+        }
+        Partial partial = null;
+        if (form != Form.BINARY_SIZE && reader.accept('<')) {
+            long offset = reader.readNumber(0, Long.MAX_VALUE);
+            reader.expect('.');
+            partial = new Partial(offset, reader.readNumber(1, Long.MAX_VALUE));
+            reader.expect('>');
+        }
+        return new SectionItem(name.replace(".PEEK", ""), form, section, partial, !name.contains("."));
+    }
+
+    @Override
+    public ContentScope getScope() {
+        if (section.isTopLevelHeader()) {
+            return ContentScope.CONTENT_SCOPE_HEADER;
+        }
+        // A client that downloads in pieces must not cause the email's prefix to be transferred with each.
+        boolean skipsPrefix = isStreamed() && partial != null && partial.offset() > 0;
+        return skipsPrefix ? ContentScope.CONTENT_SCOPE_NONE : ContentScope.CONTENT_SCOPE_WHOLE;
+    }
+
+    @Override
+    public boolean showsBody() {
+        return form != Form.BINARY_SIZE && !section.isTopLevelHeader() && section.kind() != Section.Kind.MIME;
+    }
+
+    @Override
+    public void prepare(EmailReader email) {
+        if (isStreamed()) {
+            return;
+        }
+        if (section.isTopLevelHeader()) {
+            email.getHeaders();
+            return;
+        }
+        MimePart part = section.findPart(email.getStructure());
+        if (form != Form.BODY && !section.path().isEmpty() && part != null && !part.hasKnownEncoding()) {
+            throw ImapException.no("[UNKNOWN-CTE] Cannot decode the transfer encoding; fetch BODY instead");
+        }
+    }
+
+    @Override
+    public boolean decodes() {
+        return form == Form.BINARY || form == Form.BINARY_SIZE;
+    }
+
+    @Override
+    public void write(ResponseWriter writer, MessageInfo message, EmailReader email, boolean recent) {
+        writer.write(name);
+        if (form != Form.RFC822) {
+            section.write(writer);
+        }
+        writer.write(partial == null ? " " : "<" + partial.offset() + "> ");
+        if (isStreamed()) {
+            streamRange(writer, email);
+            return;
+        }
+        switch (form) {
+            case RFC822, BODY -> writer.writeLiteral(slice(section.extract(email)));
+            case BINARY -> writer.writeBinaryLiteral(slice(decode(email)));
+            case BINARY_SIZE -> writer.write(decode(email).remaining());
+        }
+    }
+
+    private boolean isStreamed() {
+        return !decodes() && section.isPlainRange();
+    }
+
+    private void streamRange(ResponseWriter writer, EmailReader email) {
+        MessageInfo message = email.getMessage();
+        int sectionStart = section.kind() == Section.Kind.TEXT ? message.getHeaderSizeBytes() : 0;
+        int sectionEnd = section.kind() == Section.Kind.HEADER ? message.getHeaderSizeBytes() : message.getSizeBytes();
+        int start = sectionStart + getOffset(sectionEnd - sectionStart);
+        int length = getLength(sectionEnd - start);
+        writer.beginLiteral(length);
+        email.streamRange(start, start + length, writer::writeLiteralBytes);
+    }
+
+    private ByteBuffer decode(EmailReader email) {
+        if (section.path().isEmpty()) {
+            return email.loadPrefix(email.getMessage().getSizeBytes());
+        }
+        MimePart part = section.findPart(email.getStructure());
+        return part == null ? ByteBuffer.allocate(0) : part.decodeContent();
+    }
+
+    private ByteBuffer slice(ByteBuffer bytes) {
+        int offset = getOffset(bytes.remaining());
+        return bytes.slice(bytes.position() + offset, getLength(bytes.remaining() - offset));
+    }
+
+    private int getOffset(int sectionBytes) {
+        return partial == null ? 0 : (int) Math.min(partial.offset(), sectionBytes);
+    }
+
+    private int getLength(int remainingBytes) {
+        return partial == null ? remainingBytes : (int) Math.min(partial.length(), remainingBytes);
+    }
+}

@@ -1,0 +1,2 @@
+/** FETCH data items: their syntax, and their values for a message. */
+package org.mailrewind.imap.fetch;

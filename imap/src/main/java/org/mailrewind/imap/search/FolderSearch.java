@@ -1,0 +1,126 @@
+package org.mailrewind.imap.search;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ContentScope;
+import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.imap.fetch.EmailReader;
+import org.mailrewind.imap.session.FolderView;
+import org.mailrewind.imap.session.SelectedFolder;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.UidBitmap;
+import org.mailrewind.model.proto.ShownLevel;
+
+/**
+ * One search of the selected folder. Sets narrow the candidates before anything is read, and metadata keys narrow them
+ * before any email is. Reading for a search shows nothing to the client, so it logs no verb.
+ */
+public final class FolderSearch {
+    private final Session session;
+    private final SelectedFolder folder;
+    private final boolean includeNewMessages;
+    private final boolean tracksModseqs;
+    private final List<Pass> passes = new ArrayList<>();
+    private final Long2LongMap modseqsByUid = new Long2LongOpenHashMap();
+    private final UidBitmap unshownUids = new UidBitmap();
+    private final boolean listsFolder;
+    private UidSet candidates;
+
+    private record Pass(ContentScope scope, Predicate<EmailReader> test) {}
+
+    /** Resolves the sets in {@code keys} against the view as the client knew it when it sent them. */
+    public FolderSearch(Session session, List<SearchKey> keys, boolean includeNewMessages, boolean tracksModseqs) {
+        this.session = session;
+        this.folder = session.getSelectedFolder();
+        this.includeNewMessages = includeNewMessages;
+        this.tracksModseqs = tracksModseqs;
+        FolderView view = folder.getView();
+        candidates = includeNewMessages ? UidSet.ALL : UidSet.ofRange(1, view.getUidNext() - 1);
+        List<SearchKey> metadataKeys = new ArrayList<>();
+        List<SearchKey> contentKeys = new ArrayList<>();
+        for (SearchKey key : keys) {
+            if (key instanceof SearchKey.InSet inSet) {
+                candidates = candidates.intersect(view.resolveForRead(inSet.set(), inSet.byUid()));
+            } else {
+                (key.getScope() == ContentScope.CONTENT_SCOPE_NONE ? metadataKeys : contentKeys).add(key);
+            }
+        }
+        listsFolder = contentKeys.isEmpty() && view.isCoveredBy(candidates);
+        if (!metadataKeys.isEmpty() || contentKeys.isEmpty()) {
+            addPass(new SearchKey.And(metadataKeys));
+        }
+        if (!contentKeys.isEmpty()) {
+            addPass(new SearchKey.And(contentKeys));
+        }
+    }
+
+    public void findMatches() {
+        for (Pass pass : passes) {
+            UidSet.Builder matches = new UidSet.Builder();
+            folder.fetchPages(FetchMessages.newBuilder().setContent(pass.scope()), candidates, (page, _) -> {
+                if (includeNewMessages) {
+                    folder.announceNewMessages();
+                }
+                page.stream()
+                        .filter(message -> evaluate(pass, message))
+                        .forEach(message -> matches.add(SelectedFolder.getUid(message)));
+            });
+            candidates = matches.build();
+        }
+    }
+
+    /** Leaves out a message that has been expunged since it matched, even if the client has not been told. */
+    public UidSet getMatches() {
+        return folder.removeExpunged(candidates);
+    }
+
+    /** Raises the shown level of the matches whose UIDs the response will carry, which {@code selector} picks. */
+    public void showMatches(UnaryOperator<UidSet> selector) {
+        // A message that is expunged meanwhile can make another one the first or last match.
+        for (UidSet uids = findUnshown(selector); !uids.isEmpty(); uids = findUnshown(selector)) {
+            folder.fetchPages(FetchMessages.newBuilder().setShow(ShownLevel.SHOWN_LEVEL_METADATA), uids, (_, _) -> {});
+            unshownUids.removeAll(uids);
+        }
+    }
+
+    /** Whether the result gives the client the folder's UID list, as in {@code ALL} or {@code UNDELETED}. */
+    public boolean listsFolder() {
+        return listsFolder && candidates.size() >= folder.getUndeletedCount();
+    }
+
+    /** Returns the highest MODSEQ among {@code matches}, or zero if there are none. */
+    public long getHighestModseq(UidSet matches) {
+        return matches.stream().map(modseqsByUid::get).max().orElse(0);
+    }
+
+    private UidSet findUnshown(UnaryOperator<UidSet> selector) {
+        return unshownUids.intersect(selector.apply(getMatches()));
+    }
+
+    private void addPass(SearchKey key) {
+        passes.add(new Pass(key.getScope(), key.bind(folder.getView())));
+    }
+
+    private boolean evaluate(Pass pass, MessageInfo fetched) {
+        long uid = SelectedFolder.getUid(fetched);
+        MessageInfo message = folder.getLatest(fetched);
+        try (EmailReader email = new EmailReader(session, message)) {
+            if (!folder.isVisible(uid) || !pass.test().test(email)) {
+                return false;
+            }
+        }
+        if (message.getShown() == ShownLevel.SHOWN_LEVEL_NONE) {
+            unshownUids.add(uid);
+        }
+        if (tracksModseqs) {
+            modseqsByUid.put(uid, message.getModseq());
+        }
+        return true;
+    }
+}

@@ -1,0 +1,67 @@
+package org.mailrewind.imap.search;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ContentScope;
+import org.mailrewind.imap.fetch.EmailReader;
+import org.mailrewind.imap.session.FolderView;
+import org.mailrewind.imap.session.SelectedFolder;
+import org.mailrewind.imap.syntax.SequenceSet;
+
+/** A SEARCH key (RFC 9051 section 6.4.4), as parsed. */
+public sealed interface SearchKey {
+    /** Matches if every operand does. */
+    record And(List<SearchKey> operands) implements SearchKey {}
+
+    /** Matches if either operand does. */
+    record Or(SearchKey left, SearchKey right) implements SearchKey {}
+
+    /** Matches if the operand does not. */
+    record Not(SearchKey operand) implements SearchKey {}
+
+    /** Matches the messages in a set of UIDs or of sequence numbers. */
+    record InSet(SequenceSet set, boolean byUid) implements SearchKey {}
+
+    /** Matches the messages that are recent in this session. */
+    record Recent() implements SearchKey {}
+
+    /** Tests a message, reading no more of its email than {@code scope}. */
+    record Condition(ContentScope scope, Predicate<EmailReader> predicate) implements SearchKey {}
+
+    /** Returns how much of each email the evaluation may read. */
+    default ContentScope getScope() {
+        return switch (this) {
+            case And and -> getWidestScope(and.operands().stream());
+            case Or or -> getWidestScope(Stream.of(or.left(), or.right()));
+            case Not not -> not.operand().getScope();
+            case Condition condition -> condition.scope();
+            case InSet _, Recent _ -> ContentScope.CONTENT_SCOPE_NONE;
+        };
+    }
+
+    /** Returns the key's test, with sets resolved against {@code view} as it is now. */
+    default Predicate<EmailReader> bind(FolderView view) {
+        return switch (this) {
+            case And and -> {
+                List<Predicate<EmailReader>> tests =
+                        and.operands().stream().map(key -> key.bind(view)).toList();
+                yield email -> tests.stream().allMatch(test -> test.test(email));
+            }
+            case Or or -> or.left().bind(view).or(or.right().bind(view));
+            case Not not -> not.operand().bind(view).negate();
+            case Condition condition -> condition.predicate();
+            case Recent _ -> email -> view.isRecent(SelectedFolder.getUid(email.getMessage()));
+            case InSet inSet -> {
+                UidSet uids = view.resolveForRead(inSet.set(), inSet.byUid());
+                yield email -> uids.contains(SelectedFolder.getUid(email.getMessage()));
+            }
+        };
+    }
+
+    private static ContentScope getWidestScope(Stream<SearchKey> keys) {
+        return keys.map(SearchKey::getScope).max(Comparator.naturalOrder()).orElse(ContentScope.CONTENT_SCOPE_NONE);
+    }
+}

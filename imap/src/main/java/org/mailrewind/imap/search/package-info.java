@@ -1,0 +1,2 @@
+/** SEARCH keys: their syntax, and their evaluation against a message. */
+package org.mailrewind.imap.search;

@@ -1,0 +1,107 @@
+package org.mailrewind.imap.session;
+
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.Watch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reports changes during IDLE (RFC 2177). An idling session holds no thread: it has one Watch request outstanding,
+ * whose completion wakes the session to poll. The Watch outlives a DONE, and serves the next IDLE on the same folder.
+ */
+public final class IdleWatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(IdleWatcher.class);
+    /** Also the interval of the keep-alive response, which stops NAT devices from dropping the connection. */
+    private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(2);
+    /** Bounds the random delay after a failure, which spreads the polls of a shard's sessions after a failover. */
+    private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final Session session;
+    private @Nullable String tag;
+    private @Nullable CompletableFuture<?> watch;
+    private long watchedFolderId;
+    private long watchStartNanos;
+
+    IdleWatcher(Session session) {
+        this.session = session;
+    }
+
+    public boolean isIdling() {
+        return tag != null;
+    }
+
+    public void start(String commandTag) {
+        tag = commandTag;
+        reportChanges();
+    }
+
+    /** Ends IDLE, and returns the tag of its command. */
+    public String stop() {
+        String commandTag = Objects.requireNonNull(tag, "the session is not idling");
+        tag = null;
+        return commandTag;
+    }
+
+    /** Polls if the session is idling and its Watch has completed. */
+    public void handleWakeUp() {
+        if (!isIdling() || (watch != null && !watch.isDone())) {
+            return;
+        }
+        if (watch != null && System.nanoTime() - watchStartNanos >= WATCH_TIMEOUT.toNanos()) {
+            session.getWriter().writeLine("* OK Still idling");
+        }
+        reportChanges();
+    }
+
+    private void reportChanges() {
+        SelectedFolder folder = session.findSelectedFolder();
+        if (folder == null) {
+            return;
+        }
+        try {
+            session.getMailbox().poll();
+        } catch (UnavailableException e) {
+            LOG.debug("Cannot poll during IDLE: {}", e.getMessage());
+            retryLater();
+            return;
+        }
+        folder.reportChanges(true);
+        if (!folder.getPending().isEmpty()) {
+            retryLater();
+        } else if (!folder.getPending().isFolderDeleted()) {
+            watchFolder(folder);
+        }
+    }
+
+    private void watchFolder(SelectedFolder folder) {
+        long folderId = folder.getView().getFolderId();
+        if (watch != null && !watch.isDone() && watchedFolderId == folderId) {
+            return;
+        }
+        watchedFolderId = folderId;
+        watchStartNanos = System.nanoTime();
+        watch = session.getMailbox()
+                .watch(Watch.newBuilder()
+                        .setFolderId(folderId)
+                        .setModseq(folder.getReceivedModseq())
+                        .setTimeoutMs((int) WATCH_TIMEOUT.toMillis())
+                        .build());
+        Transport transport = session.getTransport();
+        watch.whenComplete(
+                (_, failure) -> transport.scheduleWakeUp(failure == null ? Duration.ZERO : drawRetryDelay()));
+    }
+
+    private void retryLater() {
+        watch = null;
+        session.getTransport().scheduleWakeUp(drawRetryDelay());
+    }
+
+    private static Duration drawRetryDelay() {
+        return Duration.ofMillis(ThreadLocalRandom.current().nextLong(MAX_RETRY_DELAY.toMillis()));
+    }
+}

@@ -1,0 +1,236 @@
+package org.mailrewind.imap.session;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.mailrewind.client.EmailUploader;
+import org.mailrewind.client.MailboxClient;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.ClaimRecent;
+import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.FolderChanges;
+import org.mailrewind.client.proto.FolderList;
+import org.mailrewind.client.proto.FolderStatus;
+import org.mailrewind.client.proto.FolderSync;
+import org.mailrewind.client.proto.ListFolders;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.Poll;
+import org.mailrewind.client.proto.ReadEmail;
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.client.proto.Watch;
+import org.mailrewind.imap.syntax.ImapException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The blocking path from a session to its shard. It sets the authenticated address on every request, so no id that a
+ * client supplies can reach another mailbox, and it tracks whether the current command may have changed anything.
+ */
+public final class MailboxAccess {
+    private static final Logger LOG = LoggerFactory.getLogger(MailboxAccess.class);
+    /** Keeps a request far below the size limit of a log entry. */
+    private static final int MAX_RANGES_PER_REQUEST = 4096;
+
+    private final Session session;
+    private final MailboxClient client;
+    private final String address;
+    private final String clientAddress;
+    private boolean mayHaveWritten;
+    private boolean synchronizedFolder;
+
+    MailboxAccess(Session session, MailboxClient client, String address, String clientAddress) {
+        this.session = session;
+        this.client = client;
+        this.address = address;
+        this.clientAddress = clientAddress;
+    }
+
+    /** Blocks for {@code future}, and throws its failure unwrapped. */
+    public static <T> T awaitResult(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    public void beginCommand() {
+        mayHaveWritten = false;
+        synchronizedFolder = false;
+    }
+
+    /** Whether the current command sent a write that was not refused. If so, it must not end with NO or BAD. */
+    public boolean mayHaveWritten() {
+        return mayHaveWritten;
+    }
+
+    /** Whether the current command has received the selected folder's changes. */
+    public boolean hasSynchronizedFolder() {
+        return synchronizedFolder;
+    }
+
+    /** Executes a read, and receives the selected folder's changes with it. */
+    public MailboxResponse read(MailboxRequest.Builder request) {
+        MailboxResponse response = callWithSync(request);
+        receiveRemainingChanges();
+        return response;
+    }
+
+    /** Executes a write, and receives the selected folder's changes with it. It is durable on return. */
+    public MailboxResponse write(MailboxRequest.Builder request) {
+        boolean hadWritten = mayHaveWritten;
+        mayHaveWritten = true;
+        MailboxResponse response;
+        try {
+            response = callWithSync(request);
+        } catch (RefusedException e) {
+            mayHaveWritten = hadWritten || e.getCode() == FailureCode.FAILURE_CODE_INTERNAL;
+            throw e;
+        }
+        try {
+            receiveRemainingChanges();
+        } catch (RefusedException | UnavailableException e) {
+            LOG.debug("Changes after a write stay pending: {}", e.getMessage());
+        }
+        return response;
+    }
+
+    /** Executes a write of any number of messages, as one request per page of {@code selection}. */
+    public void writePages(
+            Selection selection,
+            Function<Selection, MailboxRequest.Builder> requestFactory,
+            Consumer<MailboxResponse> responseConsumer) {
+        UidSet uids = UidSet.fromProto(selection.getUids());
+        UidSet unlistedRanges = UidSet.fromProto(selection.getUnlistedRanges());
+        do {
+            UidSet batch = UidSet.ofRange(1, Math.min(getBatchEnd(uids), getBatchEnd(unlistedRanges)));
+            MailboxResponse response = write(requestFactory.apply(selection.toBuilder()
+                    .setUids(uids.intersect(batch).toProto())
+                    .setUnlistedRanges(unlistedRanges.intersect(batch).toProto())
+                    .build()));
+            responseConsumer.accept(response);
+            long resumeUid = getResumeUid(response, batch);
+            uids = uids.startingAt(resumeUid);
+            unlistedRanges = unlistedRanges.startingAt(resumeUid);
+        } while (!uids.isEmpty() || !unlistedRanges.isEmpty());
+    }
+
+    public void poll() {
+        read(MailboxRequest.newBuilder().setPoll(Poll.getDefaultInstance()));
+    }
+
+    /** Polls on behalf of a write, so that a timeout is that of a write. */
+    public void pollBeforeWrite() {
+        try {
+            poll();
+        } catch (UnavailableException e) {
+            mayHaveWritten = true;
+            throw e;
+        }
+    }
+
+    public static boolean fitsOneRequest(UidSet uids) {
+        return uids.getRangeCount() <= MAX_RANGES_PER_REQUEST;
+    }
+
+    /** Returns the status of the folder {@code name}, or throws NO. */
+    public FolderStatus getFolderStatus(String name) {
+        FolderList list = read(MailboxRequest.newBuilder()
+                        .setListFolders(ListFolders.newBuilder().setName(name)))
+                .getFolderList();
+        if (name.isEmpty() || list.getFoldersCount() == 0) {
+            throw ImapException.no("[NONEXISTENT] No such folder");
+        }
+        return list.getFolders(0);
+    }
+
+    /** Returns a non-empty prefix of the requested bytes. */
+    public ByteString readEmail(long emailId, int offset, int length) {
+        ReadEmail.Builder range =
+                ReadEmail.newBuilder().setEmailId(emailId).setOffset(offset).setLength(length);
+        ByteString bytes = call(MailboxRequest.newBuilder().setReadEmail(range)).getEmailBytes();
+        if (bytes.isEmpty()) {
+            throw new IllegalStateException("email " + emailId + " ends at offset " + offset + ", before its size");
+        }
+        return bytes;
+    }
+
+    /** Stages an email for APPEND. Nothing becomes visible, but a timeout is that of a write. */
+    public EmailContent uploadEmail(ByteBuffer email) {
+        try {
+            return awaitResult(EmailUploader.upload(client, address, email));
+        } catch (UnavailableException e) {
+            mayHaveWritten = true;
+            throw e;
+        }
+    }
+
+    CompletableFuture<MailboxResponse> watch(Watch watch) {
+        return client.call(
+                MailboxRequest.newBuilder().setAddress(address).setWatch(watch).build());
+    }
+
+    FolderChanges readChanges(FolderSync cursor) {
+        return call(MailboxRequest.newBuilder()
+                        .setPoll(Poll.getDefaultInstance())
+                        .setSync(cursor))
+                .getChanges();
+    }
+
+    /** Returns the lowest UID that this call claimed. It changes nothing that a NO would deny. */
+    long claimRecent(long folderId, long uidNext) {
+        ClaimRecent.Builder claim =
+                ClaimRecent.newBuilder().setFolderId(folderId).setUidNext((int) uidNext);
+        return Integer.toUnsignedLong(
+                call(MailboxRequest.newBuilder().setClaimRecent(claim)).getFirstRecentUid());
+    }
+
+    /** Returns the leading part of {@code uids} that fits one request. */
+    static UidSet takeBatch(UidSet uids) {
+        return uids.intersect(UidSet.ofRange(1, getBatchEnd(uids)));
+    }
+
+    private static long getBatchEnd(UidSet uids) {
+        return fitsOneRequest(uids) ? UidSet.MAX_UID : uids.getLast(MAX_RANGES_PER_REQUEST - 1);
+    }
+
+    /** Returns the first UID that a request for {@code batch} left unhandled. */
+    static long getResumeUid(MailboxResponse response, UidSet batch) {
+        if (response.getResumeUid() != 0) {
+            return Integer.toUnsignedLong(response.getResumeUid());
+        }
+        return (batch.isEmpty() ? UidSet.MAX_UID : batch.getLast(batch.getRangeCount() - 1)) + 1;
+    }
+
+    private MailboxResponse callWithSync(MailboxRequest.Builder request) {
+        SelectedFolder folder = session.findSelectedFolder();
+        if (folder == null) {
+            return call(request);
+        }
+        MailboxResponse response = call(request.setSync(folder.getPending().beginRequest()));
+        if (response.hasChanges()) {
+            folder.getPending().addPage(response.getChanges());
+            synchronizedFolder = true;
+        }
+        return response;
+    }
+
+    private void receiveRemainingChanges() {
+        SelectedFolder folder = session.findSelectedFolder();
+        while (folder != null && !folder.getPending().isComplete()) {
+            folder.getPending().addPage(readChanges(folder.getPending().getCursor()));
+        }
+    }
+
+    private MailboxResponse call(MailboxRequest.Builder request) {
+        return awaitResult(client.call(
+                request.setAddress(address).setClientAddress(clientAddress).build()));
+    }
+}

@@ -1,0 +1,178 @@
+package org.mailrewind.imap.session;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.FolderChanges;
+import org.mailrewind.client.proto.FolderStatus;
+import org.mailrewind.client.proto.FolderSync;
+import org.mailrewind.client.proto.MessageInfo;
+
+/** The changes to the selected folder that the shard has reported and the client has not been told. */
+final class PendingChanges {
+    /** The flags of further changed messages are read again when they are reported. */
+    private static final int MAX_CACHED_MESSAGES = 4096;
+
+    private final FolderView view;
+    private final UidBitmap addedUids = new UidBitmap();
+    private final UidBitmap expungedUids = new UidBitmap();
+    private final UidBitmap changedUids = new UidBitmap();
+    /** Those of changedUids that are not cached and that changed again after the latest request was sent. */
+    private final UidBitmap uidsChangedDuringRequest = new UidBitmap();
+
+    private Map<Long, MessageInfo> changedMessages = new HashMap<>();
+    private FolderStatus status;
+    private FolderSync cursor;
+    private boolean complete = true;
+    private boolean folderDeleted;
+
+    PendingChanges(FolderView view, FolderStatus status) {
+        this.view = view;
+        this.status = status;
+        this.cursor = createCursor(status);
+    }
+
+    static long getUid(MessageInfo message) {
+        return Integer.toUnsignedLong(message.getUid());
+    }
+
+    /** Returns the position after the last change that was received. */
+    FolderSync getCursor() {
+        return cursor;
+    }
+
+    /** Returns the cursor for a request whose result is at least as new as every change received so far. */
+    FolderSync beginRequest() {
+        take(uidsChangedDuringRequest);
+        return cursor;
+    }
+
+    FolderStatus getStatus() {
+        return status;
+    }
+
+    /** False between the pages of a change list, when the added UIDs may still have gaps. */
+    boolean isComplete() {
+        return complete;
+    }
+
+    boolean isFolderDeleted() {
+        return folderDeleted;
+    }
+
+    boolean isEmpty() {
+        return complete && addedUids.isEmpty() && expungedUids.isEmpty() && changedUids.isEmpty();
+    }
+
+    boolean isExpunged(long uid) {
+        return expungedUids.contains(uid);
+    }
+
+    UidSet findExpunged(UidSet uids) {
+        return expungedUids.intersect(uids);
+    }
+
+    /** A deleted folder, which a cutover can cause, looks like an empty one: its sessions stay connected. */
+    void addPage(FolderChanges page) {
+        complete = !page.hasNextPage();
+        if (!page.hasStatus()) {
+            folderDeleted = true;
+            addVanished(UidSet.ALL);
+            return;
+        }
+        status = page.getStatus();
+        cursor = complete ? createCursor(status) : page.getNextPage();
+        for (MessageInfo message : page.getMessagesList()) {
+            if (getUid(message) >= view.getUidNext()) {
+                addedUids.add(getUid(message));
+            } else {
+                addChanged(message);
+            }
+        }
+        addVanished(getVanished(page));
+    }
+
+    /** Returns the UIDs that {@code page} reports as absent. */
+    static UidSet getVanished(FolderChanges page) {
+        if (!page.hasExisting()) {
+            return UidSet.fromProto(page.getVanished());
+        }
+        return UidSet.ofRange(1, Integer.toUnsignedLong(page.getStatus().getUidNext()) - 1)
+                .subtract(UidSet.fromProto(page.getExisting()));
+    }
+
+    void addChanged(MessageInfo message) {
+        long uid = getUid(message);
+        if (!view.contains(uid) || isExpunged(uid)) {
+            return;
+        }
+        MessageInfo cached = changedMessages.get(uid);
+        boolean cacheable = cached == null
+                ? !changedUids.contains(uid) && changedMessages.size() < MAX_CACHED_MESSAGES
+                : cached.getModseq() <= message.getModseq();
+        if (cacheable) {
+            changedMessages.put(uid, message);
+        } else {
+            uidsChangedDuringRequest.add(uid);
+        }
+        changedUids.add(uid);
+    }
+
+    /** Returns the latest known flags of a changed message, or null if they must be read. */
+    @Nullable
+    MessageInfo findChanged(long uid) {
+        return changedMessages.isEmpty() ? null : changedMessages.get(uid);
+    }
+
+    /** Drops the pending change of {@code message} unless it is known to be, or may be, newer than {@code message}. */
+    void removeChanged(MessageInfo message) {
+        long uid = getUid(message);
+        MessageInfo cached = findChanged(uid);
+        if (cached == null ? !uidsChangedDuringRequest.contains(uid) : cached.getModseq() <= message.getModseq()) {
+            changedUids.remove(uid);
+            changedMessages.remove(uid);
+        }
+    }
+
+    UidSet getChangedUids() {
+        return changedUids.toUidSet();
+    }
+
+    UidSet takeAddedUids() {
+        return take(addedUids);
+    }
+
+    UidSet takeExpungedUids() {
+        return take(expungedUids);
+    }
+
+    /** Releases the cache's table, which an idle session would otherwise keep at its peak size. */
+    void releaseCache() {
+        changedMessages = new HashMap<>();
+    }
+
+    private void addVanished(UidSet vanished) {
+        if (vanished.isEmpty()) {
+            return;
+        }
+        addedUids.removeAll(vanished);
+        changedUids.removeAll(vanished);
+        expungedUids.addAll(view.intersect(vanished));
+    }
+
+    private static UidSet take(UidBitmap uids) {
+        UidSet result = uids.toUidSet();
+        if (!result.isEmpty()) {
+            uids.clear();
+        }
+        return result;
+    }
+
+    private static FolderSync createCursor(FolderStatus status) {
+        return FolderSync.newBuilder()
+                .setFolderId(status.getId())
+                .setModseq(status.getHighestModseq())
+                .build();
+    }
+}

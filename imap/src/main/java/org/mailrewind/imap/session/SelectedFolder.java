@@ -1,0 +1,321 @@
+package org.mailrewind.imap.session;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.FolderChanges;
+import org.mailrewind.client.proto.FolderSync;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.client.proto.OpenedFolder;
+import org.mailrewind.imap.syntax.FlagSyntax;
+import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.imap.syntax.ResponseWriter;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.ShownLevel;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The selected folder of a session. Every request of the session carries its change cursor, so a command and the
+ * changes that it must report cost one round trip. This class turns those changes into untagged responses.
+ */
+public final class SelectedFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(SelectedFolder.class);
+
+    private final Session session;
+    private final ResponseWriter writer;
+    private final FolderView view;
+    private final PendingChanges pending;
+    private final boolean readOnly;
+    private final Set<String> keywords = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    /** The UIDs on which this session stored \Deleted. EXPUNGE names them, since a cutover may have retired them. */
+    private final UidBitmap uidsMarkedDeleted = new UidBitmap();
+    /** The client has been told every change up to this MODSEQ. */
+    private long reportedModseq;
+
+    SelectedFolder(Session session, OpenedFolder folder, boolean readOnly) {
+        this.session = session;
+        this.writer = session.getWriter();
+        this.view = new FolderView(folder);
+        this.pending = new PendingChanges(view, folder.getStatus());
+        this.readOnly = readOnly;
+        this.reportedModseq = folder.getStatus().getHighestModseq();
+        keywords.addAll(folder.getKeywordsList());
+    }
+
+    public static long getUid(MessageInfo message) {
+        return PendingChanges.getUid(message);
+    }
+
+    public FolderView getView() {
+        return view;
+    }
+
+    public UidBitmap getUidsMarkedDeleted() {
+        return uidsMarkedDeleted;
+    }
+
+    public boolean isReadOnly() {
+        return readOnly;
+    }
+
+    public void checkWritable() {
+        if (readOnly) {
+            throw ImapException.no("[READ-ONLY] The folder was opened with EXAMINE; use SELECT to change it");
+        }
+    }
+
+    public long getReportedModseq() {
+        return reportedModseq;
+    }
+
+    /** Returns the MODSEQ up to which changes have been received from the shard. */
+    public long getReceivedModseq() {
+        return pending.getCursor().getModseq();
+    }
+
+    /** Records that the client has learned every UID of the folder, so its ranges are no longer a stale client's. */
+    public void markListed() {
+        view.setListedModseq(getReceivedModseq());
+    }
+
+    /** Whether {@code uids} include a message whose EXPUNGE response is held back. */
+    public boolean hasPendingExpunge(UidSet uids) {
+        return !pending.findExpunged(uids).isEmpty();
+    }
+
+    public UidSet removeExpunged(UidSet uids) {
+        return uids.subtract(pending.findExpunged(uids));
+    }
+
+    /** Whether the message's flags have changed since the client was told them. */
+    public boolean hasPendingFlags(MessageInfo message) {
+        return pending.findChanged(getUid(message)) != null;
+    }
+
+    /** Returns the number of messages without \Deleted at the last synchronization. */
+    public long getUndeletedCount() {
+        return (long) pending.getStatus().getMessageCount()
+                - pending.getStatus().getDeletedCount();
+    }
+
+    /** Whether the client may be sent data of this message: it has a sequence number, and still exists. */
+    public boolean isVisible(long uid) {
+        return view.contains(uid) && !pending.isExpunged(uid);
+    }
+
+    /** Returns {@code message} with the flags of a later change, if one was received after it was read. */
+    public MessageInfo getLatest(MessageInfo message) {
+        MessageInfo changed = pending.findChanged(getUid(message));
+        return changed == null || changed.getModseq() <= message.getModseq()
+                ? message
+                : message.toBuilder()
+                        .setFlags(changed.getFlags())
+                        .setModseq(changed.getModseq())
+                        .build();
+    }
+
+    /** Makes the end of the command report the flags of {@code message}, changed or not. */
+    public void scheduleFlagReport(MessageInfo message) {
+        pending.addChanged(message);
+    }
+
+    /** Records that the client knows the flags of {@code message}, as of its MODSEQ. */
+    public void markFlagsKnown(MessageInfo message) {
+        pending.removeChanged(message);
+    }
+
+    /** Sends FLAGS if {@code flags} has a keyword that the client has not been told exists. */
+    public void announceKeywords(FlagSet flags) {
+        if (keywords.addAll(flags.getKeywordsList())) {
+            writeFlagList();
+        }
+    }
+
+    public void writeFlagList() {
+        String flags = FlagSyntax.formatAll(keywords);
+        writer.writeLine("* FLAGS (" + flags + ")");
+        writer.writeLine("* OK [PERMANENTFLAGS (" + (readOnly ? "" : flags + " \\*") + ")] Flags");
+    }
+
+    public void writeMessageCounts() {
+        writer.write("* ").write(view.getMessageCount()).writeLine(" EXISTS");
+        if (!session.isEnabled(Extension.IMAP4REV2)) {
+            writer.write("* ").write(view.getRecentCount()).writeLine(" RECENT");
+        }
+    }
+
+    public void writeHighestModseq() {
+        writer.write("* OK [HIGHESTMODSEQ ").write(reportedModseq).writeLine("] Highest");
+    }
+
+    /** Gives sequence numbers to the new messages. EXISTS carries no UID, so it raises no shown level. */
+    public void announceNewMessages() {
+        UidSet added = pending.isComplete() ? pending.takeAddedUids() : UidSet.EMPTY;
+        if (!added.isEmpty()) {
+            view.addAll(added);
+            claimRecent(added.getFirst(0));
+            writeMessageCounts();
+        }
+    }
+
+    /**
+     * Sends the pending changes. Never fails for an unreachable shard: what cannot be reported stays pending.
+     *
+     * @param expungesAllowed false while the client relies on stable sequence numbers (RFC 9051 section 7.5.1)
+     */
+    public void reportChanges(boolean expungesAllowed) {
+        if (pending.isComplete()) {
+            reportFlags();
+        }
+        if (expungesAllowed && pending.isComplete()) {
+            reportExpunges();
+        }
+        announceNewMessages();
+        pending.releaseCache();
+        if (pending.isEmpty()) {
+            reportedModseq = getReceivedModseq();
+        } else if (session.isEnabled(Extension.CONDSTORE)) {
+            // The client must not resume from a MODSEQ that it saw in a FETCH response (RFC 7162 section 3.2).
+            writeHighestModseq();
+        }
+    }
+
+    /** Sends VANISHED (EARLIER) for those of {@code uids} that were expunged after {@code modseq}. */
+    public void reportVanishedSince(long modseq, UidSet uids) {
+        UidSet vanished = UidSet.EMPTY;
+        FolderChanges page = FolderChanges.newBuilder()
+                .setNextPage(
+                        FolderSync.newBuilder().setFolderId(view.getFolderId()).setModseq(modseq))
+                .build();
+        while (page.hasNextPage()) {
+            page = session.getMailbox().readChanges(page.getNextPage());
+            vanished = vanished.union(PendingChanges.getVanished(page).intersect(uids));
+        }
+        // Those that are still in the view get an ordinary VANISHED, which decrements the message count.
+        vanished = vanished.subtract(view.intersect(vanished));
+        if (!vanished.isEmpty()) {
+            writer.writeLine("* VANISHED (EARLIER) " + vanished);
+        }
+    }
+
+    /** Reads {@code request} in pages. Each page is passed on after the changes that came with it were received. */
+    public void fetchPages(FetchMessages.Builder request, UidSet uids, PageConsumer consumer) {
+        request.setFolderId(view.getFolderId());
+        UidSet remaining = uids;
+        do {
+            UidSet batch = MailboxAccess.takeBatch(remaining);
+            MailboxResponse response;
+            try {
+                response = session.getMailbox()
+                        .read(MailboxRequest.newBuilder().setFetchMessages(request.setUids(batch.toProto())));
+            } catch (RefusedException e) {
+                if (e.getCode() != FailureCode.FAILURE_CODE_NO_SUCH_FOLDER) {
+                    throw e;
+                }
+                pending.addPage(FolderChanges.getDefaultInstance());
+                return;
+            }
+            remaining = remaining.startingAt(MailboxAccess.getResumeUid(response, batch));
+            consumer.accept(response.getMessages().getMessagesList(), remaining.isEmpty());
+        } while (!remaining.isEmpty());
+    }
+
+    /** Receives the pages of a read. */
+    public interface PageConsumer {
+        void accept(List<MessageInfo> messages, boolean lastPage);
+    }
+
+    /** Sends the flags of a message whose shown level is at least METADATA. */
+    public void writeFlags(MessageInfo message) {
+        long uid = getUid(message);
+        if (!isVisible(uid)) {
+            return;
+        }
+        MessageInfo latest = getLatest(message);
+        announceKeywords(latest.getFlags());
+        writer.write("* ")
+                .write(view.getSequenceNumber(uid))
+                .write(" FETCH (UID ")
+                .write(uid);
+        writer.write(" FLAGS ").write(FlagSyntax.formatList(latest.getFlags(), view.isRecent(uid)));
+        if (session.isEnabled(Extension.CONDSTORE)) {
+            writer.write(" MODSEQ (").write(latest.getModseq()).write(")");
+        }
+        writer.writeLine(")");
+        markFlagsKnown(latest);
+    }
+
+    PendingChanges getPending() {
+        return pending;
+    }
+
+    /** Marks as \Recent the messages from {@code firstUid} on that no other session has been told about. */
+    void claimRecent(long firstUid) {
+        long firstRecentUid = Integer.toUnsignedLong(pending.getStatus().getFirstRecentUid());
+        if (session.isEnabled(Extension.IMAP4REV2)
+                || pending.getStatus().getRecentCount() == 0
+                || firstRecentUid >= view.getUidNext()) {
+            return;
+        }
+        if (!readOnly) {
+            try {
+                firstRecentUid = session.getMailbox().claimRecent(view.getFolderId(), view.getUidNext());
+            } catch (RefusedException | UnavailableException e) {
+                // In doubt, a message counts as recent (RFC 3501 section 2.3.2).
+                LOG.debug("Cannot claim recent messages: {}", e.getMessage());
+            }
+        }
+        view.markRecent(UidSet.ALL.startingAt(Math.max(firstUid, firstRecentUid)));
+    }
+
+    /** A message that was never shown is fetched first, so that the history records what the client receives. */
+    private void reportFlags() {
+        UidSet.Builder uidsToFetch = new UidSet.Builder();
+        pending.getChangedUids().stream().forEach(uid -> {
+            MessageInfo message = pending.findChanged(uid);
+            if (message == null || message.getShown() == ShownLevel.SHOWN_LEVEL_NONE) {
+                uidsToFetch.add(uid);
+            } else {
+                writeFlags(message);
+            }
+        });
+        UidSet uids = uidsToFetch.build();
+        if (uids.isEmpty()) {
+            return;
+        }
+        try {
+            fetchPages(
+                    FetchMessages.newBuilder().setShow(ShownLevel.SHOWN_LEVEL_METADATA),
+                    uids,
+                    (messages, _) -> messages.forEach(this::writeFlags));
+        } catch (RefusedException | UnavailableException e) {
+            LOG.debug("Flag changes stay pending: {}", e.getMessage());
+        }
+    }
+
+    private void reportExpunges() {
+        UidSet expunged = pending.takeExpungedUids();
+        if (expunged.isEmpty()) {
+            return;
+        }
+        if (session.isEnabled(Extension.QRESYNC)) {
+            writer.writeLine("* VANISHED " + expunged);
+        } else {
+            // In descending order, no response changes the sequence number in the next.
+            for (int i = expunged.getRangeCount() - 1; i >= 0; i--) {
+                for (long uid = expunged.getLast(i); uid >= expunged.getFirst(i); uid--) {
+                    writer.write("* ").write(view.getSequenceNumber(uid)).writeLine(" EXPUNGE");
+                }
+            }
+        }
+        view.removeAll(expunged);
+    }
+}

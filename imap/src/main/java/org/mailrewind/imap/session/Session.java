@@ -1,0 +1,132 @@
+package org.mailrewind.imap.session;
+
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.MailboxClient;
+import org.mailrewind.client.proto.OpenedFolder;
+import org.mailrewind.imap.syntax.ResponseWriter;
+import org.mailrewind.security.LoginVerifier;
+
+/** The state of one IMAP connection. One thread at a time uses it, and that thread may block. */
+public final class Session {
+    private static final String COMMON_CAPABILITIES = "IMAP4rev1 IMAP4rev2 LITERAL+ SASL-IR ID ENABLE IDLE";
+    private static final String MAILBOX_CAPABILITIES = " NAMESPACE UNSELECT CHILDREN UIDPLUS MOVE SPECIAL-USE ESEARCH"
+            + " SEARCHRES LIST-EXTENDED LIST-STATUS STATUS=SIZE CONDSTORE QRESYNC OBJECTID QUOTA QUOTA=RES-STORAGE"
+            + " UTF8=ACCEPT APPENDLIMIT=";
+
+    /** What all sessions of a server share. */
+    public record Services(
+            MailboxClient client, LoginVerifier loginVerifier, Path spoolDirectory, int maxAppendBytes) {}
+
+    private final Services services;
+    private final Transport transport;
+    private final ResponseWriter writer;
+    private final Set<Extension> extensions = EnumSet.noneOf(Extension.class);
+    private final IdleWatcher idleWatcher = new IdleWatcher(this);
+    private @Nullable MailboxAccess mailbox;
+    private @Nullable SelectedFolder selectedFolder;
+    private boolean closing;
+
+    public Session(Services services, Transport transport) {
+        this.services = services;
+        this.transport = transport;
+        this.writer = new ResponseWriter(transport::send);
+    }
+
+    public Services getServices() {
+        return services;
+    }
+
+    public Transport getTransport() {
+        return transport;
+    }
+
+    public ResponseWriter getWriter() {
+        return writer;
+    }
+
+    public IdleWatcher getIdleWatcher() {
+        return idleWatcher;
+    }
+
+    public String getCapabilities() {
+        String capabilities = COMMON_CAPABILITIES + MAILBOX_CAPABILITIES + services.maxAppendBytes();
+        if (isAuthenticated()) {
+            return capabilities;
+        }
+        return capabilities
+                + (transport.canStartTls() ? " STARTTLS" : "")
+                + (transport.allowsPlaintextLogin() ? " AUTH=PLAIN" : " LOGINDISABLED");
+    }
+
+    public boolean isAuthenticated() {
+        return mailbox != null;
+    }
+
+    /** Binds the session to the mailbox whose password has been verified. */
+    public void authenticate(String address) {
+        mailbox = new MailboxAccess(
+                this, services.client(), address, transport.getClientAddress().getHostAddress());
+    }
+
+    public MailboxAccess getMailbox() {
+        return Objects.requireNonNull(mailbox, "the session is not authenticated");
+    }
+
+    public @Nullable SelectedFolder findSelectedFolder() {
+        return selectedFolder;
+    }
+
+    public SelectedFolder getSelectedFolder() {
+        return Objects.requireNonNull(selectedFolder, "no folder is selected");
+    }
+
+    public SelectedFolder selectFolder(OpenedFolder folder, boolean readOnly) {
+        selectedFolder = new SelectedFolder(this, folder, readOnly);
+        selectedFolder.claimRecent(1);
+        return selectedFolder;
+    }
+
+    public void unselectFolder() {
+        selectedFolder = null;
+    }
+
+    public boolean isEnabled(Extension extension) {
+        return extensions.contains(extension);
+    }
+
+    public boolean usesUtf8Names() {
+        return isEnabled(Extension.UTF8_ACCEPT) || isEnabled(Extension.IMAP4REV2);
+    }
+
+    public void enable(Extension extension) {
+        if (!extensions.add(extension)) {
+            return;
+        }
+        switch (extension) {
+            case QRESYNC -> enable(Extension.CONDSTORE);
+            case UTF8_ACCEPT, IMAP4REV2 -> writer.enableUtf8Names();
+            case CONDSTORE -> {
+                if (selectedFolder != null) {
+                    selectedFolder.writeHighestModseq();
+                }
+            }
+        }
+    }
+
+    /** Whether the connection must close once the pending output has been sent. */
+    public boolean isClosing() {
+        return closing;
+    }
+
+    /** Sends BYE, unless a response is incomplete, and makes the connection close. */
+    public void close(String byeText) {
+        if (!closing && !writer.isInsideResponse()) {
+            writer.writeStatus("*", "BYE", byeText);
+        }
+        closing = true;
+    }
+}

@@ -1,0 +1,16 @@
+package org.mailrewind.imap.syntax;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/** The blocking byte stream that commands are read from. Its methods throw a BYE once the stream has ended. */
+public interface CommandSource {
+    /** Returns the next line without its terminator. Throws a BYE if the line is longer than {@code maxBytes}. */
+    byte[] readLine(int maxBytes);
+
+    /** Passes the next {@code sizeBytes} bytes to {@code consumer}, in pieces. */
+    void readBytes(long sizeBytes, Consumer<ByteBuffer> consumer);
+
+    /** Sends the continuation request that a synchronizing literal waits for. */
+    void requestLiteral();
+}
