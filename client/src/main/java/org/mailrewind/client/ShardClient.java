@@ -26,6 +26,8 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     /** How long a mailbox request waits for its shard, retries included. */
     public static final Duration MAILBOX_TIMEOUT = Duration.ofSeconds(2);
 
+    public static final String REQUEST_TIMER_NAME = "mailrewind.shard.requests";
+
     private static final Duration MAILBOX_SUSPECT_DELAY = Duration.ofMillis(200);
 
     /** Control requests include long polls and scans, so they are slow without a fault. */
@@ -45,8 +47,8 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     /** Calls fail as unavailable until {@link #updateShardMap} has been called. */
     public ShardClient(RpcClient rpc, MeterRegistry registry) {
         this.rpc = rpc;
-        this.readTimer = registry.timer("mailrewind.shard.requests", "kind", "read");
-        this.writeTimer = registry.timer("mailrewind.shard.requests", "kind", "write");
+        this.readTimer = createTimer(registry, "read");
+        this.writeTimer = createTimer(registry, "write");
         ticker.scheduleWithFixedDelay(
                 () -> routes.forEach(ShardRoute::tick), TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
@@ -139,6 +141,15 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                     }
                 });
         return result;
+    }
+
+    /** The percentiles cover the last few seconds; heartbeats carry them to {@code cluster status}. */
+    private static Timer createTimer(MeterRegistry registry, String kind) {
+        return Timer.builder(REQUEST_TIMER_NAME)
+                .tag("kind", kind)
+                .publishPercentiles(0.5, 0.99)
+                .distributionStatisticExpiry(Duration.ofSeconds(9))
+                .register(registry);
     }
 
     private static boolean isWrite(MailboxRequest request) {

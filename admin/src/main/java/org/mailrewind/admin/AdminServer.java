@@ -1,0 +1,51 @@
+package org.mailrewind.admin;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.mailrewind.admin.http.Authenticator;
+import org.mailrewind.admin.http.HttpConnection;
+import org.mailrewind.admin.http.Router;
+import org.mailrewind.admin.routes.Backend;
+import org.mailrewind.admin.routes.ClusterRoutes;
+import org.mailrewind.admin.routes.DeliveryRoutes;
+import org.mailrewind.admin.routes.FilterRoutes;
+import org.mailrewind.admin.routes.MailboxRoutes;
+import org.mailrewind.admin.routes.MigrationRoutes;
+import org.mailrewind.admin.routes.NodeRoutes;
+import org.mailrewind.admin.routes.OperationRoutes;
+import org.mailrewind.admin.routes.UndoRoutes;
+import org.mailrewind.client.ShardClient;
+import org.mailrewind.coordinator.node.StorageAgent;
+import org.mailrewind.security.Connection;
+import org.mailrewind.security.Listener;
+import org.mailrewind.security.Protocol;
+
+/** The admin API and the console's files, for a {@link Listener} on a storage node. */
+public final class AdminServer implements Protocol {
+    private final Router router;
+
+    /** {@code scrapeMetrics} returns this node's metrics in the Prometheus text format. */
+    public AdminServer(
+            List<AdminToken> tokens, StorageAgent agent, ShardClient shardClient, Supplier<String> scrapeMetrics) {
+        router = new Router(new Authenticator(tokens));
+        Backend backend = new Backend(agent, shardClient);
+        new NodeRoutes(agent::isReady, scrapeMetrics).register(router);
+        new ClusterRoutes(backend, agent).register(router);
+        new MailboxRoutes(backend).register(router);
+        new MigrationRoutes(backend).register(router);
+        new OperationRoutes(backend).register(router);
+        new FilterRoutes(backend).register(router);
+        new DeliveryRoutes(backend).register(router);
+        new UndoRoutes(backend).register(router);
+    }
+
+    @Override
+    public void initializeConnection(Connection connection) {
+        HttpConnection.install(connection, router);
+    }
+
+    @Override
+    public String getConnectionLimitReply() {
+        return "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+    }
+}

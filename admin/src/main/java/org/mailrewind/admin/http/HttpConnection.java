@@ -1,0 +1,161 @@
+package org.mailrewind.admin.http;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.mailrewind.security.Connection;
+import org.mailrewind.security.Protocol;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves one connection, a request at a time. It buffers a body only after the router has admitted the request. */
+public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+    private static final int IDLE_TIMEOUT_SECONDS = 120;
+    private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
+    private static final int MAX_HEADER_BYTES = 16 << 10;
+    private static final int MAX_CHUNK_BYTES = 64 << 10;
+    private static final String CONTENT_SECURITY_POLICY =
+            "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+    private final Router router;
+    private final String clientAddress;
+    private Router.Admission admission = createRefusal(ApiException.invalid("the request has no head"));
+    private ByteString body = ByteString.EMPTY;
+    private boolean refused;
+    private boolean executing;
+    private boolean closing;
+
+    private HttpConnection(Router router, String clientAddress) {
+        this.router = router;
+        this.clientAddress = clientAddress;
+    }
+
+    public static void install(Connection connection, Router router) {
+        connection
+                .getChannel()
+                .pipeline()
+                .addLast(
+                        new IdleStateHandler(true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
+                        new HttpServerCodec(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES, MAX_CHUNK_BYTES),
+                        new FlowControlHandler(),
+                        new HttpServerKeepAliveHandler(),
+                        new HttpServerExpectContinueHandler(),
+                        new HttpConnection(router, connection.getClientAddress().getHostAddress()));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        if (message.decoderResult().isFailure()) {
+            closing = true;
+            send(
+                    context,
+                    ApiException.invalid("the request is not valid HTTP, or its head is too long")
+                            .toResponse());
+            return;
+        }
+        if (message instanceof HttpRequest head) {
+            receiveHead(head);
+        }
+        if (message instanceof HttpContent content && !refused) {
+            body = body.concat(ByteString.copyFrom(content.content().nioBuffer()));
+            if (body.size() > admission.maxBodyBytes()) {
+                refuse(new ApiException(
+                        ApiException.Code.TOO_LARGE, "the body exceeds " + admission.maxBodyBytes() + " bytes"));
+            }
+        }
+        if (message instanceof LastHttpContent) {
+            startExecution(context);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        closing |= event == Protocol.Event.DRAIN;
+        if (!executing && (closing || event instanceof IdleStateEvent)) {
+            context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("Closing the admin connection from {}: {}", clientAddress, cause.toString());
+        context.close();
+    }
+
+    private void receiveHead(HttpRequest head) {
+        try {
+            admission = router.admit(head, clientAddress);
+            refused = false;
+        } catch (ApiException | IllegalArgumentException e) {
+            refuse(ApiException.classify(e));
+        }
+    }
+
+    /** Discards the rest of the body before answering, because a client that is still sending would miss the answer. */
+    private void refuse(ApiException error) {
+        refused = true;
+        body = ByteString.EMPTY;
+        admission = createRefusal(error);
+    }
+
+    private void startExecution(ChannelHandlerContext context) {
+        executing = true;
+        context.channel().config().setAutoRead(false);
+        Function<ByteString, Response> execution = admission.execution();
+        ByteString received = body;
+        body = ByteString.EMPTY;
+        CompletableFuture.supplyAsync(() -> execution.apply(received), Thread::startVirtualThread)
+                .exceptionally(error -> ApiException.classify(error).toResponse())
+                .thenAcceptAsync(response -> send(context, response), context.executor());
+    }
+
+    private void send(ChannelHandlerContext context, Response response) {
+        FullHttpResponse message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(response.status()),
+                Unpooled.wrappedBuffer(response.body().asReadOnlyByteBuffer()));
+        message.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().size())
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+                .set("X-Content-Type-Options", "nosniff");
+        if (message.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+            message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        HttpUtil.setKeepAlive(message, !closing);
+        executing = false;
+        context.writeAndFlush(message).addListener(_ -> {
+            if (closing) {
+                context.close();
+            } else {
+                context.channel().config().setAutoRead(true);
+            }
+        });
+    }
+
+    private static Router.Admission createRefusal(ApiException error) {
+        return new Router.Admission(0, _ -> error.toResponse());
+    }
+}

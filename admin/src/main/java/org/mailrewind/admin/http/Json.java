@@ -1,0 +1,67 @@
+package org.mailrewind.admin.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Builds and parses JSON trees. */
+public final class Json {
+    private static final ObjectMapper MAPPER = new ObjectMapper()
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+
+    private Json() {}
+
+    public static ObjectNode createObject() {
+        return MAPPER.createObjectNode();
+    }
+
+    /** Returns an object with one field. */
+    public static ObjectNode createObject(String field, JsonNode value) {
+        return createObject().set(field, value);
+    }
+
+    /** Converts each item to a string, a number or a JSON tree. */
+    public static <T> ArrayNode toArray(Collection<T> items, Function<? super T, ?> converter) {
+        ArrayNode array = MAPPER.createArrayNode();
+        for (T item : items) {
+            Object value = converter.apply(item);
+            array.add(value instanceof JsonNode tree ? tree : MAPPER.valueToTree(value));
+        }
+        return array;
+    }
+
+    public static ArrayNode toArray(Collection<?> items) {
+        return toArray(items, item -> item);
+    }
+
+    /** Protobuf's absent string is JSON's null. */
+    public static @Nullable String toNullIfEmpty(String text) {
+        return text.isEmpty() ? null : text;
+    }
+
+    public static ObjectNode parseObject(ByteString text) {
+        try {
+            if (MAPPER.readTree(text.newInput()) instanceof ObjectNode object) {
+                return object;
+            }
+            throw ApiException.invalid("the body must be a JSON object");
+        } catch (IOException e) {
+            // Jackson's own message quotes the input, which may hold a password.
+            String position = e instanceof JsonProcessingException syntax && syntax.getLocation() != null
+                    ? " at line " + syntax.getLocation().getLineNr() + ", column "
+                            + syntax.getLocation().getColumnNr()
+                    : "";
+            throw ApiException.invalid("the body is not valid JSON" + position);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package org.mailrewind.admin.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.mailrewind.admin.AdminToken;
+
+/**
+ * A request that its route's access rule has admitted.
+ *
+ * @param token empty only on a public route
+ * @param idempotencyKey the client's key, or a random one
+ */
+public record Request(
+        Optional<AdminToken> token,
+        String clientAddress,
+        String idempotencyKey,
+        Map<String, String> pathParameters,
+        Map<String, List<String>> queryParameters,
+        ByteString body) {
+
+    public String getActor() {
+        return token.orElseThrow().name();
+    }
+
+    public String getPathParameter(String name) {
+        return requireNonNull(pathParameters.get(name), name);
+    }
+
+    /** An empty value counts as absent. */
+    public Optional<String> findParameter(String name) {
+        return queryParameters.getOrDefault(name, List.of()).stream()
+                .filter(value -> !value.isEmpty())
+                .findFirst();
+    }
+
+    public String getParameter(String name) {
+        return findParameter(name)
+                .orElseThrow(() -> ApiException.invalid("the query parameter '" + name + "' is required"));
+    }
+
+    public long getNumber(String name, long defaultValue, long maximum) {
+        return findParameter(name)
+                .map(text -> {
+                    if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) > maximum) {
+                        throw ApiException.invalid(
+                                "the query parameter '" + name + "' must be an integer from 0 to " + maximum);
+                    }
+                    return Long.parseLong(text);
+                })
+                .orElse(defaultValue);
+    }
+
+    /** Parses the body as a JSON object with no other fields than {@code names}. An empty body has no fields. */
+    public Fields readFields(String... names) {
+        return new Fields(body.isEmpty() ? Json.createObject() : Json.parseObject(body), List.of(names));
+    }
+}

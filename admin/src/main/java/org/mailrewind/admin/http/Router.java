@@ -1,0 +1,173 @@
+package org.mailrewind.admin.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.mailrewind.admin.AdminToken;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Matches a request to its handler, checks the caller's token, and turns every exception into an error response. */
+public final class Router {
+    public static final String API_PREFIX = "/api/v1";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+    private static final int MAX_ADMIN_BODY_BYTES = 64 << 20;
+    private static final int MAX_READER_BODY_BYTES = 2 << 20;
+    private static final int MAX_IDEMPOTENCY_KEY_CHARS = 200;
+    private static final int MAX_CONCURRENT_REQUEST_COUNT = 512;
+
+    /** Who may call a route. */
+    public enum Access {
+        PUBLIC,
+        READ,
+        ADMIN
+    }
+
+    /** Runs on a virtual thread, and may block. */
+    @FunctionalInterface
+    public interface Handler<T> {
+        T handle(Request request) throws IOException, InterruptedException;
+    }
+
+    /** A request whose head is accepted, so that its body is worth receiving. */
+    record Admission(int maxBodyBytes, Function<ByteString, Response> execution) {}
+
+    private record Route(String method, String path, Access access, Handler<Response> handler) {
+        /** Returns the values of the path's {@code {name}} segments, if the other segments are equal. */
+        Optional<Map<String, String>> match(String requestMethod, List<String> segments) {
+            List<String> expected = List.of(path.split("/", -1));
+            if (!method.equals(requestMethod) || expected.size() != segments.size()) {
+                return Optional.empty();
+            }
+            Map<String, String> values = new HashMap<>();
+            for (int index = 0; index < segments.size(); index++) {
+                String pattern = expected.get(index);
+                if (pattern.startsWith("{")) {
+                    values.put(pattern.substring(1, pattern.length() - 1), segments.get(index));
+                } else if (!pattern.equals(segments.get(index))) {
+                    return Optional.empty();
+                }
+            }
+            return Optional.of(values);
+        }
+    }
+
+    private final Authenticator authenticator;
+    private final List<Route> routes = new ArrayList<>();
+    private final Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT);
+
+    public Router(Authenticator authenticator) {
+        this.authenticator = authenticator;
+    }
+
+    public void addRoute(String method, String path, Access access, Handler<Response> handler) {
+        routes.add(new Route(method, path, access, handler));
+    }
+
+    /** Adds a JSON endpoint below {@link #API_PREFIX}. */
+    public void addEndpoint(String method, String path, Access access, Handler<JsonNode> handler) {
+        addRoute(method, API_PREFIX + path, access, request -> Response.ofJson(200, handler.handle(request)));
+    }
+
+    /** Adds a GET endpoint that every token may call. */
+    public void addQuery(String path, Handler<JsonNode> handler) {
+        addEndpoint("GET", path, Access.READ, handler);
+    }
+
+    /** Adds an endpoint that a read-only token may not call. */
+    public void addAction(String method, String path, Handler<JsonNode> handler) {
+        addEndpoint(method, path, Access.ADMIN, handler);
+    }
+
+    /** Returns each route as {@code METHOD path}. */
+    public List<String> listRoutes() {
+        return routes.stream().map(route -> route.method() + " " + route.path()).toList();
+    }
+
+    /** Does not block. Throws the reason for a refusal. */
+    Admission admit(HttpRequest head, String clientAddress) {
+        QueryStringDecoder uri = new QueryStringDecoder(head.uri());
+        List<String> segments = Arrays.stream(uri.rawPath().split("/", -1))
+                .map(segment -> QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")))
+                .toList();
+        Optional<AdminToken> token = authenticator.findToken(head.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
+        for (Route route : routes) {
+            Optional<Map<String, String>> pathParameters =
+                    route.match(head.method().name(), segments);
+            if (pathParameters.isPresent()) {
+                checkAccess(route.access(), token);
+                String key = getIdempotencyKey(head);
+                Map<String, List<String>> queryParameters = uri.parameters();
+                return new Admission(
+                        switch (route.access()) {
+                            case PUBLIC -> 0;
+                            case READ -> MAX_READER_BODY_BYTES;
+                            case ADMIN -> MAX_ADMIN_BODY_BYTES;
+                        },
+                        body -> execute(
+                                route,
+                                new Request(token, clientAddress, key, pathParameters.get(), queryParameters, body)));
+            }
+        }
+        throw ApiException.notFound(
+                "there is no " + head.method() + " " + uri.rawPath() + "; see " + API_PREFIX + "/openapi.yaml");
+    }
+
+    private Response execute(Route route, Request request) {
+        if (!permits.tryAcquire()) {
+            return new ApiException(
+                            ApiException.Code.UNAVAILABLE,
+                            MAX_CONCURRENT_REQUEST_COUNT + " requests are in progress; try again")
+                    .toResponse();
+        }
+        try {
+            return route.handler().handle(request);
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            ApiException error = ApiException.classify(e);
+            if (error.getCode() == ApiException.Code.INTERNAL) {
+                LOG.error("{} {} failed", route.method(), route.path(), e);
+            }
+            return error.toResponse();
+        } finally {
+            permits.release();
+        }
+    }
+
+    /** The key is qualified by the request line, so reusing it for another endpoint does not suppress that request. */
+    private static String getIdempotencyKey(HttpRequest head) {
+        String key = head.headers().get("Idempotency-Key", "");
+        if (key.length() > MAX_IDEMPOTENCY_KEY_CHARS) {
+            throw ApiException.invalid("Idempotency-Key must not exceed " + MAX_IDEMPOTENCY_KEY_CHARS + " characters");
+        }
+        String qualified = head.method() + " " + head.uri() + " " + key;
+        return (key.isEmpty() ? UUID.randomUUID() : UUID.nameUUIDFromBytes(qualified.getBytes(UTF_8))).toString();
+    }
+
+    private static void checkAccess(Access access, Optional<AdminToken> token) {
+        if (access != Access.PUBLIC && token.isEmpty()) {
+            throw new ApiException(
+                    ApiException.Code.UNAUTHENTICATED,
+                    "the admin token is missing or wrong; send `Authorization: Bearer TOKEN`");
+        }
+        if (access == Access.ADMIN && token.orElseThrow().readOnly()) {
+            throw new ApiException(
+                    ApiException.Code.FORBIDDEN,
+                    "token '" + token.orElseThrow().name() + "' is read-only; this request needs an admin token");
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package org.mailrewind.admin.routes;
+
+import static java.util.Objects.requireNonNull;
+
+import java.net.InetAddress;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.mailrewind.admin.http.ApiException;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.model.Address;
+import org.mailrewind.sieve.SieveScript;
+import org.mailrewind.sieve.SieveSyntaxException;
+
+/** Parses the values that operators type. Every method throws {@link ApiException} with the accepted forms. */
+final class Arguments {
+    private static final Pattern DURATION_PART = Pattern.compile("([0-9]{1,9}) ?(ms|[smhdw])");
+    private static final Pattern DURATION = Pattern.compile("(?:" + DURATION_PART + " ?){1,6}");
+    private static final Map<String, Long> UNIT_MS =
+            Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L, "w", 604_800_000L);
+    private static final int MAX_YEAR = 9999;
+
+    private Arguments() {}
+
+    static long parseDurationMs(String name, String text) {
+        return findDurationMs(text)
+                .orElseThrow(() ->
+                        ApiException.invalid(name + " '" + text + "' is not a duration such as 30d, 6h, 1h30m or 0s"));
+    }
+
+    /** Parses an RFC 3339 time, or a duration before {@code nowMs}. */
+    static long parseTimeMs(String name, String text, long nowMs) {
+        return findTimeMs(text, nowMs).orElseThrow(() -> createTimeError(name, text, " or a duration ago such as 6h"));
+    }
+
+    static Point parsePoint(String name, String text, long nowMs) {
+        Point.Builder point = Point.newBuilder();
+        String[] parts = text.strip().split(":", 2);
+        String kind = parts.length == 2 ? parts[0].toLowerCase(Locale.ROOT) : "";
+        switch (kind) {
+            case "snapshot" -> point.setSnapshot(parts[1].strip());
+            case "filter" -> point.setFilterVersion(parseId("filter version", "", parts[1]));
+            default ->
+                point.setTimeMs(findTimeMs(text, nowMs)
+                        .orElseThrow(() -> createTimeError(
+                                name, text, ", a duration ago such as 6h, snapshot:NAME or filter:VERSION")));
+        }
+        return point.build();
+    }
+
+    /** Parses a number from 1 up, with or without {@code prefix}. */
+    static long parseId(String name, String prefix, String text) {
+        Matcher matcher = Pattern.compile("(?:" + prefix + ")?([1-9][0-9]{0,17})", Pattern.CASE_INSENSITIVE)
+                .matcher(text.strip());
+        if (!matcher.matches()) {
+            throw ApiException.invalid(
+                    name + " '" + text + "' must have the form " + prefix + "7, counting from " + prefix + "1");
+        }
+        return Long.parseLong(matcher.group(1));
+    }
+
+    static String parseAddress(String text) {
+        return new Address(text.strip()).value();
+    }
+
+    static String parseDomain(String text) {
+        try {
+            return new Address("postmaster@" + text.strip().replaceFirst("^@", "")).getDomain();
+        } catch (IllegalArgumentException e) {
+            throw ApiException.invalid("'" + text + "' is not a domain such as example.org");
+        }
+    }
+
+    static String parseClientAddress(String text) {
+        try {
+            return InetAddress.ofLiteral(text.strip()).getHostAddress();
+        } catch (IllegalArgumentException e) {
+            throw ApiException.invalid("client '" + text + "' is not an IPv4 or IPv6 address");
+        }
+    }
+
+    /** Returns {@code source} if it is a valid Sieve script. */
+    static String checkFilter(String source) {
+        try {
+            SieveScript.compile(source);
+            return source;
+        } catch (SieveSyntaxException e) {
+            throw ApiException.invalid(String.valueOf(e.getMessage()))
+                    .with("line", e.getLine())
+                    .with("column", e.getColumn());
+        }
+    }
+
+    private static Optional<Long> findDurationMs(String text) {
+        String normalized = text.strip().toLowerCase(Locale.ROOT);
+        if (!DURATION.matcher(normalized).matches()) {
+            return Optional.empty();
+        }
+        return Optional.of(DURATION_PART
+                .matcher(normalized)
+                .results()
+                .mapToLong(part -> Long.parseLong(part.group(1)) * requireNonNull(UNIT_MS.get(part.group(2))))
+                .sum());
+    }
+
+    private static Optional<Long> findTimeMs(String text, long nowMs) {
+        try {
+            // RFC 3339 5.6 allows a space between the date and the time.
+            return Optional.of(OffsetDateTime.parse(text.strip().replaceFirst(" ", "T")))
+                    .filter(time -> Math.abs(time.getYear()) <= MAX_YEAR)
+                    .map(time -> time.toInstant().toEpochMilli());
+        } catch (DateTimeParseException e) {
+            return findDurationMs(text).map(durationMs -> Math.max(0, nowMs - durationMs));
+        }
+    }
+
+    private static ApiException createTimeError(String name, String text, String otherForms) {
+        return ApiException.invalid(name + " '" + text
+                + "' is not an RFC 3339 time with an offset, such as 2026-03-01T09:30:00Z" + otherForms);
+    }
+}

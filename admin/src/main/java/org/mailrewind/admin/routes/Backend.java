@@ -1,0 +1,155 @@
+package org.mailrewind.admin.routes;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.mailrewind.admin.http.Request;
+import org.mailrewind.client.EmailUploader;
+import org.mailrewind.client.ShardClient;
+import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.coordinator.node.StorageAgent;
+import org.mailrewind.coordinator.proto.AuditEntry;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorRequest;
+import org.mailrewind.coordinator.proto.CoordinatorResponse;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.Query;
+import org.mailrewind.coordinator.proto.Subject;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
+
+/** Blocking access to the coordinator and the shards, for request handlers. */
+public final class Backend {
+    static final Duration SHARD_TIMEOUT = Duration.ofSeconds(15);
+    /** How long a response may wait for work that the cluster finishes by itself. */
+    static final int COMPLETION_WAIT_MS = 15_000;
+
+    private static final int MAX_WAIT_MS = 30_000;
+    private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(10);
+
+    private final StorageAgent agent;
+    private final ShardClient shards;
+
+    public Backend(StorageAgent agent, ShardClient shards) {
+        this.agent = agent;
+        this.shards = shards;
+    }
+
+    Topology getTopology() {
+        Topology topology = agent.getTopology();
+        if (topology.getEpoch() == 0) {
+            throw new UnavailableException("the cluster does not exist yet; start every initial storage node", false);
+        }
+        return topology;
+    }
+
+    int getShardCount() {
+        return getTopology().getShardsCount();
+    }
+
+    int findShard(String address) {
+        return MailboxId.of(new Address(address)).getShardIndex(getShardCount());
+    }
+
+    /** Logs an operator's command once per idempotency key, and returns the id of what it created or changed. */
+    long submit(Request request, Command.Builder command) throws InterruptedException {
+        if (command.getIdempotencyKey().isEmpty()) {
+            command.setIdempotencyKey(request.idempotencyKey());
+        }
+        command.getOriginBuilder().setActor(request.getActor()).setClientAddress(request.clientAddress());
+        return callCoordinator(CoordinatorRequest.newBuilder().setCommand(command))
+                .getId();
+    }
+
+    /** Writes the audit entry of an action that is about to go to the shards directly. */
+    void recordAction(Request request, String action, String detail) throws InterruptedException {
+        submit(request, createAuditCommand(action, detail));
+    }
+
+    static Command.Builder createAuditCommand(String action, String detail) {
+        return Command.newBuilder()
+                .setRecordAction(AuditEntry.newBuilder().setAction(action).setDetail(detail));
+    }
+
+    static Query.Builder createQuery(Subject subject) {
+        return Query.newBuilder().setSubject(subject);
+    }
+
+    static int getWaitMs(Request request) {
+        return (int) request.getNumber("wait_ms", 0, MAX_WAIT_MS);
+    }
+
+    CoordinatorState query(Query.Builder query) throws InterruptedException {
+        return callCoordinator(CoordinatorRequest.newBuilder().setQuery(query)).getState();
+    }
+
+    MailboxResponse callMailbox(String address, MailboxRequest.Builder request) {
+        return shards.call(request.setAddress(address).build()).join();
+    }
+
+    EmailContent uploadEmail(String address, ByteString email) {
+        return EmailUploader.upload(shards, address, email.asReadOnlyByteBuffer())
+                .join();
+    }
+
+    CompletableFuture<ControlResponse> startCall(int shard, ControlRequest.Builder request, Duration timeout) {
+        return shards.call(request.clone().setShard(shard).build(), timeout);
+    }
+
+    ControlResponse callShard(int shard, ControlRequest.Builder request) {
+        return startCall(shard, request, SHARD_TIMEOUT).join();
+    }
+
+    List<CompletableFuture<ControlResponse>> startCallOnEveryShard(ControlRequest.Builder request, Duration timeout) {
+        return IntStream.range(0, getShardCount())
+                .mapToObj(shard -> startCall(shard, request, timeout))
+                .toList();
+    }
+
+    /**
+     * Reads {@code shardNumbers} in parallel, page by page. {@code pageConsumer} runs on the calling thread, and
+     * returns false to stop the scan. Returns whether every page was read.
+     */
+    boolean scanShards(
+            IntStream shardNumbers, ControlRequest.Builder request, Predicate<ControlResponse> pageConsumer) {
+        record Call(int shard, CompletableFuture<ControlResponse> response) {}
+        Deque<Call> calls = new ArrayDeque<>();
+        shardNumbers.forEach(shard -> calls.add(new Call(shard, startCall(shard, request, SHARD_TIMEOUT))));
+        while (!calls.isEmpty()) {
+            Call call = calls.remove();
+            ControlResponse page = call.response().join();
+            if (!pageConsumer.test(page)) {
+                return false;
+            }
+            if (!page.getNextPage().isEmpty()) {
+                calls.add(new Call(
+                        call.shard(),
+                        startCall(call.shard(), request.clone().setPage(page.getNextPage()), SHARD_TIMEOUT)));
+            }
+        }
+        return true;
+    }
+
+    void scanEveryShard(ControlRequest.Builder request, Consumer<ControlResponse> pageConsumer) {
+        scanShards(IntStream.range(0, getShardCount()), request, page -> {
+            pageConsumer.accept(page);
+            return true;
+        });
+    }
+
+    private CoordinatorResponse callCoordinator(CoordinatorRequest.Builder request) throws InterruptedException {
+        return agent.getCoordinatorClient().call(request.build(), COORDINATOR_TIMEOUT);
+    }
+}

@@ -1,0 +1,155 @@
+package org.mailrewind.admin.routes;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.mailrewind.coordinator.node.NodeMethods;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.Node;
+import org.mailrewind.coordinator.proto.NodeReport;
+import org.mailrewind.coordinator.proto.ReplicaReport;
+import org.mailrewind.coordinator.proto.StatusRequest;
+import org.mailrewind.coordinator.proto.StatusResponse;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.rpc.RpcClient;
+
+/** What the nodes of a topology say about themselves at one moment. It does not depend on the coordinator. */
+final class ClusterSurvey {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** One running replica. */
+    record Replica(Node node, ReplicaReport report) {}
+
+    private record Probe(Optional<StatusResponse> response, long answeredMs) {}
+
+    private final Topology topology;
+    private final Map<String, NodeReport> reportsByName = new TreeMap<>();
+    private final Map<String, Long> clockOffsetsMs = new HashMap<>();
+    private final Map<Integer, List<Replica>> replicasByGroup = new HashMap<>();
+
+    private ClusterSurvey(Topology topology) {
+        this.topology = topology;
+    }
+
+    /** Asks every storage node in parallel. Blocks for two seconds at most. */
+    static ClusterSurvey take(RpcClient rpc, Topology topology) {
+        long sentMs = System.currentTimeMillis();
+        Map<Node, CompletableFuture<Probe>> probes = new LinkedHashMap<>();
+        for (Node node : Topologies.listStorageNodes(topology)) {
+            probes.put(
+                    node,
+                    rpc.call(
+                                    Topologies.getAddress(node),
+                                    NodeMethods.GET_STATUS,
+                                    StatusRequest.getDefaultInstance(),
+                                    PROBE_TIMEOUT)
+                            .handle((response, _) ->
+                                    new Probe(Optional.ofNullable(response), System.currentTimeMillis())));
+        }
+        ClusterSurvey survey = new ClusterSurvey(topology);
+        probes.forEach((node, probe) -> probe.join()
+                .response()
+                .ifPresent(response ->
+                        survey.addResponse(node, response, sentMs, probe.join().answeredMs())));
+        return survey;
+    }
+
+    Topology getTopology() {
+        return topology;
+    }
+
+    /** Returns the topology's nodes, and the front-ends that the coordinator has yet to record. */
+    List<Node> listNodes() {
+        Set<String> knownNames = topology.getNodesList().stream()
+                .map(node -> node.getDescription().getName())
+                .collect(Collectors.toSet());
+        Stream<Node> newFrontends = reportsByName.entrySet().stream()
+                .filter(entry -> !knownNames.contains(entry.getKey()))
+                .map(entry -> Node.newBuilder()
+                        .setDescription(entry.getValue().getDescription())
+                        .build());
+        return Stream.concat(topology.getNodesList().stream(), newFrontends)
+                .sorted(Comparator.comparing(
+                                (Node node) -> node.getDescription().getRole())
+                        .thenComparingInt(
+                                node -> node.getDescription().getName().length())
+                        .thenComparing(node -> node.getDescription().getName()))
+                .toList();
+    }
+
+    /** Returns nothing for a node that is down. */
+    Optional<NodeReport> findReport(Node node) {
+        return Optional.ofNullable(reportsByName.get(node.getDescription().getName()));
+    }
+
+    long getClockOffsetMs(Node node) {
+        return clockOffsetsMs.getOrDefault(node.getDescription().getName(), 0L);
+    }
+
+    List<Replica> listReplicas(int group) {
+        return replicasByGroup.getOrDefault(group, List.of());
+    }
+
+    /** Ignores a replica that claims to lead a term that another replica has already left. */
+    Optional<Replica> findLeader(int group) {
+        long latestTerm = listReplicas(group).stream()
+                .mapToLong(replica -> replica.report().getTerm())
+                .max()
+                .orElse(0);
+        return listReplicas(group).stream()
+                .filter(replica ->
+                        replica.report().getLeader() && replica.report().getTerm() == latestTerm)
+                .findFirst();
+    }
+
+    /** Returns whether a group has a leader, and every required replica is up, votes and has caught up. */
+    boolean isHealthy(int group) {
+        Set<Integer> currentNodes = listReplicas(group).stream()
+                .filter(replica -> !replica.report().getRecovering())
+                .map(replica -> replica.node().getId())
+                .collect(Collectors.toSet());
+        return currentNodes.containsAll(Topologies.getPlacement(topology, group).getReplicasList())
+                && findLeader(group)
+                        .filter(leader -> leader.report().getFollowersCurrent())
+                        .isPresent();
+    }
+
+    /** Returns the names of the nodes that should run a replica of {@code group} and do not. */
+    List<String> listMissingNodes(int group) {
+        List<Integer> hosts = Topologies.listHosts(Topologies.getPlacement(topology, group));
+        return topology.getNodesList().stream()
+                .filter(node -> hosts.contains(node.getId()))
+                .filter(node -> listReplicas(group).stream()
+                        .noneMatch(replica -> replica.node().getId() == node.getId()))
+                .map(node -> node.getDescription().getName())
+                .toList();
+    }
+
+    private void addResponse(Node node, StatusResponse response, long sentMs, long answeredMs) {
+        String name = node.getDescription().getName();
+        NodeReport report = response.getReport();
+        reportsByName.put(name, report);
+        clockOffsetsMs.put(
+                name, Math.max(0, report.getClockMs() - answeredMs) + Math.min(0, report.getClockMs() - sentMs));
+        response.getFrontendsList()
+                .forEach(frontend -> reportsByName.merge(
+                        frontend.getDescription().getName(),
+                        frontend,
+                        (first, second) -> first.getClockMs() > second.getClockMs() ? first : second));
+        for (ReplicaReport replica : report.getReplicasList()) {
+            replicasByGroup
+                    .computeIfAbsent(replica.getGroup(), _ -> new ArrayList<>())
+                    .add(new Replica(node, replica));
+        }
+    }
+}

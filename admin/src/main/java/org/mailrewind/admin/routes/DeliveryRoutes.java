@@ -1,0 +1,112 @@
+package org.mailrewind.admin.routes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.mailrewind.admin.http.ApiException;
+import org.mailrewind.admin.http.Json;
+import org.mailrewind.admin.http.Request;
+import org.mailrewind.admin.http.Router;
+import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.GetDeliveryCounts;
+import org.mailrewind.client.proto.MessageTrace;
+import org.mailrewind.client.proto.TraceMessages;
+import org.mailrewind.coordinator.state.Names;
+
+/** What happened to inbound mail: counts over time, and the trace of single deliveries. */
+public record DeliveryRoutes(Backend backend) {
+    private static final int MAX_BUCKET_COUNT = 10_080;
+    private static final int MAX_TRACE_COUNT = 10_000;
+
+    private record CountKey(long timeMs, long filterVersion, String folder) {}
+
+    public void register(Router router) {
+        router.addQuery("/deliveries", this::countDeliveries);
+        router.addQuery("/trace", this::traceMessages);
+    }
+
+    private JsonNode countDeliveries(Request request) {
+        long nowMs = System.currentTimeMillis();
+        long sinceMs =
+                Arguments.parseTimeMs("since", request.findParameter("since").orElse("24h"), nowMs);
+        long untilMs = findUntilMs(request, nowMs).orElse(Long.MAX_VALUE);
+        long bucketMs = Arguments.parseDurationMs(
+                "bucket", request.findParameter("bucket").orElse("1m"));
+        if (bucketMs < 1_000 || (Math.min(untilMs, nowMs) - sinceMs) / bucketMs > MAX_BUCKET_COUNT) {
+            throw ApiException.invalid(
+                    "bucket must be at least 1s, and divide the range into at most " + MAX_BUCKET_COUNT + " parts");
+        }
+        Map<CountKey, Long> counts = new TreeMap<>(Comparator.comparingLong(CountKey::timeMs)
+                .thenComparingLong(CountKey::filterVersion)
+                .thenComparing(CountKey::folder));
+        backend.scanEveryShard(
+                ControlRequest.newBuilder()
+                        .setGetDeliveryCounts(GetDeliveryCounts.newBuilder()
+                                .setSinceMs(sinceMs)
+                                .setUntilMs(untilMs)
+                                .setBucketMs(bucketMs)),
+                page -> page.getDeliveryCountsList()
+                        .forEach(count -> counts.merge(
+                                new CountKey(count.getBucketStartMs(), count.getFilterVersion(), count.getFolder()),
+                                count.getCount(),
+                                Long::sum)));
+        return Json.createObject()
+                .put("bucket_seconds", bucketMs / 1_000)
+                .set(
+                        "counts",
+                        Json.toArray(
+                                counts.entrySet(),
+                                entry -> Json.createObject()
+                                        .put(
+                                                "time",
+                                                Names.formatTime(entry.getKey().timeMs()))
+                                        .put("filter_version", entry.getKey().filterVersion())
+                                        .put(
+                                                "folder",
+                                                Json.toNullIfEmpty(
+                                                        entry.getKey().folder()))
+                                        .put("count", entry.getValue())));
+    }
+
+    private JsonNode traceMessages(Request request) {
+        long nowMs = System.currentTimeMillis();
+        long limit = request.getNumber("limit", 100, MAX_TRACE_COUNT);
+        TraceMessages.Builder criteria = TraceMessages.newBuilder();
+        request.findParameter("message_id").map(String::strip).ifPresent(criteria::setMessageId);
+        request.findParameter("sender").map(String::strip).ifPresent(criteria::setSender);
+        request.findParameter("recipient").map(this::resolveRecipient).ifPresent(criteria::setAddress);
+        request.findParameter("since")
+                .ifPresent(text -> criteria.setSinceMs(Arguments.parseTimeMs("since", text, nowMs)));
+        findUntilMs(request, nowMs).ifPresent(criteria::setUntilMs);
+
+        List<MessageTrace> traces = new ArrayList<>();
+        IntStream shards = criteria.getAddress().isEmpty()
+                ? IntStream.range(0, backend.getShardCount())
+                : IntStream.of(backend.findShard(criteria.getAddress()));
+        backend.scanShards(shards, ControlRequest.newBuilder().setTraceMessages(criteria), page -> {
+            traces.addAll(page.getTracesList());
+            return traces.size() <= MAX_TRACE_COUNT;
+        });
+        List<MessageTrace> newest = traces.stream()
+                .sorted(Comparator.comparingLong(MessageTrace::getTimeMs).reversed())
+                .limit(limit)
+                .toList();
+        return Json.createObject("messages", Json.toArray(newest, MailJson::describeTrace))
+                .put("truncated", traces.size() > limit);
+    }
+
+    private String resolveRecipient(String text) {
+        Account account = MailboxRoutes.getAccount(backend, Arguments.parseAddress(text));
+        return account.getAliasOf().isEmpty() ? account.getAddress() : account.getAliasOf();
+    }
+
+    private static Optional<Long> findUntilMs(Request request, long nowMs) {
+        return request.findParameter("until").map(text -> Arguments.parseTimeMs("until", text, nowMs));
+    }
+}

@@ -1,0 +1,139 @@
+package org.mailrewind.admin.routes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.mailrewind.admin.http.ApiException;
+import org.mailrewind.admin.http.Fields;
+import org.mailrewind.admin.http.Json;
+import org.mailrewind.admin.http.Request;
+import org.mailrewind.admin.http.Router;
+import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.UndoTotalsBuilder;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.GetDeliveryCounts;
+import org.mailrewind.client.proto.TestFilter;
+import org.mailrewind.client.proto.VerdictChange;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.Filter;
+import org.mailrewind.coordinator.proto.Query;
+import org.mailrewind.coordinator.proto.Subject;
+import org.mailrewind.coordinator.state.Names;
+import org.mailrewind.coordinator.state.States;
+
+/** Filter versions, their activation, and trial runs. */
+public record FilterRoutes(Backend backend) {
+    /** Version 0, which every shard has before the first activation. */
+    private static final Filter BUILT_IN_FILTER = Filter.newBuilder()
+            .setScript(FilterScript.newBuilder().setSource("keep;\n"))
+            .build();
+
+    public void register(Router router) {
+        router.addQuery("/filters", _ -> listFilters());
+        router.addAction("POST", "/filters", this::setFilter);
+        router.addQuery("/filters/{version}", this::getFilter);
+        router.addEndpoint("POST", "/filters/test", Router.Access.READ, this::testFilter);
+    }
+
+    private JsonNode listFilters() throws InterruptedException {
+        CoordinatorState state = backend.query(createFilterQuery());
+        long activeVersion = States.getActiveFilter(state).getVersion();
+        List<Filter> filters = Stream.concat(Stream.of(BUILT_IN_FILTER), state.getFiltersList().stream())
+                .toList();
+        Map<Long, Map<String, Long>> verdicts = countVerdicts();
+        return Json.createObject(
+                        "filters", Json.toArray(filters, filter -> describeFilter(filter, activeVersion, verdicts)))
+                .put("active_version", activeVersion);
+    }
+
+    private JsonNode getFilter(Request request) throws InterruptedException {
+        String text = request.getPathParameter("version");
+        long version = text.equals("0") ? 0 : Arguments.parseId("filter version", "", text);
+        Filter filter = version == 0
+                ? BUILT_IN_FILTER
+                : States.findFilter(backend.query(createFilterQuery().setId(version)), version)
+                        .orElseThrow(() ->
+                                ApiException.notFound("there is no filter version " + version + "; see `filter list`"));
+        long activeVersion = States.getActiveFilter(
+                        backend.query(createFilterQuery().setId(0)))
+                .getVersion();
+        return describeFilter(filter, activeVersion, countVerdicts())
+                .put("source", filter.getScript().getSource());
+    }
+
+    private JsonNode setFilter(Request request) throws InterruptedException {
+        String source = Arguments.checkFilter(request.readFields("source").getText("source"));
+        long version = backend.submit(request, Command.newBuilder().setSetFilter(source));
+        Filter filter = backend.query(createFilterQuery().setId(version).setWaitMs(Backend.COMPLETION_WAIT_MS))
+                .getFilters(0);
+        if (filter.getCompletedMs() == 0) {
+            throw new UnavailableException(
+                    "filter version " + version
+                            + " is not active on every shard yet, and the cluster keeps trying; see `cluster status`",
+                    true);
+        }
+        return describeFilter(filter, version, Map.of());
+    }
+
+    private JsonNode testFilter(Request request) {
+        Fields fields = request.readFields("source", "since");
+        TestFilter.Builder test = TestFilter.newBuilder()
+                .setSource(Arguments.checkFilter(fields.getText("source")))
+                .setSince(Arguments.parsePoint("since", fields.getText("since"), System.currentTimeMillis()));
+        UndoTotalsBuilder totals = new UndoTotalsBuilder();
+        long[] changedCount = {0};
+        backend.scanEveryShard(ControlRequest.newBuilder().setTestFilter(test), page -> {
+            for (VerdictChange change : page.getVerdictChangesList()) {
+                totals.addVerdictChange(change);
+                changedCount[0] += change.getOldFolder().equals(change.getNewFolder()) ? 0 : change.getCount();
+            }
+        });
+        List<VerdictChange> changes = totals.build().getVerdictChangesList();
+        return Json.createObject("verdict_changes", Json.toArray(changes, MailJson::describeVerdictChange))
+                .put(
+                        "deliveries",
+                        changes.stream().mapToLong(VerdictChange::getCount).sum())
+                .put("changed", changedCount[0]);
+    }
+
+    /** Returns the retained deliveries by filter version and folder. */
+    private Map<Long, Map<String, Long>> countVerdicts() {
+        Map<Long, Map<String, Long>> counts = new HashMap<>();
+        backend.scanEveryShard(
+                ControlRequest.newBuilder()
+                        .setGetDeliveryCounts(GetDeliveryCounts.newBuilder().setUntilMs(Long.MAX_VALUE)),
+                page -> page.getDeliveryCountsList()
+                        .forEach(count -> counts.computeIfAbsent(count.getFilterVersion(), _ -> new TreeMap<>())
+                                .merge(count.getFolder(), count.getCount(), Long::sum)));
+        return counts;
+    }
+
+    private static ObjectNode describeFilter(Filter filter, long activeVersion, Map<Long, Map<String, Long>> verdicts) {
+        long version = filter.getScript().getVersion();
+        return Json.createObject()
+                .put("version", version)
+                .put(
+                        "time",
+                        filter.hasOrigin() ? Names.formatTime(filter.getOrigin().getTimeMs()) : null)
+                .put("actor", Json.toNullIfEmpty(filter.getOrigin().getActor()))
+                .put("undo_id", filter.getUndo() == 0 ? null : Names.formatUndo(filter.getUndo()))
+                .put("active", version == activeVersion)
+                .set(
+                        "verdicts",
+                        Json.toArray(
+                                verdicts.getOrDefault(version, Map.of()).entrySet(),
+                                verdict -> Json.createObject()
+                                        .put("folder", Json.toNullIfEmpty(verdict.getKey()))
+                                        .put("count", verdict.getValue())));
+    }
+
+    private static Query.Builder createFilterQuery() {
+        return Backend.createQuery(Subject.SUBJECT_FILTERS);
+    }
+}

@@ -1,0 +1,195 @@
+package org.mailrewind.admin.routes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.mailrewind.admin.http.ApiException;
+import org.mailrewind.admin.http.Fields;
+import org.mailrewind.admin.http.Json;
+import org.mailrewind.admin.http.Request;
+import org.mailrewind.admin.http.Router;
+import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.CreateMailboxes;
+import org.mailrewind.client.proto.FolderList;
+import org.mailrewind.client.proto.GetHistory;
+import org.mailrewind.client.proto.ListAccounts;
+import org.mailrewind.client.proto.ListFolders;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.SetAlias;
+import org.mailrewind.client.proto.UpdateAccount;
+import org.mailrewind.security.PasswordHashes;
+
+/** Accounts, aliases and histories. These go to the shards directly, where each request is idempotent. */
+public record MailboxRoutes(Backend backend) {
+    private static final int MAX_BATCH_MAILBOX_COUNT = 10_000;
+    /** Keeps a shard's log entry below 256 KiB. */
+    private static final int MAX_ENTRY_MAILBOX_COUNT = 400;
+
+    private static final int MIN_PAGE_MAILBOX_COUNT = 1_000;
+
+    public void register(Router router) {
+        router.addQuery("/mailboxes", this::listMailboxes);
+        router.addAction("POST", "/mailboxes", this::createMailboxes);
+        router.addQuery("/mailboxes/{address}", request -> describeMailbox(getAddress(request)));
+        router.addAction("PATCH", "/mailboxes/{address}", this::updateMailbox);
+        router.addQuery("/mailboxes/{address}/history", this::getHistory);
+        router.addAction("PUT", "/aliases/{alias}", this::setAlias);
+        router.addAction("DELETE", "/aliases/{alias}", request -> storeAlias(request, ""));
+    }
+
+    static String getAddress(Request request) {
+        return Arguments.parseAddress(request.getPathParameter("address"));
+    }
+
+    /** Returns a mailbox, deleted or not, or an alias. */
+    static Account getAccount(Backend backend, String address) {
+        ControlRequest.Builder request = ControlRequest.newBuilder()
+                .setListAccounts(ListAccounts.newBuilder().setAddress(address));
+        return backend.callShard(backend.findShard(address), request).getAccountsList().stream()
+                .findFirst()
+                .orElseThrow(() -> ApiException.notFound(
+                        "there is no mailbox " + address + "; `mailbox list` shows the mailboxes"));
+    }
+
+    /** Returns the address of a mailbox, deleted or not, and refuses an alias. */
+    static String checkMailbox(Backend backend, String address) {
+        String aliasOf = getAccount(backend, address).getAliasOf();
+        if (!aliasOf.isEmpty()) {
+            throw ApiException.invalid(address + " is an alias; name its mailbox, " + aliasOf);
+        }
+        return address;
+    }
+
+    private JsonNode listMailboxes(Request request) {
+        ListAccounts.Builder filter = ListAccounts.newBuilder();
+        request.findParameter("domain").map(Arguments::parseDomain).ifPresent(filter::setDomain);
+        ObjectNode result = Json.createObject();
+        ArrayNode mailboxes = result.putArray("mailboxes");
+        PageToken page = PageToken.readFrom(request);
+        while (page.shard() < backend.getShardCount() && mailboxes.size() < MIN_PAGE_MAILBOX_COUNT) {
+            int shard = page.shard();
+            ControlResponse response = backend.callShard(
+                    shard, ControlRequest.newBuilder().setListAccounts(filter).setPage(page.shardPage()));
+            response.getAccountsList().forEach(account -> mailboxes.add(MailJson.describeAccount(account, shard)));
+            page = new PageToken(response.getNextPage().isEmpty() ? shard + 1 : shard, response.getNextPage());
+        }
+        return result.put("next_page", page.shard() < backend.getShardCount() ? page.format() : null);
+    }
+
+    private JsonNode createMailboxes(Request request) throws InterruptedException {
+        Map<String, Account> accounts = new LinkedHashMap<>();
+        request
+                .readFields("mailboxes")
+                .getObjects("mailboxes", MAX_BATCH_MAILBOX_COUNT, "address", "password", "quota_bytes")
+                .stream()
+                .map(MailboxRoutes::parseAccount)
+                .forEach(account -> accounts.putIfAbsent(account.getAddress(), account));
+        backend.recordAction(
+                request,
+                "mailbox create",
+                accounts.size() + " mailboxes: "
+                        + accounts.keySet().stream().limit(3).collect(Collectors.joining(", "))
+                        + (accounts.size() > 3 ? ", ..." : ""));
+
+        Map<Integer, List<Account>> accountsByShard = accounts.values().parallelStream()
+                .map(account -> account.toBuilder()
+                        .setPasswordHash(PasswordHashes.toStoredHash(account.getPasswordHash()))
+                        .build())
+                .collect(Collectors.groupingBy(account -> backend.findShard(account.getAddress())));
+        long batchId = UUID.fromString(request.idempotencyKey()).getMostSignificantBits();
+        List<CompletableFuture<ControlResponse>> calls = new ArrayList<>();
+        accountsByShard.forEach((shard, shardAccounts) -> shardAccounts.stream()
+                .gather(Gatherers.windowFixed(MAX_ENTRY_MAILBOX_COUNT))
+                .map(entry -> CreateMailboxes.newBuilder().setBatchId(batchId).addAllAccounts(entry))
+                .forEach(entry -> calls.add(backend.startCall(
+                        shard, ControlRequest.newBuilder().setCreateMailboxes(entry), Backend.SHARD_TIMEOUT))));
+        long createdCount =
+                calls.stream().mapToLong(call -> call.join().getCount()).sum();
+        return Json.createObject().put("created", createdCount).put("existing", accounts.size() - createdCount);
+    }
+
+    /** The result's password is still as the operator gave it. */
+    private static Account parseAccount(Fields fields) {
+        String address = Arguments.parseAddress(fields.getText("address"));
+        String password = fields.getText("password");
+        try {
+            PasswordHashes.validateField(password);
+        } catch (IllegalArgumentException e) {
+            throw ApiException.invalid(address + ": " + e.getMessage());
+        }
+        return Account.newBuilder()
+                .setAddress(address)
+                .setPasswordHash(password)
+                .setQuotaBytes(fields.findCount("quota_bytes").orElse(0L))
+                .build();
+    }
+
+    private JsonNode describeMailbox(String address) {
+        Account account = getAccount(backend, address);
+        FolderList folders = account.getDeleted() || !account.getAliasOf().isEmpty()
+                ? FolderList.getDefaultInstance()
+                : backend.callMailbox(
+                                address, MailboxRequest.newBuilder().setListFolders(ListFolders.getDefaultInstance()))
+                        .getFolderList();
+        ObjectNode json = MailJson.describeAccount(account, backend.findShard(address));
+        json.set("folders", Json.toArray(folders.getFoldersList(), MailJson::describeFolder));
+        return json.set("subscriptions", Json.toArray(folders.getSubscriptionsList()));
+    }
+
+    private JsonNode updateMailbox(Request request) throws InterruptedException {
+        Fields fields = request.readFields("password", "quota_bytes");
+        String address = checkMailbox(backend, getAddress(request));
+        UpdateAccount.Builder update = UpdateAccount.newBuilder().setAddress(address);
+        fields.findText("password").map(PasswordHashes::toStoredHash).ifPresent(update::setPasswordHash);
+        fields.findCount("quota_bytes").ifPresent(update::setQuotaBytes);
+        backend.recordAction(
+                request,
+                "mailbox update",
+                address
+                        + (update.hasPasswordHash() ? ", new password" : "")
+                        + (update.hasQuotaBytes() ? ", quota " + update.getQuotaBytes() + " bytes" : ""));
+        backend.callShard(
+                backend.findShard(address), ControlRequest.newBuilder().setUpdateAccount(update));
+        return describeMailbox(address);
+    }
+
+    private JsonNode getHistory(Request request) {
+        String address = getAddress(request);
+        ControlResponse response = backend.callShard(
+                backend.findShard(address),
+                ControlRequest.newBuilder()
+                        .setGetHistory(GetHistory.newBuilder().setAddress(address))
+                        .setPage(PageToken.readFrom(request).shardPage()));
+        return Json.createObject("verbs", Json.toArray(response.getHistoryList(), MailJson::describeVerb))
+                .put(
+                        "next_page",
+                        response.getNextPage().isEmpty() ? null : new PageToken(0, response.getNextPage()).format());
+    }
+
+    private JsonNode setAlias(Request request) throws InterruptedException {
+        String mailbox = checkMailbox(
+                backend, Arguments.parseAddress(request.readFields("mailbox").getText("mailbox")));
+        return storeAlias(request, mailbox).put("mailbox", mailbox);
+    }
+
+    private ObjectNode storeAlias(Request request, String mailbox) throws InterruptedException {
+        String alias = Arguments.parseAddress(request.getPathParameter("alias"));
+        backend.recordAction(
+                request, mailbox.isEmpty() ? "alias remove" : "alias set", (alias + " " + mailbox).strip());
+        backend.callShard(
+                backend.findShard(alias),
+                ControlRequest.newBuilder()
+                        .setSetAlias(SetAlias.newBuilder().setAlias(alias).setMailbox(mailbox)));
+        return Json.createObject().put("alias", alias);
+    }
+}

@@ -1,0 +1,164 @@
+package org.mailrewind.admin.routes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.mailrewind.admin.http.ApiException;
+import org.mailrewind.admin.http.Fields;
+import org.mailrewind.admin.http.Json;
+import org.mailrewind.admin.http.Request;
+import org.mailrewind.admin.http.Response;
+import org.mailrewind.admin.http.Router;
+import org.mailrewind.client.EmailUploader;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.AppendEmail;
+import org.mailrewind.client.proto.CreateFolderRequest;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.FolderStatus;
+import org.mailrewind.client.proto.ImportOptions;
+import org.mailrewind.client.proto.ListFolders;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.ReadEmail;
+import org.mailrewind.client.proto.SubscribeRequest;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.FolderNames;
+
+/** The requests behind {@code mailbox import} and {@code mailbox export}. Reading here marks nothing as shown. */
+public record MigrationRoutes(Backend backend) {
+    public void register(Router router) {
+        router.addAction("POST", "/mailboxes/{address}/folders", this::importFolder);
+        router.addAction("POST", "/mailboxes/{address}/messages", this::importMessage);
+        router.addAction("GET", "/mailboxes/{address}/messages", this::listMessages);
+        router.addRoute(
+                "GET",
+                Router.API_PREFIX + "/mailboxes/{address}/emails/{email_id}",
+                Router.Access.ADMIN,
+                this::readEmail);
+    }
+
+    private JsonNode importFolder(Request request) throws InterruptedException {
+        Fields fields = request.readFields("name", "uid_validity", "uid_next", "subscribed");
+        String address = MailboxRoutes.getAddress(request);
+        String name = FolderNames.validate(fields.getText("name"));
+        CreateFolderRequest.Builder folder = CreateFolderRequest.newBuilder()
+                .setName(name)
+                .setImportUidValidity(getUnsigned(fields, "uid_validity"))
+                .setImportUidNext(getUnsigned(fields, "uid_next"));
+        recordOncePerHour(request, "mailbox import", address);
+        try {
+            backend.callMailbox(address, MailboxRequest.newBuilder().setCreateFolder(folder));
+        } catch (CompletionException e) {
+            if (!(e.getCause() instanceof RefusedException refusal
+                    && refusal.getCode() == FailureCode.FAILURE_CODE_ALREADY_EXISTS)) {
+                throw e;
+            }
+        }
+        if (fields.getBoolean("subscribed", false)) {
+            backend.callMailbox(
+                    address,
+                    MailboxRequest.newBuilder()
+                            .setSubscribe(
+                                    SubscribeRequest.newBuilder().setName(name).setSubscribed(true)));
+        }
+        return MailJson.describeFolder(getFolder(address, name));
+    }
+
+    private JsonNode importMessage(Request request) {
+        String address = MailboxRoutes.getAddress(request);
+        String folder = FolderNames.validate(request.getParameter("folder"));
+        String source = folder + "\n" + request.getParameter("source_id");
+        AppendEmail.Builder append = AppendEmail.newBuilder()
+                .setFolder(folder)
+                .setImportOptions(ImportOptions.newBuilder()
+                        .setFingerprint(ByteString.copyFrom(DigestUtils.sha256(source)))
+                        .setUid((int) request.getNumber("uid", 0, UidSet.MAX_UID)));
+        request.findParameter("flags")
+                .ifPresent(flags ->
+                        append.setFlags(Flags.parse(List.of(flags.strip().split(" +")))));
+        request.findParameter("internal_date")
+                .ifPresent(date -> append.setInternalDateMs(
+                        Arguments.parseTimeMs("internal_date", date, System.currentTimeMillis())));
+        append.setContent(backend.uploadEmail(address, request.body()));
+        List<Integer> uids = backend.callMailbox(
+                        address, MailboxRequest.newBuilder().setAppend(append))
+                .getPlaced()
+                .getUidsList();
+        return Json.createObject()
+                .put(
+                        "uid",
+                        uids.stream().findFirst().map(Integer::toUnsignedLong).orElse(null));
+    }
+
+    private JsonNode listMessages(Request request) throws InterruptedException {
+        String address = MailboxRoutes.getAddress(request);
+        FolderStatus folder = getFolder(address, FolderNames.validate(request.getParameter("folder")));
+        long firstUid = Math.max(1, request.getNumber("page", 1, UidSet.MAX_UID));
+        recordOncePerHour(request, "mailbox export", address);
+        MailboxResponse response = backend.callMailbox(
+                address,
+                MailboxRequest.newBuilder()
+                        .setFetchMessages(FetchMessages.newBuilder()
+                                .setFolderId(folder.getId())
+                                .setUids(UidSet.ALL.startingAt(firstUid).toProto())));
+        return Json.createObject(
+                        "messages", Json.toArray(response.getMessages().getMessagesList(), MailJson::describeMessage))
+                .put(
+                        "next_page",
+                        response.getResumeUid() == 0 ? null : Integer.toUnsignedString(response.getResumeUid()));
+    }
+
+    private Response readEmail(Request request) {
+        String address = MailboxRoutes.getAddress(request);
+        ReadEmail.Builder read = ReadEmail.newBuilder()
+                .setEmailId(EmailId.parse(request.getPathParameter("email_id")).value())
+                .setLength(EmailUploader.CHUNK_SIZE_BYTES);
+        ByteString email = ByteString.EMPTY;
+        ByteString part;
+        do {
+            part = backend.callMailbox(address, MailboxRequest.newBuilder().setReadEmail(read.setOffset(email.size())))
+                    .getEmailBytes();
+            email = email.concat(part);
+        } while (!part.isEmpty());
+        return new Response(200, "message/rfc822", email);
+    }
+
+    private FolderStatus getFolder(String address, String name) {
+        return backend
+                .callMailbox(
+                        address,
+                        MailboxRequest.newBuilder()
+                                .setListFolders(ListFolders.newBuilder().setName(name)))
+                .getFolderList()
+                .getFoldersList()
+                .stream()
+                .findFirst()
+                .orElseThrow(() -> ApiException.notFound(address + " has no folder '" + name + "'"));
+    }
+
+    /** A migration makes a request per folder, which would flood the audit log. */
+    private void recordOncePerHour(Request request, String action, String address) throws InterruptedException {
+        String key = String.join(
+                " ",
+                action,
+                address,
+                request.getActor(),
+                Instant.now().truncatedTo(ChronoUnit.HOURS).toString());
+        backend.submit(request, Backend.createAuditCommand(action, address).setIdempotencyKey(key));
+    }
+
+    private static int getUnsigned(Fields fields, String name) {
+        long value = fields.findCount(name).orElse(0L);
+        if (value > UidSet.MAX_UID) {
+            throw ApiException.invalid("the field '" + name + "' must not exceed " + UidSet.MAX_UID);
+        }
+        return (int) value;
+    }
+}

@@ -1,0 +1,181 @@
+package org.mailrewind.admin.routes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.mailrewind.admin.http.ApiException;
+import org.mailrewind.admin.http.Fields;
+import org.mailrewind.admin.http.Json;
+import org.mailrewind.admin.http.Request;
+import org.mailrewind.admin.http.Router;
+import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.DeleteMailboxRequest;
+import org.mailrewind.client.proto.PurgeRequest;
+import org.mailrewind.coordinator.proto.AuditEntry;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.Operation;
+import org.mailrewind.coordinator.proto.Origin;
+import org.mailrewind.coordinator.proto.Query;
+import org.mailrewind.coordinator.proto.Snapshot;
+import org.mailrewind.coordinator.proto.Subject;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.coordinator.state.Names;
+import org.mailrewind.model.FolderNames;
+
+/** Undoable operations, snapshots and the audit log. */
+public record OperationRoutes(Backend backend) {
+    private static final int MAX_AUDIT_ENTRY_COUNT = 10_000;
+
+    public void register(Router router) {
+        router.addAction("DELETE", "/mailboxes/{address}", this::deleteMailbox);
+        router.addAction("POST", "/purges", this::purge);
+        router.addQuery(
+                "/operations", _ -> Json.createObject("operations", describeOperations(createOperationQuery())));
+        router.addQuery(
+                "/operations/{operation_id}",
+                request -> getOperation(
+                        Arguments.parseId(
+                                "operation", Names.OPERATION_PREFIX, request.getPathParameter("operation_id")),
+                        Backend.getWaitMs(request)));
+        router.addQuery("/snapshots", _ -> listSnapshots());
+        router.addAction("POST", "/snapshots", this::createSnapshot);
+        router.addQuery("/audit", this::listAuditEntries);
+    }
+
+    private JsonNode deleteMailbox(Request request) throws InterruptedException {
+        String address = MailboxRoutes.checkMailbox(backend, MailboxRoutes.getAddress(request));
+        return runOperation(
+                request,
+                Command.newBuilder()
+                        .setDeleteMailbox(DeleteMailboxRequest.newBuilder().setAddress(address)));
+    }
+
+    private JsonNode purge(Request request) throws InterruptedException {
+        Fields fields = request.readFields("folder", "older_than", "mailbox");
+        long ageMs = Arguments.parseDurationMs("older_than", fields.getText("older_than"));
+        PurgeRequest.Builder purge = PurgeRequest.newBuilder()
+                .setFolder(FolderNames.validate(fields.getText("folder")))
+                // An age of zero also matches a message that was appended with a date in the future.
+                .setReceivedBeforeMs(ageMs == 0 ? Long.MAX_VALUE : System.currentTimeMillis() - ageMs);
+        fields.findText("mailbox")
+                .ifPresent(text -> purge.setAddress(MailboxRoutes.checkMailbox(backend, Arguments.parseAddress(text))));
+        return runOperation(request, Command.newBuilder().setPurge(purge));
+    }
+
+    private JsonNode runOperation(Request request, Command.Builder command) throws InterruptedException {
+        JsonNode operation = getOperation(backend.submit(request, command), Backend.COMPLETION_WAIT_MS);
+        if (operation.hasNonNull("error")) {
+            throw new ApiException(
+                    ApiException.Code.CONFLICT, operation.path("error").asText());
+        }
+        return operation;
+    }
+
+    private JsonNode getOperation(long id, int waitMs) throws InterruptedException {
+        ArrayNode operations =
+                describeOperations(createOperationQuery().setId(id).setWaitMs(waitMs));
+        if (operations.isEmpty()) {
+            throw ApiException.notFound(
+                    "there is no operation " + Names.formatOperation(id) + "; see `operation list`");
+        }
+        return operations.get(0);
+    }
+
+    private static Query.Builder createOperationQuery() {
+        return Backend.createQuery(Subject.SUBJECT_OPERATIONS);
+    }
+
+    private ArrayNode describeOperations(Query.Builder query) throws InterruptedException {
+        List<Operation> operations = backend.query(query).getOperationsList();
+        Map<Long, List<String>> cancellingUndos = new HashMap<>();
+        for (Undo undo :
+                backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS)).getUndosList()) {
+            if (undo.getState() == UndoState.UNDO_STATE_COMMITTED) {
+                undo.getRepair()
+                        .getCancelledOperationsList()
+                        .forEach(id -> cancellingUndos
+                                .computeIfAbsent(id, _ -> new ArrayList<>())
+                                .add(Names.formatUndo(undo.getId())));
+            }
+        }
+        return Json.toArray(
+                operations,
+                operation -> describeOperation(operation, cancellingUndos.getOrDefault(operation.getId(), List.of())));
+    }
+
+    private static ObjectNode describeOperation(Operation operation, List<String> cancellingUndos) {
+        PurgeRequest purge = operation.getPurge();
+        boolean hasAgeLimit = operation.hasPurge() && purge.getReceivedBeforeMs() != Long.MAX_VALUE;
+        return describeOrigin(operation.getOrigin())
+                .put("operation_id", Names.formatOperation(operation.getId()))
+                .put("kind", operation.hasPurge() ? "purge" : "delete-mailbox")
+                .put(
+                        "mailbox",
+                        Json.toNullIfEmpty(
+                                operation.hasPurge()
+                                        ? purge.getAddress()
+                                        : operation.getDeleteMailbox().getAddress()))
+                .put("folder", Json.toNullIfEmpty(purge.getFolder()))
+                .put("received_before", hasAgeLimit ? Names.formatTime(purge.getReceivedBeforeMs()) : null)
+                .put("running", operation.getCompletedMs() == 0)
+                .put("messages_removed", operation.getMessagesRemoved())
+                .put("error", Json.toNullIfEmpty(operation.getError()))
+                .put("rewind_point", Names.formatTime(operation.getRewindTimeMs()))
+                .set("cancelled_by", Json.toArray(cancellingUndos));
+    }
+
+    private JsonNode listSnapshots() throws InterruptedException {
+        List<Snapshot> snapshots =
+                backend.query(Backend.createQuery(Subject.SUBJECT_SNAPSHOTS)).getSnapshotsList();
+        return Json.createObject("snapshots", Json.toArray(snapshots, OperationRoutes::describeSnapshot));
+    }
+
+    private JsonNode createSnapshot(Request request) throws InterruptedException {
+        String name = request.readFields("name").getText("name");
+        backend.submit(request, Command.newBuilder().setCreateSnapshot(name));
+        Snapshot snapshot = backend.query(Backend.createQuery(Subject.SUBJECT_SNAPSHOTS)
+                        .setName(name)
+                        .setWaitMs(Backend.COMPLETION_WAIT_MS))
+                .getSnapshots(0);
+        if (snapshot.getCompletedMs() == 0) {
+            throw new UnavailableException(
+                    "snapshot " + name
+                            + " is not on every shard yet, and the cluster keeps trying; see `cluster status`",
+                    true);
+        }
+        return describeSnapshot(snapshot);
+    }
+
+    private static ObjectNode describeSnapshot(Snapshot snapshot) {
+        return describeOrigin(snapshot.getOrigin())
+                .put("name", snapshot.getName())
+                .put("complete", snapshot.getCompletedMs() != 0);
+    }
+
+    private JsonNode listAuditEntries(Request request) throws InterruptedException {
+        long limit = request.getNumber("limit", 100, MAX_AUDIT_ENTRY_COUNT);
+        List<AuditEntry> entries =
+                backend.query(Backend.createQuery(Subject.SUBJECT_AUDIT)).getAuditEntriesList().reversed().stream()
+                        .limit(limit)
+                        .toList();
+        return Json.createObject(
+                "entries",
+                Json.toArray(
+                        entries,
+                        entry -> describeOrigin(entry.getOrigin())
+                                .put("client_address", entry.getOrigin().getClientAddress())
+                                .put("action", entry.getAction())
+                                .put("detail", entry.getDetail())));
+    }
+
+    private static ObjectNode describeOrigin(Origin origin) {
+        return Json.createObject()
+                .put("time", Names.formatTime(origin.getTimeMs()))
+                .put("actor", origin.getActor());
+    }
+}

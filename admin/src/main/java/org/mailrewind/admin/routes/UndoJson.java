@@ -1,0 +1,176 @@
+package org.mailrewind.admin.routes;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.admin.http.Json;
+import org.mailrewind.client.proto.ChangeTotal;
+import org.mailrewind.client.proto.MailboxTotal;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.NodeProgress;
+import org.mailrewind.coordinator.proto.StepSummary;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.coordinator.state.Names;
+import org.mailrewind.coordinator.state.UndoDirectives;
+
+/** The JSON forms of an undo. */
+final class UndoJson {
+    private final Topology topology;
+    private final long nowMs;
+
+    /** {@code nowMs} is the coordinator's time. */
+    UndoJson(Topology topology, long nowMs) {
+        this.topology = topology;
+        this.nowMs = nowMs;
+    }
+
+    /** Returns the status before the first undo, which has every field of a real one. */
+    ObjectNode describeAbsence() {
+        return describeStatus(Undo.getDefaultInstance())
+                .putNull("id")
+                .putNull("state")
+                .putNull("started_at")
+                .put("elapsed_seconds", 0);
+    }
+
+    ObjectNode describeStatus(Undo undo) {
+        boolean finished = undo.getFinishedMs() != 0;
+        ObjectNode json = Json.createObject()
+                .put("id", Names.formatUndo(undo.getId()))
+                .put("state", Names.formatState(undo.getState()))
+                .put("running", UndoDirectives.isRunning(undo))
+                .put("paused", undo.getPaused())
+                .put("error", Json.toNullIfEmpty(undo.getError()))
+                .put("actor", undo.getOrigin().getActor())
+                .put("to", Names.formatPoint(undo.getRewindPoint()))
+                .put(
+                        "activated_filter_version",
+                        undo.getActivatedFilterVersion() == 0 ? null : undo.getActivatedFilterVersion())
+                .put("started_at", Names.formatTime(undo.getOrigin().getTimeMs()))
+                .put("finished_at", finished ? Names.formatTime(undo.getFinishedMs()) : null)
+                .put(
+                        "elapsed_seconds",
+                        ((finished ? undo.getFinishedMs() : nowMs)
+                                        - undo.getOrigin().getTimeMs())
+                                / 1e3);
+        json.set("mailboxes", Json.toArray(undo.getScope().getAddressesList()));
+        json.set("domains", Json.toArray(undo.getScope().getDomainsList()));
+        json.set("repair", describeRepair(undo.getRepair()));
+        json.set("skipped_mailboxes", Json.toArray(undo.getSkippedAddressesList()));
+        addProgress(json, undo);
+        return json.set("verification", undo.hasVerification() ? describeVerification(undo) : null);
+    }
+
+    static ObjectNode describeReport(Undo undo) {
+        UndoTotals totals = undo.getSummary().getTotals();
+        ObjectNode json = Json.createObject()
+                .put("undo_id", Names.formatUndo(undo.getId()))
+                .put("state", Names.formatState(undo.getState()))
+                .put(
+                        "complete",
+                        undo.getState() == UndoState.UNDO_STATE_REPLAYED
+                                || undo.getState() == UndoState.UNDO_STATE_COMMITTED)
+                .put("verbs_replayed", totals.getVerbsReplayed())
+                .put("mailboxes_changed", totals.getMailboxesChanged())
+                .put("changes_total", totals.getChanges())
+                .put("compensations", totals.getCompensations())
+                .put("folder_changes", totals.getFolderChanges());
+        json.set("totals", Json.toArray(totals.getChangeTotalsList(), UndoJson::describeChangeTotal));
+        json.set("verdict_changes", Json.toArray(totals.getVerdictChangesList(), MailJson::describeVerdictChange));
+        return json.set("most_changed", Json.toArray(totals.getMostChangedList(), UndoJson::describeMailboxTotal));
+    }
+
+    private void addProgress(ObjectNode json, Undo undo) {
+        StepSummary summary = undo.getSummary();
+        UndoTotals totals = summary.getTotals();
+        StepSummary currentStep = undo.hasVerification() ? undo.getVerification() : summary;
+        json.put("verbs_replayed", totals.getVerbsReplayed())
+                .put("verbs_skipped", totals.getVerbsSkipped())
+                .put("verbs_total", summary.getVerbsTotal())
+                .put("verbs_per_second", totals.getVerbsReplayed() * 1_000 / Math.max(1, summary.getElapsedMs()))
+                .put("seconds_left", UndoDirectives.isRunning(undo) ? estimateSecondsLeft(currentStep) : null)
+                .put("mailboxes_done", summary.getMailboxesDone())
+                .put("mailboxes_total", summary.getMailboxesTotal())
+                .put("mailboxes_changed", totals.getMailboxesChanged())
+                .put("changes", totals.getChanges())
+                .put("compensations", totals.getCompensations())
+                .put("shards_done", summary.getShardsDone())
+                .put("shards_total", topology.getShardsCount());
+        json.set("blocked_shards", Json.toArray(currentStep.getBlockedShardsList()));
+        json.set(
+                "failed_mailboxes",
+                Json.toArray(
+                        currentStep.getErrorsList(),
+                        error -> Json.createObject()
+                                .put("address", error.getAddress())
+                                .put("error", error.getMessage())));
+        json.set("nodes", Json.toArray(currentStep.getNodesList(), this::describeNode));
+    }
+
+    /** Replay starts with the longest histories, so verbs predict the time better than mailboxes do. */
+    private static @Nullable Double estimateSecondsLeft(StepSummary step) {
+        long verbsDone = step.getTotals().getVerbsReplayed() + step.getTotals().getVerbsSkipped();
+        if (verbsDone == 0) {
+            return null;
+        }
+        return Math.rint(step.getElapsedMs() / 100.0 * Math.max(0, step.getVerbsTotal() - verbsDone) / verbsDone) / 10;
+    }
+
+    private ObjectNode describeNode(NodeProgress node) {
+        return Json.createObject()
+                .put(
+                        "name",
+                        Topologies.findByAddress(topology, node.getRpcAddress())
+                                .map(known -> known.getDescription().getName())
+                                .orElse(node.getRpcAddress()))
+                .put("shards_done", node.getShardsDone())
+                .put("shards_total", node.getShardsTotal())
+                .put("mailboxes_done", node.getMailboxesDone())
+                .put("mailboxes_total", node.getMailboxesTotal())
+                .put("verbs_replayed", node.getVerbsReplayed());
+    }
+
+    private ObjectNode describeVerification(Undo undo) {
+        StepSummary verification = undo.getVerification();
+        long differentCount = verification.getTotals().getMailboxesChanged();
+        boolean passed = differentCount == 0 && verification.getShardsDone() == topology.getShardsCount();
+        return Json.createObject()
+                .put("state", undo.getStepPending() ? "running" : passed ? "passed" : "failed")
+                .put("mailboxes_done", verification.getMailboxesDone())
+                .put("mailboxes_total", verification.getMailboxesTotal())
+                .put("mailboxes_different", differentCount)
+                .set(
+                        "differences",
+                        Json.toArray(verification.getTotals().getMostChangedList(), UndoJson::describeMailboxTotal));
+    }
+
+    private static ObjectNode describeRepair(Repair repair) {
+        ObjectNode json = Json.createObject()
+                .put("filter", repair.hasFilterSource() ? repair.getFilterSource() : null)
+                .put("since", Json.toNullIfEmpty(Names.formatPoint(repair.getSince())))
+                .put("until", Json.toNullIfEmpty(Names.formatPoint(repair.getUntil())));
+        json.set("cancel_operations", Json.toArray(repair.getCancelledOperationsList(), Names::formatOperation));
+        json.set("cancel_clients", Json.toArray(repair.getCancelledClientsList()));
+        return json.set("revert_undos", Json.toArray(repair.getRevertedUndosList(), Names::formatUndo));
+    }
+
+    private static ObjectNode describeChangeTotal(ChangeTotal total) {
+        return Json.createObject()
+                .put("change", total.getChange())
+                .put("from_folder", Json.toNullIfEmpty(total.getFromFolder()))
+                .put("to_folder", Json.toNullIfEmpty(total.getToFolder()))
+                .put("reason", total.getReason())
+                .put("count", total.getCount())
+                .put("compensations", total.getCompensations());
+    }
+
+    private static ObjectNode describeMailboxTotal(MailboxTotal total) {
+        return Json.createObject()
+                .put("address", total.getAddress())
+                .put("changes", total.getChanges())
+                .put("compensations", total.getCompensations());
+    }
+}

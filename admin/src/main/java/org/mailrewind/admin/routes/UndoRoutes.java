@@ -1,0 +1,253 @@
+package org.mailrewind.admin.routes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.mailrewind.admin.http.ApiException;
+import org.mailrewind.admin.http.Fields;
+import org.mailrewind.admin.http.Json;
+import org.mailrewind.admin.http.Request;
+import org.mailrewind.admin.http.Router;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.GetRetention;
+import org.mailrewind.client.proto.InspectUndo;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoMailboxView;
+import org.mailrewind.client.proto.UndoScope;
+import org.mailrewind.coordinator.proto.ChangeUndo;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.OpenUndo;
+import org.mailrewind.coordinator.proto.Subject;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoAction;
+import org.mailrewind.coordinator.proto.UndoGoal;
+import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.coordinator.state.Names;
+import org.mailrewind.coordinator.state.States;
+
+/** The undo commands. Each logs one coordinator command; the coordinator's leader does the rest. */
+public record UndoRoutes(Backend backend) {
+    private static final int MAX_LIST_LENGTH = 1_000;
+    /** A shard that cannot answer this quickly does not delay the rewind; the coordinator waits for it instead. */
+    private static final Duration POINT_CHECK_TIMEOUT = Duration.ofMillis(500);
+
+    private static final int REWIND_WAIT_MS = 5_000;
+    private static final List<String> REWIND_FIELDS = List.of("to", "mailboxes", "domains");
+    private static final List<String> REPAIR_FIELDS =
+            List.of("filter", "since", "until", "cancel_operations", "cancel_clients", "revert_undos");
+
+    public void register(Router router) {
+        router.addQuery("/undos", _ -> listUndos());
+        router.addQuery("/undo", request -> describeUndo(getUndoId(request), Backend.getWaitMs(request)));
+        router.addQuery("/undo/report", this::getReport);
+        router.addQuery("/undo/inspect", this::inspectMailbox);
+        router.addAction("POST", "/undo/rewind", this::rewind);
+        router.addAction("POST", "/undo/run", this::run);
+        router.addAction("POST", "/undo/repair", this::repair);
+        router.addAction("POST", "/undo/replay", request -> startPhase(request, UndoAction.UNDO_ACTION_REPLAY));
+        router.addAction("POST", "/undo/commit", request -> startPhase(request, UndoAction.UNDO_ACTION_COMMIT));
+        router.addAction("POST", "/undo/abort", request -> act(request, UndoAction.UNDO_ACTION_ABORT));
+        router.addAction("POST", "/undo/pause", request -> act(request, UndoAction.UNDO_ACTION_PAUSE));
+        router.addAction("POST", "/undo/resume", request -> act(request, UndoAction.UNDO_ACTION_RESUME));
+        router.addAction("POST", "/undo/verify", request -> act(request, UndoAction.UNDO_ACTION_VERIFY));
+    }
+
+    private JsonNode rewind(Request request) throws InterruptedException {
+        Fields fields = request.readFields(REWIND_FIELDS.toArray(String[]::new));
+        return describeUndo(open(request, fields, UndoGoal.UNDO_GOAL_MANUAL), REWIND_WAIT_MS);
+    }
+
+    private JsonNode run(Request request) throws InterruptedException {
+        Fields fields = request.readFields(Stream.of(REWIND_FIELDS, REPAIR_FIELDS, List.of("commit"))
+                .flatMap(List::stream)
+                .toArray(String[]::new));
+        UndoGoal goal = fields.getBoolean("commit", true) ? UndoGoal.UNDO_GOAL_COMMIT : UndoGoal.UNDO_GOAL_REPLAY;
+        return describeUndo(open(request, fields, goal), 0);
+    }
+
+    private JsonNode repair(Request request) throws InterruptedException {
+        Repair repair =
+                parseRepair(request.readFields(REPAIR_FIELDS.toArray(String[]::new)), System.currentTimeMillis());
+        return change(
+                request,
+                ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_REPAIR).setRepair(repair),
+                REWIND_WAIT_MS);
+    }
+
+    private JsonNode startPhase(Request request, UndoAction action) throws InterruptedException {
+        List<String> skipped = parseList(request.readFields("skip"), "skip", Arguments::parseAddress);
+        return change(request, ChangeUndo.newBuilder().setAction(action).addAllSkippedAddresses(skipped), 0);
+    }
+
+    private JsonNode act(Request request, UndoAction action) throws InterruptedException {
+        return change(request, ChangeUndo.newBuilder().setAction(action), 0);
+    }
+
+    private JsonNode change(Request request, ChangeUndo.Builder change, int waitMs) throws InterruptedException {
+        return describeUndo(
+                backend.submit(request, Command.newBuilder().setChangeUndo(change.setUndo(getUndoId(request)))),
+                waitMs);
+    }
+
+    private long open(Request request, Fields fields, UndoGoal goal) throws InterruptedException {
+        long nowMs = System.currentTimeMillis();
+        OpenUndo.Builder open = OpenUndo.newBuilder()
+                .setGoal(goal)
+                .setRewindPoint(Arguments.parsePoint("--to", fields.getText("to"), nowMs))
+                .setRepair(parseRepair(fields, nowMs))
+                .setScope(UndoScope.newBuilder()
+                        .addAllAddresses(parseList(
+                                fields,
+                                "mailboxes",
+                                text -> MailboxRoutes.checkMailbox(backend, Arguments.parseAddress(text))))
+                        .addAllDomains(parseList(fields, "domains", Arguments::parseDomain)));
+        checkRetained(open.getRewindPoint());
+        return backend.submit(request, Command.newBuilder().setOpenUndo(open));
+    }
+
+    /** Refuses a point behind the retention horizon before an undo is opened for it. */
+    private void checkRetained(Point point) throws InterruptedException {
+        boolean refused =
+                backend
+                        .startCallOnEveryShard(ControlRequest.newBuilder().setResolvePoint(point), POINT_CHECK_TIMEOUT)
+                        .stream()
+                        .anyMatch(call -> call.handle((_, error) -> error instanceof RefusedException refusal
+                                        && refusal.getCode() == FailureCode.FAILURE_CODE_POINT_UNAVAILABLE)
+                                .join());
+        if (refused && isKnownPoint(point)) {
+            long horizonMs = backend
+                    .startCallOnEveryShard(
+                            ControlRequest.newBuilder().setGetRetention(GetRetention.getDefaultInstance()),
+                            Backend.SHARD_TIMEOUT)
+                    .stream()
+                    .mapToLong(call -> call.join().getRetention().getHorizonMs())
+                    .max()
+                    .orElseThrow();
+            throw new ApiException(
+                    ApiException.Code.CONFLICT,
+                    "the history at " + Names.formatPoint(point)
+                            + " has been reclaimed; the oldest possible rewind point is "
+                            + Names.formatTime(horizonMs));
+        }
+    }
+
+    /** The coordinator gives the better error for a point that never existed or is in the future. */
+    private boolean isKnownPoint(Point point) throws InterruptedException {
+        return switch (point.getKindCase()) {
+            case SNAPSHOT ->
+                backend
+                        .query(Backend.createQuery(Subject.SUBJECT_SNAPSHOTS).setName(point.getSnapshot()))
+                        .getSnapshotsList()
+                        .stream()
+                        .anyMatch(snapshot -> snapshot.getCompletedMs() != 0);
+            case FILTER_VERSION ->
+                backend
+                        .query(Backend.createQuery(Subject.SUBJECT_FILTERS).setId(point.getFilterVersion()))
+                        .getFiltersList()
+                        .stream()
+                        .anyMatch(filter -> filter.getCompletedMs() != 0);
+            case TIME_MS, KIND_NOT_SET -> point.getTimeMs() <= System.currentTimeMillis();
+        };
+    }
+
+    private static Repair parseRepair(Fields fields, long nowMs) {
+        Repair.Builder repair = Repair.newBuilder()
+                .addAllCancelledOperations(parseList(
+                        fields,
+                        "cancel_operations",
+                        text -> Arguments.parseId("operation", Names.OPERATION_PREFIX, text)))
+                .addAllCancelledClients(parseList(fields, "cancel_clients", Arguments::parseClientAddress))
+                .addAllRevertedUndos(parseList(fields, "revert_undos", UndoRoutes::parseUndoId));
+        fields.findText("filter").map(Arguments::checkFilter).ifPresent(repair::setFilterSource);
+        fields.findText("since").ifPresent(text -> repair.setSince(Arguments.parsePoint("--since", text, nowMs)));
+        fields.findText("until").ifPresent(text -> repair.setUntil(Arguments.parsePoint("--until", text, nowMs)));
+        return repair.build();
+    }
+
+    private static <T> List<T> parseList(Fields fields, String name, Function<String, T> parser) {
+        return fields.getTexts(name, MAX_LIST_LENGTH).stream()
+                .distinct()
+                .map(parser)
+                .toList();
+    }
+
+    private JsonNode listUndos() throws InterruptedException {
+        CoordinatorState state = backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS));
+        UndoJson json = new UndoJson(backend.getTopology(), state.getTimeMs());
+        return Json.createObject("undos", Json.toArray(state.getUndosList(), json::describeStatus));
+    }
+
+    private JsonNode describeUndo(long id, int waitMs) throws InterruptedException {
+        CoordinatorState state = queryUndo(id, waitMs);
+        UndoJson json = new UndoJson(backend.getTopology(), state.getTimeMs());
+        return States.findLatestUndo(state).map(json::describeStatus).orElseGet(json::describeAbsence);
+    }
+
+    private JsonNode getReport(Request request) throws InterruptedException {
+        Undo undo = getUndo(request);
+        if (undo.getState() == UndoState.UNDO_STATE_REWOUND) {
+            throw new ApiException(
+                    ApiException.Code.CONFLICT,
+                    "undo " + Names.formatUndo(undo.getId()) + " has no report yet; run `undo replay` first");
+        }
+        return request.findParameter("mailbox").isPresent()
+                ? Json.parseObject(fetchMailboxView(request, undo, false).getChangesJsonBytes())
+                : UndoJson.describeReport(undo);
+    }
+
+    private JsonNode inspectMailbox(Request request) throws InterruptedException {
+        UndoMailboxView view = fetchMailboxView(request, getUndo(request), true);
+        ObjectNode json = Json.parseObject(view.getChangesJsonBytes())
+                .put("mailbox", Arguments.parseAddress(request.getParameter("mailbox")));
+        json.set("snapshot", Json.toArray(view.getSnapshotList(), MailJson::describeTimelineFolder));
+        json.set("live", Json.toArray(view.getLiveList(), MailJson::describeTimelineFolder));
+        return json.set("repaired", Json.toArray(view.getRepairedList(), MailJson::describeTimelineFolder));
+    }
+
+    private UndoMailboxView fetchMailboxView(Request request, Undo undo, boolean includeTimelines) {
+        String address = Arguments.parseAddress(request.getParameter("mailbox"));
+        InspectUndo.Builder inspect = InspectUndo.newBuilder()
+                .setUndo(undo.getId())
+                .setAddress(address)
+                .setIncludeTimelines(includeTimelines);
+        return backend.callShard(
+                        backend.findShard(address), ControlRequest.newBuilder().setInspectUndo(inspect))
+                .getUndoMailbox();
+    }
+
+    private Undo getUndo(Request request) throws InterruptedException {
+        Undo undo = States.findLatestUndo(queryUndo(getUndoId(request), 0))
+                .orElseThrow(() -> ApiException.notFound("there is no undo; start one with `undo rewind`"));
+        if (undo.getState() == UndoState.UNDO_STATE_ABORTED) {
+            throw new ApiException(
+                    ApiException.Code.CONFLICT,
+                    "undo " + Names.formatUndo(undo.getId()) + " was aborted and changed nothing");
+        }
+        return undo;
+    }
+
+    private CoordinatorState queryUndo(long id, int waitMs) throws InterruptedException {
+        CoordinatorState state = backend.query(
+                Backend.createQuery(Subject.SUBJECT_UNDOS).setId(id).setWaitMs(waitMs));
+        if (id != 0 && state.getUndosCount() == 0) {
+            throw ApiException.notFound("there is no undo " + Names.formatUndo(id) + "; see `undo list`");
+        }
+        return state;
+    }
+
+    /** Returns zero for the latest undo. */
+    private static long getUndoId(Request request) {
+        return request.findParameter("id").map(UndoRoutes::parseUndoId).orElse(0L);
+    }
+
+    private static long parseUndoId(String text) {
+        return Arguments.parseId("undo", Names.UNDO_PREFIX, text);
+    }
+}

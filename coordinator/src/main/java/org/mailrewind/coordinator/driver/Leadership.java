@@ -1,0 +1,145 @@
+package org.mailrewind.coordinator.driver;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorResponse;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.HeartbeatResponse;
+import org.mailrewind.coordinator.proto.NodeReport;
+import org.mailrewind.coordinator.proto.Query;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.state.States;
+import org.mailrewind.coordinator.state.UndoDirectives;
+import org.mailrewind.raft.RaftException;
+import org.mailrewind.raft.RaftGroup;
+
+/** One term of leadership: the tasks, the failure detector and the waiting queries. Runs on the scheduler's thread. */
+final class Leadership {
+    private static final long PLANNING_INTERVAL_MS = 500;
+    private static final int MAX_WAIT_MS = 60_000;
+    private static final int MAX_WAITING_QUERY_COUNT = 1_000;
+
+    private static final class WaitingQuery {
+        final Query query;
+        final CompletableFuture<CoordinatorResponse> response = new CompletableFuture<>();
+
+        WaitingQuery(Query query) {
+            this.query = query;
+        }
+    }
+
+    private final RaftGroup<Command, CoordinatorResponse> group;
+    private final Supplier<Topology> storedTopology;
+    private final Environment environment;
+    private final TaskSet tasks;
+    private final NodeMonitor monitor;
+    private final Set<WaitingQuery> waitingQueries = new LinkedHashSet<>();
+    private boolean stopped;
+
+    Leadership(
+            RaftGroup<Command, CoordinatorResponse> group,
+            Supplier<CoordinatorState> state,
+            Coordinator.Options options) {
+        this.group = group;
+        this.storedTopology = options.storedTopology();
+        this.environment = new Environment(options.scheduler(), options.shards(), state, this::logCommand);
+        this.tasks = new TaskSet(environment);
+        this.monitor = new NodeMonitor(environment, options.rebuildDelay());
+    }
+
+    void start() {
+        planRepeatedly();
+        onStateChange();
+    }
+
+    void stop() {
+        stopped = true;
+        tasks.cancelAll();
+        waitingQueries.forEach(waiting -> waiting.response.completeExceptionally(
+                new RaftException(RaftException.Reason.NOT_LEADER, "the coordinator's leader has changed")));
+    }
+
+    void onStateChange() {
+        tasks.reconcile();
+        CoordinatorState state = environment.state().get();
+        waitingQueries.stream()
+                .filter(waiting -> !Queries.isInProgress(Queries.select(state, waiting.query)))
+                .toList()
+                .forEach(this::endWait);
+    }
+
+    CompletableFuture<CoordinatorResponse> logCommand(Command.Builder command) {
+        command.setClockSkewMs(monitor.getClockSkewMs())
+                .getOriginBuilder()
+                .setTimeMs(environment.scheduler().getTimeMs());
+        Command built = command.build();
+        // The commands are small, and those that add a node or purge mail are the remedy for a full disk.
+        return group.proposeEssential(built.toByteString(), built);
+    }
+
+    /** Call it after a read barrier. */
+    CompletableFuture<CoordinatorResponse> answerQuery(Query query) {
+        if (stopped
+                || query.getWaitMs() == 0
+                || waitingQueries.size() >= MAX_WAITING_QUERY_COUNT
+                || !Queries.isInProgress(Queries.select(environment.state().get(), query))) {
+            return completedFuture(createResponse(query));
+        }
+        WaitingQuery waiting = new WaitingQuery(query);
+        waitingQueries.add(waiting);
+        environment.scheduler().schedule(Math.min(query.getWaitMs(), MAX_WAIT_MS), () -> endWait(waiting));
+        return waiting.response;
+    }
+
+    HeartbeatResponse answerHeartbeat(NodeReport report) {
+        CoordinatorState state = environment.state().get();
+        HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
+        if (state.hasTopology()) {
+            monitor.onHeartbeat(report);
+            response.setFromLeader(true)
+                    .setClockMs(environment.scheduler().getTimeMs())
+                    .setUndoRunning(States.findLatestUndo(state)
+                            .filter(UndoDirectives::isRunning)
+                            .isPresent());
+        }
+        if (state.getTopology().getEpoch() > report.getEpoch()) {
+            response.setTopology(state.getTopology());
+        }
+        return response.build();
+    }
+
+    private void endWait(WaitingQuery waiting) {
+        if (waitingQueries.remove(waiting)) {
+            waiting.response.complete(createResponse(waiting.query));
+        }
+    }
+
+    private CoordinatorResponse createResponse(Query query) {
+        CoordinatorState.Builder selection = Queries.select(environment.state().get(), query);
+        int lastIndex = selection.getUndosCount() - 1;
+        if (lastIndex >= 0) {
+            selection.setUndos(lastIndex, tasks.addProgress(selection.getUndos(lastIndex)));
+        }
+        return CoordinatorResponse.newBuilder()
+                .setState(selection.setTimeMs(environment.scheduler().getTimeMs()))
+                .build();
+    }
+
+    private void planRepeatedly() {
+        if (stopped) {
+            return;
+        }
+        environment.scheduler().schedule(PLANNING_INTERVAL_MS, this::planRepeatedly);
+        Topology stored = storedTopology.get();
+        if (stored.getEpoch() > environment.state().get().getTopology().getEpoch()) {
+            logCommand(Command.newBuilder().setBootstrap(stored));
+        } else {
+            monitor.updatePlacement();
+        }
+    }
+}

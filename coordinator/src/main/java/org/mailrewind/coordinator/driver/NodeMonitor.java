@@ -1,0 +1,152 @@
+package org.mailrewind.coordinator.driver;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.coordinator.placement.PlacementPlanner;
+import org.mailrewind.coordinator.placement.PlacementPlanner.GroupCondition;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.Node;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.proto.NodeReport;
+import org.mailrewind.coordinator.proto.NodeRole;
+import org.mailrewind.coordinator.proto.Placement;
+import org.mailrewind.coordinator.proto.ReplicaReport;
+import org.mailrewind.coordinator.proto.Topology;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leader's failure detector. It turns heartbeats into placement changes, one logged update at a time. */
+final class NodeMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeMonitor.class);
+    /** A node is down after this long without a heartbeat. A new leader listens as long before it plans. */
+    private static final long DOWN_TIMEOUT_MS = 3_000;
+
+    private record Heartbeat(NodeReport report, long receivedMs) {}
+
+    private record LeaderReport(ReplicaReport replica, long epoch) {}
+
+    private final Environment environment;
+    private final long rebuildDelayMs;
+    private final long startedMs;
+    private final Map<Integer, Heartbeat> heartbeats = new HashMap<>();
+    private Topology indexedTopology = Topology.getDefaultInstance();
+    private Map<String, Node> nodesByKey = Map.of();
+    private boolean updateInFlight;
+
+    NodeMonitor(Environment environment, Duration rebuildDelay) {
+        this.environment = environment;
+        this.rebuildDelayMs = Math.max(rebuildDelay.toMillis(), DOWN_TIMEOUT_MS);
+        this.startedMs = environment.scheduler().getMonotonicMs();
+    }
+
+    void onHeartbeat(NodeReport report) {
+        NodeDescription.Builder description =
+                report.getDescription().toBuilder().clearPid();
+        Node node = indexNodes().get(getKey(report.getDescription()));
+        if (description.getRole() == NodeRole.NODE_ROLE_STORAGE) {
+            if (node == null) {
+                return;
+            }
+            heartbeats.put(
+                    node.getId(), new Heartbeat(report, environment.scheduler().getMonotonicMs()));
+            description.setName(node.getDescription().getName());
+            if (description.getZone().isEmpty()) {
+                description.setZone(node.getDescription().getZone());
+            }
+        }
+        if (node == null || !node.getDescription().equals(description.build())) {
+            // If this is lost, the next heartbeat repeats it.
+            var _ = environment.log().apply(Command.newBuilder().setDescribeNode(description));
+        }
+    }
+
+    /** Returns the largest difference between this node's clock and that of a storage node. */
+    long getClockSkewMs() {
+        return heartbeats.values().stream()
+                .mapToLong(heartbeat -> Math.abs(heartbeat.report().getClockOffsetMs()))
+                .max()
+                .orElse(0);
+    }
+
+    void updatePlacement() {
+        long nowMs = environment.scheduler().getMonotonicMs();
+        Topology topology = environment.state().get().getTopology();
+        if (updateInFlight || nowMs - startedMs < DOWN_TIMEOUT_MS || topology.getEpoch() == 0) {
+            return;
+        }
+        PlacementPlanner.plan(topology, observeNodes(topology, nowMs)).ifPresent(update -> {
+            LOG.info(
+                    "Changing the placement of {} groups; dead node ids: {}",
+                    update.getPlacementsCount(),
+                    update.getDeadNodesList());
+            updateInFlight = true;
+            environment
+                    .log()
+                    .apply(Command.newBuilder().setUpdatePlacement(update))
+                    .whenComplete((_, _) -> environment.scheduler().execute(() -> updateInFlight = false));
+        });
+    }
+
+    private PlacementPlanner.Observations observeNodes(Topology topology, long nowMs) {
+        Set<Integer> upNodes = new HashSet<>();
+        Set<Integer> deadNodes = new HashSet<>();
+        Map<Integer, LeaderReport> leaders = new HashMap<>();
+        List<Node> nodes = Topologies.listStorageNodes(topology);
+        heartbeats.keySet().retainAll(nodes.stream().map(Node::getId).collect(Collectors.toSet()));
+        for (Node node : nodes) {
+            Heartbeat heartbeat = heartbeats.get(node.getId());
+            long silentMs = nowMs - (heartbeat == null ? startedMs : heartbeat.receivedMs());
+            if (heartbeat != null && silentMs < DOWN_TIMEOUT_MS) {
+                upNodes.add(node.getId());
+                collectLeaders(heartbeat.report(), leaders);
+            } else if (node.getDead() || silentMs >= rebuildDelayMs) {
+                deadNodes.add(node.getId());
+            }
+        }
+        return new PlacementPlanner.Observations(
+                upNodes, deadNodes, group -> classify(leaders.get(group), Topologies.getPlacement(topology, group)));
+    }
+
+    private static void collectLeaders(NodeReport report, Map<Integer, LeaderReport> leaders) {
+        for (ReplicaReport replica : report.getReplicasList()) {
+            if (replica.getLeader()) {
+                leaders.merge(
+                        replica.getGroup(),
+                        new LeaderReport(replica, report.getEpoch()),
+                        (first, second) ->
+                                first.replica().getTerm() > second.replica().getTerm() ? first : second);
+            }
+        }
+    }
+
+    private static GroupCondition classify(@Nullable LeaderReport leader, Placement placement) {
+        if (leader == null) {
+            return GroupCondition.LEADERLESS;
+        }
+        // A report from before the last change is about another membership.
+        boolean settled = leader.replica().getMembershipSettled() && leader.epoch() >= placement.getChangedEpoch();
+        return settled ? GroupCondition.SETTLED : GroupCondition.CHANGING;
+    }
+
+    private Map<String, Node> indexNodes() {
+        Topology topology = environment.state().get().getTopology();
+        if (topology.getEpoch() != indexedTopology.getEpoch()) {
+            indexedTopology = topology;
+            nodesByKey = topology.getNodesList().stream()
+                    .collect(
+                            Collectors.toMap(node -> getKey(node.getDescription()), node -> node, (first, _) -> first));
+        }
+        return nodesByKey;
+    }
+
+    private static String getKey(NodeDescription node) {
+        return node.getRole() == NodeRole.NODE_ROLE_STORAGE ? node.getRpcAddress() : node.getName();
+    }
+}

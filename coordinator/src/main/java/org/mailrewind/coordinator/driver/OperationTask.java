@@ -1,0 +1,64 @@
+package org.mailrewind.coordinator.driver;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.Operation;
+import org.mailrewind.coordinator.proto.OperationResult;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
+
+/** Runs a purge or a mailbox deletion, page by page, on the shards that it concerns. */
+final class OperationTask implements ShardTask {
+    private final Operation operation;
+    private final Environment environment;
+    private final Map<Integer, ByteString> nextPages = new HashMap<>();
+    private final OperationResult.Builder result;
+
+    OperationTask(Operation operation, Environment environment) {
+        this.operation = operation;
+        this.environment = environment;
+        this.result = OperationResult.newBuilder().setId(operation.getId());
+    }
+
+    @Override
+    public int[] listShards() {
+        String address = operation.hasPurge()
+                ? operation.getPurge().getAddress()
+                : operation.getDeleteMailbox().getAddress();
+        return address.isEmpty()
+                ? environment.listShards()
+                : new int[] {MailboxId.of(new Address(address)).getShardIndex(environment.getShardCount())};
+    }
+
+    @Override
+    public ControlRequest.Builder createRequest(int shard) {
+        ControlRequest.Builder request =
+                ControlRequest.newBuilder().setPage(nextPages.getOrDefault(shard, ByteString.EMPTY));
+        return operation.hasPurge()
+                ? request.setPurge(operation.getPurge())
+                : request.setDeleteMailbox(operation.getDeleteMailbox());
+    }
+
+    @Override
+    public Next onResponse(int shard, ControlResponse response) {
+        result.setMessagesRemoved(result.getMessagesRemoved() + response.getCount());
+        nextPages.put(shard, response.getNextPage());
+        return response.getNextPage().isEmpty() ? Next.NOTHING : Next.CONTINUE;
+    }
+
+    @Override
+    public Next onRefusal(int shard, RefusedException refusal) {
+        result.setError(refusal.getMessage());
+        return Next.NOTHING;
+    }
+
+    @Override
+    public Command.Builder createResult() {
+        return Command.newBuilder().setOperationFinished(result);
+    }
+}

@@ -1,0 +1,39 @@
+package org.mailrewind.coordinator.driver;
+
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.coordinator.proto.Command;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records a snapshot on every shard. */
+record SnapshotTask(String name, Environment environment) implements ShardTask {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotTask.class);
+
+    @Override
+    public int[] listShards() {
+        return environment.listShards();
+    }
+
+    @Override
+    public ControlRequest.Builder createRequest(int shard) {
+        return ControlRequest.newBuilder().setCreateSnapshot(name);
+    }
+
+    @Override
+    public Next onResponse(int shard, ControlResponse response) {
+        return Next.NOTHING;
+    }
+
+    @Override
+    public Next onRefusal(int shard, RefusedException refusal) {
+        LOG.warn("Shard {} refused snapshot {}: {}", shard, name, refusal.getMessage());
+        return Next.POLL;
+    }
+
+    @Override
+    public Command.Builder createResult() {
+        return Command.newBuilder().setSnapshotRecorded(name);
+    }
+}

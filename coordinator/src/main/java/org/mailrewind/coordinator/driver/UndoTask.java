@@ -1,0 +1,143 @@
+package org.mailrewind.coordinator.driver;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.UndoTotalsBuilder;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.NodeProgress;
+import org.mailrewind.coordinator.proto.StepResult;
+import org.mailrewind.coordinator.proto.StepSummary;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.state.States;
+import org.mailrewind.coordinator.state.UndoDirectives;
+
+/** Repeats one directive to every shard until it is done there, and sums the shards' progress. */
+final class UndoTask implements ShardTask {
+    private static final int MAX_ERROR_COUNT = 100;
+    private static final int MIN_POLL_INTERVAL_MS = 250;
+    /** A shard answers at once when it is done, so a longer interval only makes the progress figures older. */
+    private static final int MAX_POLLS_PER_SECOND = 2_000;
+
+    private final Undo undo;
+    private final Environment environment;
+    private final UndoDirective directive;
+    private final UndoProgress[] progressByShard;
+    private final BitSet blockedShards = new BitSet();
+    private String refusal = "";
+
+    UndoTask(Undo undo, Environment environment) {
+        this.undo = undo;
+        this.environment = environment;
+        int shardCount = environment.getShardCount();
+        directive = UndoDirectives.create(
+                        undo, States.getActiveFilter(environment.state().get()))
+                .toBuilder()
+                .setWaitMs(Math.max(MIN_POLL_INTERVAL_MS, shardCount * 1_000 / MAX_POLLS_PER_SECOND))
+                .build();
+        progressByShard = new UndoProgress[shardCount];
+        Arrays.fill(progressByShard, UndoProgress.getDefaultInstance());
+    }
+
+    /** Shows the progress of an earlier directive of the same step until each shard answers this one. */
+    void inheritProgress(UndoTask previous) {
+        if (previous.undo.getStepStartedMs() == undo.getStepStartedMs()
+                && previous.directive.getStep() == directive.getStep()) {
+            Arrays.setAll(progressByShard, shard -> previous.progressByShard[shard]);
+        }
+    }
+
+    @Override
+    public int[] listShards() {
+        return environment.listShards();
+    }
+
+    @Override
+    public ControlRequest.Builder createRequest(int shard) {
+        return ControlRequest.newBuilder().setDirectUndo(directive);
+    }
+
+    @Override
+    public Next onResponse(int shard, ControlResponse response) {
+        UndoProgress progress = response.getUndoProgress();
+        if (progress.getSequence() != directive.getSequence()) {
+            return Next.POLL;
+        }
+        progressByShard[shard] = progress;
+        blockedShards.set(shard, progress.getBlocked());
+        return progress.getDone() || progress.getBlocked() ? Next.NOTHING : Next.POLL;
+    }
+
+    @Override
+    public Next onRefusal(int shard, RefusedException refused) {
+        refusal = "shard " + shard + " refused the undo: " + refused.getMessage();
+        blockedShards.set(shard);
+        return Next.NOTHING;
+    }
+
+    @Override
+    public void onUnavailable(int shard) {
+        blockedShards.set(shard);
+    }
+
+    @Override
+    public Command.Builder createResult() {
+        return Command.newBuilder()
+                .setStepEnded(StepResult.newBuilder()
+                        .setSequence(directive.getSequence())
+                        .setSummary(summarize())
+                        .setRefusal(refusal));
+    }
+
+    /** Returns {@code stored} with the running sums, if this task's directive is still its present one. */
+    Undo addProgress(Undo stored) {
+        if (stored.getSequence() != directive.getSequence() || !stored.getStepPending()) {
+            return stored;
+        }
+        return switch (stored.getState()) {
+            case UNDO_STATE_REWOUND, UNDO_STATE_REPLAYING, UNDO_STATE_COMMITTING ->
+                stored.toBuilder().setSummary(summarize()).build();
+            case UNDO_STATE_COMMITTED ->
+                stored.toBuilder().setVerification(summarize()).build();
+            case UNDO_STATE_REPLAYED, UNDO_STATE_ABORTED, UNRECOGNIZED -> stored;
+        };
+    }
+
+    private StepSummary summarize() {
+        StepSummary.Builder summary = StepSummary.newBuilder();
+        UndoTotalsBuilder totals = new UndoTotalsBuilder();
+        Map<String, NodeProgress.Builder> nodes = new TreeMap<>();
+        for (UndoProgress progress : progressByShard) {
+            int doneCount = progress.getDone() ? 1 : 0;
+            summary.setShardsDone(summary.getShardsDone() + doneCount)
+                    .setMailboxesDone(summary.getMailboxesDone() + progress.getMailboxesDone())
+                    .setMailboxesTotal(summary.getMailboxesTotal() + progress.getMailboxesTotal())
+                    .setVerbsTotal(summary.getVerbsTotal() + progress.getVerbsTotal());
+            totals.add(progress.getTotals());
+            progress.getErrorsList().stream()
+                    .limit(MAX_ERROR_COUNT - summary.getErrorsCount())
+                    .forEach(summary::addErrors);
+            if (!progress.getNode().isEmpty()) {
+                NodeProgress.Builder node = nodes.computeIfAbsent(
+                        progress.getNode(), address -> NodeProgress.newBuilder().setRpcAddress(address));
+                node.setShardsDone(node.getShardsDone() + doneCount)
+                        .setShardsTotal(node.getShardsTotal() + 1)
+                        .setMailboxesDone(node.getMailboxesDone() + progress.getMailboxesDone())
+                        .setMailboxesTotal(node.getMailboxesTotal() + progress.getMailboxesTotal())
+                        .setVerbsReplayed(
+                                node.getVerbsReplayed() + progress.getTotals().getVerbsReplayed());
+            }
+        }
+        nodes.values().forEach(summary::addNodes);
+        blockedShards.stream().forEach(summary::addBlockedShards);
+        return summary.setTotals(totals.build())
+                .setElapsedMs(Math.max(0, environment.scheduler().getTimeMs() - undo.getStepStartedMs()))
+                .build();
+    }
+}

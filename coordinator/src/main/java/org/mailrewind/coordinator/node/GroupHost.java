@@ -1,0 +1,73 @@
+package org.mailrewind.coordinator.node;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.coordinator.driver.Coordinator;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorResponse;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.RaftNode;
+import org.mailrewind.rpc.NodeAddress;
+
+/** Adds the coordinator's group to a node's shard replicas, so that placement treats them alike. */
+final class GroupHost implements ShardReplicas {
+    private static final String COORDINATOR_GROUP_ID = "coordinator";
+
+    private final ShardReplicas shards;
+    private final RaftNode raft;
+    private final Coordinator.Options options;
+    private volatile @Nullable Coordinator coordinator;
+
+    GroupHost(ShardReplicas shards, RaftNode raft, Coordinator.Options options) {
+        this.shards = shards;
+        this.raft = raft;
+        this.options = options;
+    }
+
+    Optional<Coordinator> findCoordinator() {
+        return Optional.ofNullable(coordinator);
+    }
+
+    @Override
+    public RaftGroup<?, ?> start(int group, int shardCount, List<NodeAddress> initialVoters) throws IOException {
+        if (group != Topologies.COORDINATOR_GROUP) {
+            return shards.start(group, shardCount, initialVoters);
+        }
+        Coordinator replica = new Coordinator(options);
+        RaftGroup<Command, CoordinatorResponse> started =
+                raft.startGroup(COORDINATOR_GROUP_ID, initialVoters, replica.getStateMachine());
+        replica.attach(started);
+        coordinator = replica;
+        return started;
+    }
+
+    @Override
+    public void delete(int group) throws IOException {
+        if (group == Topologies.COORDINATOR_GROUP) {
+            stopCoordinator();
+            raft.deleteGroup(COORDINATOR_GROUP_ID);
+        } else {
+            shards.delete(group);
+        }
+    }
+
+    @Override
+    public Set<Integer> list() throws IOException {
+        Set<Integer> groups = new HashSet<>(shards.list());
+        if (raft.listGroups().contains(COORDINATOR_GROUP_ID)) {
+            groups.add(Topologies.COORDINATOR_GROUP);
+        }
+        return groups;
+    }
+
+    void stopCoordinator() {
+        raft.stopGroup(COORDINATOR_GROUP_ID);
+        findCoordinator().ifPresent(Coordinator::detach);
+        coordinator = null;
+    }
+}

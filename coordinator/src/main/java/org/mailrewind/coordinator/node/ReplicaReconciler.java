@@ -1,0 +1,128 @@
+package org.mailrewind.coordinator.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.ReplicaReport;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.rpc.NodeAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the replicas that the topology places on this node, the coordinator's included.
+ *
+ * <p>Starting a replica is always safe. Deleting one or changing a membership is not safe on an outdated topology, so
+ * these wait for a {@link Confirmation}.
+ */
+final class ReplicaReconciler {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
+    private static final long CONFIRMATION_LIFETIME_MS = 3_000;
+
+    /** The coordinator's leader had nothing newer than {@code epoch} when it received a heartbeat sent at {@code timeMs}. */
+    record Confirmation(long epoch, long timeMs, boolean undoRunning) {}
+
+    private final NodeAddress self;
+    private final ShardReplicas storage;
+    private final LongSupplier monotonicMs;
+    private final Map<Integer, LocalReplica> replicas = new ConcurrentHashMap<>();
+    private volatile Confirmation confirmation = new Confirmation(0, 0, false);
+    private long cleanedEpoch;
+
+    /** {@code storage} also hosts {@link Topologies#COORDINATOR_GROUP}. */
+    ReplicaReconciler(NodeAddress self, ShardReplicas storage, LongSupplier monotonicMs) {
+        this.self = self;
+        this.storage = storage;
+        this.monotonicMs = monotonicMs;
+    }
+
+    void confirm(Confirmation newConfirmation) {
+        confirmation = newConfirmation;
+    }
+
+    /** Blocks on disk I/O. Call it repeatedly, from one thread. */
+    void reconcile(Topology topology) {
+        List<Integer> hostedGroups = listHostedGroups(topology);
+        hostedGroups.stream()
+                .filter(group -> !replicas.containsKey(group))
+                .forEach(group -> startReplica(topology, group));
+
+        Confirmation latest = confirmation;
+        long nowMs = monotonicMs.getAsLong();
+        if (topology.getEpoch() == 0
+                || latest.epoch() != topology.getEpoch()
+                || nowMs - latest.timeMs() > CONFIRMATION_LIFETIME_MS) {
+            return;
+        }
+        for (int group : hostedGroups) {
+            findReplica(group)
+                    .ifPresent(
+                            replica -> replica.reconcile(listRequired(topology, group), !latest.undoRunning(), nowMs));
+        }
+        if (cleanedEpoch != topology.getEpoch()) {
+            deleteReplicasExcept(hostedGroups);
+            cleanedEpoch = topology.getEpoch();
+        }
+    }
+
+    Optional<LocalReplica> findReplica(int group) {
+        return Optional.ofNullable(replicas.get(group));
+    }
+
+    List<ReplicaReport> createReports(Topology topology) {
+        return replicas.entrySet().stream()
+                .map(entry -> entry.getValue().createReport(listRequired(topology, entry.getKey())))
+                .toList();
+    }
+
+    boolean areAllServing(Topology topology) {
+        return listHostedGroups(topology).stream()
+                .allMatch(group ->
+                        findReplica(group).filter(LocalReplica::isServing).isPresent());
+    }
+
+    private List<Integer> listHostedGroups(Topology topology) {
+        return Topologies.findByAddress(topology, self.toString())
+                .map(node -> Topologies.listHostedGroups(topology, node.getId()))
+                .orElse(List.of());
+    }
+
+    private void startReplica(Topology topology, int group) {
+        boolean initial = Topologies.getPlacement(topology, group).getChangedEpoch() == Topologies.INITIAL_EPOCH;
+        List<NodeAddress> initialVoters = initial ? listRequired(topology, group) : List.of();
+        try {
+            replicas.put(
+                    group,
+                    new LocalReplica(group, storage.start(group, topology.getShardsCount(), initialVoters), self));
+        } catch (IOException | RuntimeException e) {
+            LOG.error("Cannot start the replica of {}; retrying", Topologies.describeGroup(group), e);
+        }
+    }
+
+    private void deleteReplicasExcept(List<Integer> hostedGroups) {
+        try {
+            Set<Integer> obsoleteGroups = new TreeSet<>(storage.list());
+            obsoleteGroups.addAll(replicas.keySet());
+            hostedGroups.forEach(obsoleteGroups::remove);
+            for (int group : obsoleteGroups) {
+                LOG.info("Deleting the replica of {}, which has moved", Topologies.describeGroup(group));
+                replicas.remove(group);
+                storage.delete(group);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete a replica that has moved", e);
+        }
+    }
+
+    private static List<NodeAddress> listRequired(Topology topology, int group) {
+        return Topologies.listAddresses(
+                topology, Topologies.getPlacement(topology, group).getReplicasList());
+    }
+}

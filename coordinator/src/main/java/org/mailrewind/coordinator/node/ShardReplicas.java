@@ -1,0 +1,20 @@
+package org.mailrewind.coordinator.node;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.RaftNode;
+import org.mailrewind.rpc.NodeAddress;
+
+/** The shard replicas of this node. Called from one thread at a time; the methods may block. */
+public interface ShardReplicas {
+    /** Starts a replica, from its data if it has any. See {@link RaftNode#startGroup} for {@code initialVoters}. */
+    RaftGroup<?, ?> start(int shard, int shardCount, List<NodeAddress> initialVoters) throws IOException;
+
+    /** Stops a replica if it runs, and deletes its data. */
+    void delete(int shard) throws IOException;
+
+    /** Returns the shards that have data on this node, running or not. */
+    Set<Integer> list() throws IOException;
+}

@@ -1,0 +1,259 @@
+package org.mailrewind.coordinator.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.mailrewind.client.ShardClient;
+import org.mailrewind.client.ShardMethods;
+import org.mailrewind.client.proto.Failure;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.ShardMap;
+import org.mailrewind.coordinator.driver.Coordinator;
+import org.mailrewind.coordinator.driver.ThreadScheduler;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.CoordinatorRequest;
+import org.mailrewind.coordinator.proto.CoordinatorResponse;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.ForceRecoverResponse;
+import org.mailrewind.coordinator.proto.HeartbeatResponse;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.proto.NodeReport;
+import org.mailrewind.coordinator.proto.NodeRole;
+import org.mailrewind.coordinator.proto.StatusResponse;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.proto.TopologyRequest;
+import org.mailrewind.coordinator.proto.TopologyResponse;
+import org.mailrewind.raft.RaftNode;
+import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcServer;
+
+/**
+ * Makes a storage node a member of its cluster. It obtains and serves the topology, runs the replicas that the topology
+ * places here, and sends heartbeats. Only heartbeats need the coordinator. Thread-safe.
+ */
+public final class StorageAgent implements AutoCloseable {
+    private static final long RECONCILE_INTERVAL_MS = 250;
+    private static final long DISCOVERY_INTERVAL_MS = 100;
+    private static final long FRONTEND_TIMEOUT_MS = 2_500;
+
+    private record FrontendHeartbeat(NodeReport report, long receivedMs) {}
+
+    private final NodeDescription description;
+    private final RpcClient rpc;
+    private final ThreadScheduler coordinatorThread = new ThreadScheduler("coordinator");
+    private final ThreadScheduler heartbeatThread = new ThreadScheduler("node-heartbeat");
+    private final ThreadScheduler replicaThread = new ThreadScheduler("node-replicas");
+    private final TopologyStore topologyStore;
+    private final TopologyDiscovery discovery;
+    private final CoordinatorClient coordinatorClient;
+    private final GroupHost groupHost;
+    private final ReplicaReconciler reconciler;
+    private final Map<String, FrontendHeartbeat> frontends = new ConcurrentHashMap<>();
+    private volatile ShardMap shardMap = ShardMap.getDefaultInstance();
+    private volatile long clockOffsetMs;
+
+    private StorageAgent(
+            StorageAgentOptions options,
+            NodeDescription description,
+            RaftNode raft,
+            RpcClient rpc,
+            ShardClient shardClient,
+            ShardReplicas shards)
+            throws IOException {
+        this.description = description.toBuilder()
+                .setRole(NodeRole.NODE_ROLE_STORAGE)
+                .setRpcAddress(raft.address().toString())
+                .build();
+        this.rpc = rpc;
+        topologyStore = new TopologyStore(options.directory(), topology -> {
+            shardMap = Topologies.toShardMap(topology);
+            shardClient.updateShardMap(shardMap);
+        });
+        discovery = new TopologyDiscovery(rpc, options);
+        coordinatorClient = new CoordinatorClient(rpc, topologyStore::get);
+        groupHost = new GroupHost(
+                shards,
+                raft,
+                new Coordinator.Options(coordinatorThread, shardClient, topologyStore::get, options.rebuildDelay()));
+        reconciler = new ReplicaReconciler(raft.address(), groupHost, replicaThread::getMonotonicMs);
+    }
+
+    /**
+     * Starts the agent without waiting for other nodes. It keeps the map of {@code shardClient} current. Close it before
+     * the shard replicas and {@code raft}.
+     */
+    public static StorageAgent start(
+            StorageAgentOptions options,
+            NodeDescription description,
+            RaftNode raft,
+            RpcServer server,
+            RpcClient rpc,
+            ShardClient shardClient,
+            ShardReplicas shards,
+            MeterRegistry registry)
+            throws IOException {
+        StorageAgent agent = new StorageAgent(options, description, raft, rpc, shardClient, shards);
+        agent.topologyStore.load();
+        agent.registerMethods(server);
+        CoordinatorMetrics.register(registry, agent::getTopology, agent::findLeaderState, () -> agent.clockOffsetMs);
+        agent.replicaThread.repeat(RECONCILE_INTERVAL_MS, agent::reconcileReplicas);
+        agent.heartbeatThread.execute(agent::joinCluster);
+        return agent;
+    }
+
+    /** Returns whether every replica that belongs here has caught up and knows its leader. */
+    public boolean isReady() {
+        Topology topology = getTopology();
+        return topology.getEpoch() > 0 && reconciler.areAllServing(topology);
+    }
+
+    /** Returns this node's latest topology, whose epoch is zero until the cluster exists. */
+    public Topology getTopology() {
+        return topologyStore.get();
+    }
+
+    /** Takes a topology that the coordinator has returned, without waiting for the next heartbeat. Blocks. */
+    public void adoptTopology(Topology topology) {
+        topologyStore.adopt(topology);
+    }
+
+    public CoordinatorClient getCoordinatorClient() {
+        return coordinatorClient;
+    }
+
+    public RpcClient getRpcClient() {
+        return rpc;
+    }
+
+    @Override
+    public void close() {
+        heartbeatThread.close();
+        replicaThread.close();
+        groupHost.stopCoordinator();
+        coordinatorThread.close();
+    }
+
+    private void registerMethods(RpcServer server) {
+        server.register(ShardMethods.GET_SHARD_MAP, request -> {
+            ShardMap map = shardMap;
+            return completedFuture(map.getEpoch() > request.getKnownEpoch() ? map : ShardMap.getDefaultInstance());
+        });
+        server.register(NodeMethods.GET_TOPOLOGY, request -> completedFuture(answerTopologyRequest(request)));
+        server.register(
+                NodeMethods.GET_STATUS,
+                _ -> CompletableFuture.supplyAsync(this::createStatus, Thread::startVirtualThread));
+        server.register(NodeMethods.HEARTBEAT, this::answerHeartbeat);
+        server.register(NodeMethods.COORDINATOR, this::answerCoordinatorRequest);
+        server.register(
+                NodeMethods.FORCE_RECOVER,
+                request -> reconciler
+                        .findReplica(request.getGroup())
+                        .orElseThrow(() -> new IllegalStateException(
+                                "this node has no replica of " + Topologies.describeGroup(request.getGroup())))
+                        .getGroup()
+                        .forceRecover()
+                        .thenApply(_ -> ForceRecoverResponse.getDefaultInstance()));
+    }
+
+    private void reconcileReplicas() {
+        reconciler.reconcile(getTopology());
+    }
+
+    private void joinCluster() {
+        if (getTopology().getEpoch() == 0) {
+            heartbeatThread.schedule(DISCOVERY_INTERVAL_MS, this::joinCluster);
+            discovery.findOrCreate().ifPresent(topologyStore::adopt);
+            replicaThread.execute(this::reconcileReplicas);
+        } else {
+            heartbeatThread.repeat(NodeMethods.HEARTBEAT_INTERVAL_MS, this::sendHeartbeat);
+        }
+    }
+
+    private void sendHeartbeat() {
+        NodeReport report = createReport();
+        long sentMs = heartbeatThread.getMonotonicMs();
+        Optional<HeartbeatResponse> response =
+                coordinatorClient.sendHeartbeat(report).filter(HeartbeatResponse::getFromLeader);
+        if (response.isEmpty()) {
+            // The coordinator may have moved to other nodes while this one was down.
+            discovery.fetchNewer(getTopology()).ifPresent(topologyStore::adopt);
+            return;
+        }
+        // The leader read its clock between the report and now, so only a reading outside that interval proves an
+        // offset.
+        long leaderClockMs = response.get().getClockMs();
+        clockOffsetMs = Math.max(0, report.getClockMs() - leaderClockMs)
+                + Math.min(0, heartbeatThread.getTimeMs() - leaderClockMs);
+        Topology newer = response.get().getTopology();
+        topologyStore.adopt(newer);
+        reconciler.confirm(new ReplicaReconciler.Confirmation(
+                Math.max(report.getEpoch(), newer.getEpoch()),
+                sentMs,
+                response.get().getUndoRunning()));
+    }
+
+    private NodeReport createReport() {
+        Topology topology = getTopology();
+        return NodeReport.newBuilder()
+                .setDescription(description)
+                .setEpoch(topology.getEpoch())
+                .addAllReplicas(reconciler.createReports(topology))
+                .setClockOffsetMs(clockOffsetMs)
+                .setClockMs(heartbeatThread.getTimeMs())
+                .build();
+    }
+
+    private StatusResponse createStatus() {
+        long oldestMs = heartbeatThread.getMonotonicMs() - FRONTEND_TIMEOUT_MS;
+        frontends.values().removeIf(heartbeat -> heartbeat.receivedMs() < oldestMs);
+        return StatusResponse.newBuilder()
+                .setReport(createReport())
+                .addAllFrontends(frontends.values().stream()
+                        .map(FrontendHeartbeat::report)
+                        .toList())
+                .build();
+    }
+
+    private TopologyResponse answerTopologyRequest(TopologyRequest request) {
+        TopologyResponse.Builder response =
+                TopologyResponse.newBuilder().setInitialClusterId(discovery.getInitialClusterId());
+        Topology topology = getTopology();
+        if (topology.getEpoch() > request.getKnownEpoch()) {
+            response.setTopology(topology);
+        }
+        return response.build();
+    }
+
+    private CompletableFuture<HeartbeatResponse> answerHeartbeat(NodeReport report) {
+        if (report.getDescription().getRole() == NodeRole.NODE_ROLE_FRONTEND) {
+            frontends.put(
+                    report.getDescription().getName(), new FrontendHeartbeat(report, heartbeatThread.getMonotonicMs()));
+        }
+        return groupHost
+                .findCoordinator()
+                .map(coordinator -> coordinator.handleHeartbeat(report))
+                .orElseGet(() -> completedFuture(HeartbeatResponse.getDefaultInstance()));
+    }
+
+    private CompletableFuture<CoordinatorResponse> answerCoordinatorRequest(CoordinatorRequest request) {
+        return groupHost
+                .findCoordinator()
+                .map(coordinator -> coordinator.handle(request))
+                .orElseGet(() -> completedFuture(CoordinatorResponse.newBuilder()
+                        .setFailure(Failure.newBuilder().setCode(FailureCode.FAILURE_CODE_NOT_LEADER))
+                        .build()));
+    }
+
+    private Optional<CoordinatorState> findLeaderState() {
+        return reconciler
+                .findReplica(Topologies.COORDINATOR_GROUP)
+                .filter(replica -> replica.getGroup().isLeader())
+                .flatMap(_ -> groupHost.findCoordinator())
+                .map(coordinator -> coordinator.getStateMachine().getState());
+    }
+}

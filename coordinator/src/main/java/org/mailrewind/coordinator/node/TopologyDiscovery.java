@@ -1,0 +1,111 @@
+package org.mailrewind.coordinator.node;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.proto.TopologyRequest;
+import org.mailrewind.coordinator.proto.TopologyResponse;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Obtains the topology without the coordinator: from other nodes, or by creating the cluster. The methods block. */
+final class TopologyDiscovery {
+    private static final Logger LOG = LoggerFactory.getLogger(TopologyDiscovery.class);
+    private static final int ATTEMPTS_PER_WARNING = 100;
+
+    private final RpcClient rpc;
+    private final List<NodeAddress> seeds;
+    private final List<NodeDescription> initialNodes;
+    private final int shardCount;
+    private final String initialClusterId;
+    private int attemptCount;
+
+    TopologyDiscovery(RpcClient rpc, StorageAgentOptions options) {
+        this.rpc = rpc;
+        this.seeds =
+                options.initialNodes().stream().map(InitialNode::rpcAddress).toList();
+        this.initialNodes =
+                options.initialNodes().stream().map(InitialNode::toDescription).toList();
+        this.shardCount = options.shardCount();
+        this.initialClusterId = InitialTopology.computeClusterId(initialNodes, shardCount);
+    }
+
+    String getInitialClusterId() {
+        return initialClusterId;
+    }
+
+    /**
+     * For a node without a topology: returns the newest one that an initial node has. It creates the cluster only if
+     * every initial node answers that it has none and has the same configuration, so a node whose disk was emptied
+     * cannot start a second cluster.
+     */
+    Optional<Topology> findOrCreate() {
+        List<Optional<TopologyResponse>> responses = seeds.stream().map(seed -> request(rpc, seed, 0)).toList().stream()
+                .map(CompletableFuture::join)
+                .toList();
+        Optional<Topology> newest = responses.stream()
+                .flatMap(Optional::stream)
+                .filter(TopologyResponse::hasTopology)
+                .map(TopologyResponse::getTopology)
+                .max(Comparator.comparingLong(Topology::getEpoch));
+        if (newest.isPresent()) {
+            return newest;
+        }
+        List<String> obstacles = new ArrayList<>();
+        for (int index = 0; index < seeds.size(); index++) {
+            Optional<TopologyResponse> response = responses.get(index);
+            if (response.isEmpty()) {
+                obstacles.add(seeds.get(index) + " does not answer");
+            } else if (!response.get().getInitialClusterId().equals(initialClusterId)) {
+                obstacles.add(seeds.get(index) + " is configured with other initial nodes or another shard count");
+            }
+        }
+        if (obstacles.isEmpty()) {
+            LOG.info(
+                    "Creating cluster {} with {} storage nodes and {} shards",
+                    initialClusterId,
+                    seeds.size(),
+                    shardCount);
+            return Optional.of(InitialTopology.create(initialNodes, shardCount));
+        }
+        if (++attemptCount % ATTEMPTS_PER_WARNING == 0) {
+            LOG.warn("Cannot create the cluster yet: {}", String.join("; ", obstacles));
+        }
+        return Optional.empty();
+    }
+
+    /** Asks a random storage node or seed for a topology that is newer than {@code known}. */
+    static Optional<Topology> fetchNewer(RpcClient rpc, List<NodeAddress> seeds, Topology known) {
+        List<NodeAddress> candidates = Stream.concat(
+                        seeds.stream(),
+                        Topologies.listStorageNodes(known).stream().map(Topologies::getAddress))
+                .toList();
+        NodeAddress node = candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+        return request(rpc, node, known.getEpoch())
+                .join()
+                .filter(TopologyResponse::hasTopology)
+                .map(TopologyResponse::getTopology);
+    }
+
+    Optional<Topology> fetchNewer(Topology known) {
+        return fetchNewer(rpc, seeds, known);
+    }
+
+    private static CompletableFuture<Optional<TopologyResponse>> request(
+            RpcClient rpc, NodeAddress node, long knownEpoch) {
+        TopologyRequest request =
+                TopologyRequest.newBuilder().setKnownEpoch(knownEpoch).build();
+        return rpc.call(node, NodeMethods.GET_TOPOLOGY, request, NodeMethods.PROBE_TIMEOUT)
+                .handle((response, _) -> Optional.ofNullable(response));
+    }
+}

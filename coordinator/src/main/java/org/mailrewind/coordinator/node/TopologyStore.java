@@ -1,0 +1,98 @@
+package org.mailrewind.coordinator.node;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.mailrewind.coordinator.proto.Topology;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A storage node's latest topology, in memory and on disk. Thread-safe. */
+final class TopologyStore {
+    private static final Logger LOG = LoggerFactory.getLogger(TopologyStore.class);
+
+    private final Path file;
+    private final Consumer<Topology> listener;
+    private volatile Topology topology = Topology.getDefaultInstance();
+
+    /** {@code listener} receives every newer topology, starting with the stored one. */
+    TopologyStore(Path directory, Consumer<Topology> listener) throws IOException {
+        this.file = Files.createDirectories(directory).resolve("topology.pb");
+        this.listener = listener;
+    }
+
+    /** Returns the topology, whose epoch is zero if there is none yet. */
+    Topology get() {
+        return topology;
+    }
+
+    /** Reads the file. A damaged one counts as missing, because every other node has a copy. */
+    synchronized void load() throws IOException {
+        if (!Files.exists(file)) {
+            return;
+        }
+        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+        if (content.remaining() <= Integer.BYTES || content.getInt() != computeChecksum(content.slice())) {
+            LOG.warn("{} fails its checksum; asking the other nodes for the topology", file);
+            return;
+        }
+        publish(Topology.parseFrom(content));
+    }
+
+    /** Takes {@code candidate} if it is newer. Blocks on disk I/O. */
+    synchronized void adopt(Topology candidate) {
+        if (candidate.getEpoch() <= topology.getEpoch()) {
+            return;
+        }
+        if (topology.getEpoch() > 0 && !candidate.getClusterId().equals(topology.getClusterId())) {
+            LOG.error(
+                    "Ignoring the topology of cluster {}: this node belongs to {}",
+                    candidate.getClusterId(),
+                    topology.getClusterId());
+            return;
+        }
+        try {
+            write(candidate.toByteArray());
+        } catch (IOException e) {
+            // A node with a full disk must still learn that its replicas have moved, so that it can delete them.
+            LOG.warn("Cannot write {}: {}", file, e.toString());
+        }
+        publish(candidate);
+    }
+
+    private void publish(Topology newer) {
+        topology = newer;
+        listener.accept(newer);
+    }
+
+    private void write(byte[] encoded) throws IOException {
+        Path temporary = file.resolveSibling(file.getFileName() + ".new");
+        byte[] content = ByteBuffer.allocate(Integer.BYTES + encoded.length)
+                .putInt(computeChecksum(ByteBuffer.wrap(encoded)))
+                .put(encoded)
+                .array();
+        Files.write(
+                temporary,
+                content,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.SYNC);
+        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel directory = FileChannel.open(file.getParent())) {
+            directory.force(true);
+        }
+    }
+
+    private static int computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,109 @@
+package org.mailrewind.coordinator.placement;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.mailrewind.client.proto.ShardMap;
+import org.mailrewind.coordinator.proto.Node;
+import org.mailrewind.coordinator.proto.NodeRole;
+import org.mailrewind.coordinator.proto.Placement;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.rpc.NodeAddress;
+
+/** Look-ups in a {@link Topology}. A group is a shard number or {@link #COORDINATOR_GROUP}. */
+public final class Topologies {
+    public static final int COORDINATOR_GROUP = -1;
+    public static final int REPLICA_COUNT = 3;
+    /** The epoch of the topology that the initial nodes compute. */
+    public static final long INITIAL_EPOCH = 1;
+
+    private Topologies() {}
+
+    public static int[] listGroups(Topology topology) {
+        return IntStream.range(COORDINATOR_GROUP, topology.getShardsCount()).toArray();
+    }
+
+    public static Placement getPlacement(Topology topology, int group) {
+        return group == COORDINATOR_GROUP ? topology.getCoordinator() : topology.getShards(group);
+    }
+
+    public static void setPlacement(Topology.Builder topology, int group, Placement placement) {
+        if (group == COORDINATOR_GROUP) {
+            topology.setCoordinator(placement);
+        } else {
+            topology.setShards(group, placement);
+        }
+    }
+
+    /** Returns the nodes that run a replica: the required ones, then the departing ones. */
+    public static List<Integer> listHosts(Placement placement) {
+        return Stream.concat(placement.getReplicasList().stream(), placement.getDepartingList().stream())
+                .toList();
+    }
+
+    public static List<Node> listStorageNodes(Topology topology) {
+        return topology.getNodesList().stream()
+                .filter(node -> node.getDescription().getRole() == NodeRole.NODE_ROLE_STORAGE)
+                .toList();
+    }
+
+    public static Optional<Node> findByName(Topology topology, String name) {
+        return topology.getNodesList().stream()
+                .filter(node -> node.getDescription().getName().equals(name))
+                .findFirst();
+    }
+
+    public static Optional<Node> findByAddress(Topology topology, String rpcAddress) {
+        return topology.getNodesList().stream()
+                .filter(node -> node.getDescription().getRpcAddress().equals(rpcAddress))
+                .findFirst();
+    }
+
+    public static NodeAddress getAddress(Node node) {
+        return NodeAddress.parse(node.getDescription().getRpcAddress());
+    }
+
+    /** Returns the addresses of the storage nodes {@code nodeIds}, in the same order. */
+    public static List<NodeAddress> listAddresses(Topology topology, List<Integer> nodeIds) {
+        return nodeIds.stream()
+                .flatMap(id -> topology.getNodesList().stream()
+                        .filter(node -> node.getId() == id)
+                        .limit(1))
+                .map(Topologies::getAddress)
+                .toList();
+    }
+
+    /** Returns the groups of which a node runs a replica, required or departing. */
+    public static List<Integer> listHostedGroups(Topology topology, int nodeId) {
+        return Arrays.stream(listGroups(topology))
+                .filter(group -> {
+                    Placement placement = getPlacement(topology, group);
+                    return placement.getReplicasList().contains(nodeId)
+                            || placement.getDepartingList().contains(nodeId);
+                })
+                .boxed()
+                .toList();
+    }
+
+    public static String describeGroup(int group) {
+        return group == COORDINATOR_GROUP ? "the coordinator" : "shard " + group;
+    }
+
+    public static ShardMap toShardMap(Topology topology) {
+        Map<Integer, String> addresses = topology.getNodesList().stream()
+                .collect(Collectors.toMap(
+                        Node::getId, node -> node.getDescription().getRpcAddress()));
+        ShardMap.Builder map =
+                ShardMap.newBuilder().setEpoch(topology.getEpoch()).setClusterId(topology.getClusterId());
+        for (Placement placement : topology.getShardsList()) {
+            map.addShardsBuilder()
+                    .addAllReplicas(
+                            listHosts(placement).stream().map(addresses::get).toList());
+        }
+        return map.build();
+    }
+}

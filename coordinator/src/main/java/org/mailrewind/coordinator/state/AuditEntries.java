@@ -1,0 +1,107 @@
+package org.mailrewind.coordinator.state;
+
+import java.util.Optional;
+import org.mailrewind.client.proto.PurgeRequest;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.coordinator.proto.AuditEntry;
+import org.mailrewind.coordinator.proto.ChangeUndo;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.OpenUndo;
+import org.mailrewind.coordinator.proto.UndoGoal;
+
+/** Describes operators' commands for the audit log. */
+final class AuditEntries {
+    private static final int MAX_DETAIL_CHARS = 1_000;
+
+    private AuditEntries() {}
+
+    /** Returns nothing for the coordinator's own commands. {@code id} is the command's result. */
+    static Optional<AuditEntry.Builder> describe(Command command, long id) {
+        return switch (command.getKindCase()) {
+            case SET_FILTER -> createEntry("filter set", "version " + id);
+            case CREATE_SNAPSHOT -> createEntry("snapshot create", command.getCreateSnapshot());
+            case PURGE -> createEntry("mailbox purge", describePurge(id, command.getPurge()));
+            case DELETE_MAILBOX ->
+                createEntry(
+                        "mailbox delete",
+                        Names.formatOperation(id) + ": "
+                                + command.getDeleteMailbox().getAddress());
+            case OPEN_UNDO -> describeOpening(id, command.getOpenUndo());
+            case CHANGE_UNDO -> describeChange(id, command.getChangeUndo());
+            case ADD_NODE ->
+                createEntry(
+                        "cluster add-node",
+                        command.getAddNode().getName() + " at "
+                                + command.getAddNode().getRpcAddress());
+            case DRAIN_NODE -> createEntry("cluster drain-node", command.getDrainNode());
+            case REMOVE_NODE -> createEntry("cluster remove-node", command.getRemoveNode());
+            case RECORD_ACTION ->
+                createEntry(
+                        command.getRecordAction().getAction(),
+                        command.getRecordAction().getDetail());
+            case BOOTSTRAP,
+                    FILTER_ACTIVATED,
+                    SNAPSHOT_RECORDED,
+                    OPERATION_FINISHED,
+                    STEP_ENDED,
+                    DESCRIBE_NODE,
+                    UPDATE_PLACEMENT,
+                    KIND_NOT_SET -> Optional.empty();
+        };
+    }
+
+    private static String describePurge(long id, PurgeRequest purge) {
+        return Names.formatOperation(id) + ": " + purge.getFolder() + " of "
+                + (purge.getAddress().isEmpty() ? "every mailbox" : purge.getAddress())
+                + (purge.getReceivedBeforeMs() == Long.MAX_VALUE
+                        ? ""
+                        : " up to " + Names.formatTime(purge.getReceivedBeforeMs()));
+    }
+
+    private static Optional<AuditEntry.Builder> describeOpening(long id, OpenUndo open) {
+        StringBuilder detail =
+                new StringBuilder(Names.formatUndo(id) + " --to " + Names.formatPoint(open.getRewindPoint()));
+        open.getScope()
+                .getAddressesList()
+                .forEach(address -> detail.append(" --mailbox ").append(address));
+        open.getScope()
+                .getDomainsList()
+                .forEach(domain -> detail.append(" --domain ").append(domain));
+        appendRepair(detail, open.getRepair());
+        return createEntry(open.getGoal() == UndoGoal.UNDO_GOAL_MANUAL ? "undo rewind" : "undo run", detail.toString());
+    }
+
+    private static Optional<AuditEntry.Builder> describeChange(long id, ChangeUndo change) {
+        StringBuilder detail = new StringBuilder(Names.formatUndo(id));
+        appendRepair(detail, change.getRepair());
+        change.getSkippedAddressesList()
+                .forEach(address -> detail.append(" --skip ").append(address));
+        return createEntry(Names.formatAction(change.getAction()), detail.toString());
+    }
+
+    private static void appendRepair(StringBuilder detail, Repair repair) {
+        if (repair.hasFilterSource()) {
+            detail.append(" --filter (")
+                    .append(repair.getFilterSourceBytes().size())
+                    .append(" bytes)");
+        }
+        if (repair.hasSince()) {
+            detail.append(" --since ").append(Names.formatPoint(repair.getSince()));
+        }
+        if (repair.hasUntil()) {
+            detail.append(" --until ").append(Names.formatPoint(repair.getUntil()));
+        }
+        repair.getCancelledOperationsList()
+                .forEach(id -> detail.append(" --cancel-operation ").append(Names.formatOperation(id)));
+        repair.getCancelledClientsList()
+                .forEach(client -> detail.append(" --cancel-client ").append(client));
+        repair.getRevertedUndosList()
+                .forEach(id -> detail.append(" --revert-undo ").append(Names.formatUndo(id)));
+    }
+
+    private static Optional<AuditEntry.Builder> createEntry(String action, String detail) {
+        return Optional.of(AuditEntry.newBuilder()
+                .setAction(action)
+                .setDetail(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS))));
+    }
+}

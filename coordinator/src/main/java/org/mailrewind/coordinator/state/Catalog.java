@@ -1,0 +1,116 @@
+package org.mailrewind.coordinator.state;
+
+import java.util.stream.LongStream;
+import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.Filter;
+import org.mailrewind.coordinator.proto.Operation;
+import org.mailrewind.coordinator.proto.OperationResult;
+import org.mailrewind.coordinator.proto.Origin;
+import org.mailrewind.coordinator.proto.Snapshot;
+
+/** Changes the filters, snapshots and operations. Each is recorded first, and completed when every shard has it. */
+final class Catalog {
+    static final int MAX_FILTER_COUNT = 10_000;
+    static final int MAX_FILTER_TOTAL_BYTES = 32 << 20;
+    static final int MAX_SNAPSHOT_COUNT = 100_000;
+    static final int MAX_OPERATION_COUNT = 100_000;
+    /** Bounds the snapshots, and the operations, that wait for a shard. */
+    static final int MAX_PENDING_COUNT = 1_000;
+
+    private final CoordinatorState.Builder state;
+    private final Origin origin;
+    private final long clockSkewMs;
+
+    Catalog(CoordinatorState.Builder state, Origin origin, long clockSkewMs) {
+        this.state = state;
+        this.origin = origin;
+        this.clockSkewMs = clockSkewMs;
+    }
+
+    /** Makes {@code source} the active filter and returns its version. The oldest versions are forgotten. */
+    long addFilter(String source, long undo) {
+        long version = States.getActiveFilter(state).getVersion() + 1;
+        state.addFilters(Filter.newBuilder()
+                .setScript(FilterScript.newBuilder().setVersion(version).setSource(source))
+                .setOrigin(origin)
+                .setUndo(undo));
+        long totalBytes = state.getFiltersList().stream()
+                .mapToLong(Filter::getSerializedSize)
+                .sum();
+        while (totalBytes > MAX_FILTER_TOTAL_BYTES || state.getFiltersCount() > MAX_FILTER_COUNT) {
+            totalBytes -= state.getFilters(0).getSerializedSize();
+            state.removeFilters(0);
+        }
+        return version;
+    }
+
+    void completeFilters(long version) {
+        for (int index = 0; index < state.getFiltersCount(); index++) {
+            Filter filter = state.getFilters(index);
+            if (filter.getCompletedMs() == 0 && filter.getScript().getVersion() <= version) {
+                state.setFilters(index, filter.toBuilder().setCompletedMs(origin.getTimeMs()));
+            }
+        }
+    }
+
+    void addSnapshot(String name) {
+        Names.checkName("snapshot", name);
+        States.findSnapshot(state, name).ifPresent(existing -> {
+            throw Refusals.conflict("snapshot " + name + " was already created at "
+                    + Names.formatTime(existing.getOrigin().getTimeMs()) + "; choose another name");
+        });
+        checkPendingCount("snapshots", state.getSnapshotsList().stream().mapToLong(Snapshot::getCompletedMs));
+        state.addSnapshots(Snapshot.newBuilder().setName(name).setOrigin(origin));
+        if (state.getSnapshotsCount() > MAX_SNAPSHOT_COUNT) {
+            state.removeSnapshots(0);
+        }
+    }
+
+    void completeSnapshot(String name) {
+        for (int index = 0; index < state.getSnapshotsCount(); index++) {
+            Snapshot snapshot = state.getSnapshots(index);
+            if (snapshot.getCompletedMs() == 0 && snapshot.getName().equals(name)) {
+                state.setSnapshots(index, snapshot.toBuilder().setCompletedMs(origin.getTimeMs()));
+            }
+        }
+    }
+
+    long addOperation(Operation.Builder operation) {
+        checkPendingCount("operations", state.getOperationsList().stream().mapToLong(Operation::getCompletedMs));
+        int count = state.getOperationsCount();
+        long id = count == 0 ? 1 : state.getOperations(count - 1).getId() + 1;
+        if (operation.hasPurge()) {
+            operation.getPurgeBuilder().setOperationId(id);
+        } else {
+            operation.getDeleteMailboxBuilder().setOperationId(id);
+        }
+        state.addOperations(operation.setId(id).setOrigin(origin).setRewindTimeMs(origin.getTimeMs() - clockSkewMs));
+        if (state.getOperationsCount() > MAX_OPERATION_COUNT
+                && state.getOperations(0).getCompletedMs() != 0) {
+            state.removeOperations(0);
+        }
+        return id;
+    }
+
+    void completeOperation(OperationResult result) {
+        for (int index = 0; index < state.getOperationsCount(); index++) {
+            Operation operation = state.getOperations(index);
+            if (operation.getCompletedMs() == 0 && operation.getId() == result.getId()) {
+                state.setOperations(
+                        index,
+                        operation.toBuilder()
+                                .setCompletedMs(origin.getTimeMs())
+                                .setMessagesRemoved(result.getMessagesRemoved())
+                                .setError(result.getError()));
+            }
+        }
+    }
+
+    private static void checkPendingCount(String kind, LongStream completionTimes) {
+        if (completionTimes.filter(timeMs -> timeMs == 0).count() >= MAX_PENDING_COUNT) {
+            throw Refusals.conflict(MAX_PENDING_COUNT + " " + kind
+                    + " are unfinished; run `cluster status` to find the shards that they wait for");
+        }
+    }
+}

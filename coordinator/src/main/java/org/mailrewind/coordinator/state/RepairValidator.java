@@ -1,0 +1,107 @@
+package org.mailrewind.coordinator.state;
+
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
+import org.mailrewind.coordinator.proto.Filter;
+import org.mailrewind.coordinator.proto.Operation;
+import org.mailrewind.coordinator.proto.Snapshot;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoState;
+
+/** Refuses a rewind point or a repair that names something unknown, or that reaches back before the rewind point. */
+final class RepairValidator {
+
+    /** The coordinator's times between which the shards reached a point. */
+    private record Interval(long firstMs, long lastMs) {}
+
+    private final CoordinatorStateOrBuilder state;
+    private final Point rewindPoint;
+    private final long clockSkewMs;
+
+    RepairValidator(CoordinatorStateOrBuilder state, Point rewindPoint, long clockSkewMs) {
+        this.state = state;
+        this.rewindPoint = rewindPoint;
+        this.clockSkewMs = clockSkewMs;
+    }
+
+    void validate(Repair repair) {
+        Interval rewind = locate("--to", rewindPoint);
+        Interval since = repair.hasSince() ? locate("--since", repair.getSince()) : rewind;
+        if (since.lastMs() < rewind.firstMs()) {
+            throw createTooEarly("--since " + Names.formatPoint(repair.getSince()), repair.getSince());
+        }
+        if (repair.hasUntil() && locate("--until", repair.getUntil()).lastMs() < since.firstMs()) {
+            throw Refusals.invalid(
+                    "--until " + Names.formatPoint(repair.getUntil()) + " precedes the start of the range, "
+                            + Names.formatPoint(repair.hasSince() ? repair.getSince() : rewindPoint));
+        }
+        repair.getCancelledOperationsList().forEach(id -> checkOperation(id, rewind));
+        repair.getRevertedUndosList().forEach(id -> checkRevertedUndo(id, rewind));
+    }
+
+    private void checkOperation(long id, Interval rewind) {
+        String name = "operation " + Names.formatOperation(id);
+        Operation operation = States.findOperation(state, id)
+                .orElseThrow(() -> Refusals.invalid("there is no " + name + "; `operation list` shows the operations"));
+        if (operation.getCompletedMs() == 0) {
+            throw Refusals.conflict(name + " is still running; wait until `operation list` shows it as finished");
+        }
+        if (rewind.lastMs() > operation.getOrigin().getTimeMs()) {
+            throw createTooEarly(
+                    name,
+                    Point.newBuilder().setTimeMs(operation.getRewindTimeMs()).build());
+        }
+    }
+
+    private void checkRevertedUndo(long id, Interval rewind) {
+        String name = "undo " + Names.formatUndo(id);
+        Undo undo = States.findUndo(state, id)
+                .orElseThrow(() -> Refusals.invalid("there is no " + name + "; `undo list` shows the undos"));
+        if (undo.getState() != UndoState.UNDO_STATE_COMMITTED) {
+            throw Refusals.invalid(
+                    name + " is " + Names.formatState(undo.getState()) + ", and only a committed undo can be reverted");
+        }
+        // Every shard activates an undo's filter before its first cutover.
+        boolean atActivation =
+                rewindPoint.hasFilterVersion() && rewindPoint.getFilterVersion() == undo.getActivatedFilterVersion();
+        if (!atActivation && rewind.lastMs() > undo.getCommitStartedMs()) {
+            throw createTooEarly("the commit of " + name, undo.getRewindPoint());
+        }
+    }
+
+    private RefusedException createTooEarly(String subject, Point workingPoint) {
+        return Refusals.invalid(subject + " precedes the rewind point " + Names.formatPoint(rewindPoint)
+                + "; start the undo with --to " + Names.formatPoint(workingPoint) + " or an earlier point");
+    }
+
+    private Interval locate(String option, Point point) {
+        String subject = option + " " + Names.formatPoint(point);
+        return switch (point.getKindCase()) {
+            case TIME_MS -> {
+                if (point.getTimeMs() > state.getTimeMs() + clockSkewMs) {
+                    throw Refusals.invalid(subject + " is in the future; the cluster's time is "
+                            + Names.formatTime(state.getTimeMs()));
+                }
+                yield new Interval(point.getTimeMs(), point.getTimeMs());
+            }
+            case SNAPSHOT -> {
+                Snapshot snapshot = States.findSnapshot(state, point.getSnapshot())
+                        .orElseThrow(() -> Refusals.invalid(subject + " names no snapshot; see `snapshot list`"));
+                if (snapshot.getCompletedMs() == 0) {
+                    throw Refusals.conflict(subject + " is not recorded on every shard yet; see `cluster status`");
+                }
+                yield new Interval(snapshot.getOrigin().getTimeMs(), snapshot.getCompletedMs());
+            }
+            case FILTER_VERSION -> {
+                Filter filter = States.findFilter(state, point.getFilterVersion())
+                        .orElseThrow(
+                                () -> Refusals.invalid(subject + " names no filter activation; see `filter list`"));
+                long lastMs = filter.getCompletedMs() == 0 ? Long.MAX_VALUE : filter.getCompletedMs();
+                yield new Interval(filter.getOrigin().getTimeMs(), lastMs);
+            }
+            case KIND_NOT_SET -> throw Refusals.invalid(option + " needs a point");
+        };
+    }
+}

@@ -1,0 +1,50 @@
+package org.mailrewind.coordinator.state;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
+import org.mailrewind.coordinator.proto.Filter;
+import org.mailrewind.coordinator.proto.Operation;
+import org.mailrewind.coordinator.proto.Snapshot;
+import org.mailrewind.coordinator.proto.Undo;
+
+/** Look-ups in a {@link CoordinatorState}. */
+public final class States {
+    private States() {}
+
+    public static FilterScript getActiveFilter(CoordinatorStateOrBuilder state) {
+        int count = state.getFiltersCount();
+        return count == 0
+                ? FilterScript.getDefaultInstance()
+                : state.getFilters(count - 1).getScript();
+    }
+
+    public static Optional<Undo> findLatestUndo(CoordinatorStateOrBuilder state) {
+        int count = state.getUndosCount();
+        return count == 0 ? Optional.empty() : Optional.of(state.getUndos(count - 1));
+    }
+
+    public static Optional<Filter> findFilter(CoordinatorStateOrBuilder state, long version) {
+        return findFirst(state.getFiltersList(), filter -> filter.getScript().getVersion() == version);
+    }
+
+    public static Optional<Snapshot> findSnapshot(CoordinatorStateOrBuilder state, String name) {
+        return findFirst(
+                state.getSnapshotsList(), snapshot -> snapshot.getName().equals(name));
+    }
+
+    public static Optional<Operation> findOperation(CoordinatorStateOrBuilder state, long id) {
+        return findFirst(state.getOperationsList(), operation -> operation.getId() == id);
+    }
+
+    public static Optional<Undo> findUndo(CoordinatorStateOrBuilder state, long id) {
+        return findFirst(state.getUndosList(), undo -> undo.getId() == id);
+    }
+
+    static <T> Optional<T> findFirst(List<T> items, Predicate<T> predicate) {
+        return items.stream().filter(predicate).findFirst();
+    }
+}

@@ -1,0 +1,229 @@
+package org.mailrewind.coordinator.state;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoScope;
+import org.mailrewind.coordinator.proto.ChangeUndo;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.OpenUndo;
+import org.mailrewind.coordinator.proto.Origin;
+import org.mailrewind.coordinator.proto.StepResult;
+import org.mailrewind.coordinator.proto.StepSummary;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoAction;
+import org.mailrewind.coordinator.proto.UndoGoal;
+import org.mailrewind.coordinator.proto.UndoState;
+
+/** Changes the latest undo. {@link UndoTransitions} decides the states; this class carries out their effects. */
+final class UndoCommands {
+    static final int MAX_UNDO_COUNT = 1_000;
+    static final int MAX_SKIPPED_ADDRESS_COUNT = 1_000;
+
+    private final CoordinatorState.Builder state;
+    private final Catalog catalog;
+    private final Origin origin;
+    private final long clockSkewMs;
+
+    UndoCommands(CoordinatorState.Builder state, Catalog catalog, Origin origin, long clockSkewMs) {
+        this.state = state;
+        this.catalog = catalog;
+        this.origin = origin;
+        this.clockSkewMs = clockSkewMs;
+    }
+
+    long open(OpenUndo request) {
+        Undo previous = States.findLatestUndo(state).orElse(Undo.getDefaultInstance());
+        if (previous.getId() != 0 && UndoTransitions.isOpen(previous.getState())) {
+            throw Refusals.conflict("undo " + Names.formatUndo(previous.getId()) + " is "
+                    + Names.formatState(previous.getState()) + ", and one undo runs at a time; "
+                    + UndoTransitions.describeNextStep(previous));
+        }
+        new RepairValidator(state, request.getRewindPoint(), clockSkewMs).validate(request.getRepair());
+        if (previous.getStepPending()) {
+            // The new undo's directives replace an unfinished abort or verification on every shard.
+            store(previous.toBuilder().setStepPending(false).clearVerification());
+        }
+        Undo.Builder undo = Undo.newBuilder()
+                .setId(previous.getId() + 1)
+                .setOrigin(origin)
+                .setGoal(request.getGoal())
+                .setSequence(previous.getSequence())
+                .setRewindPoint(request.getRewindPoint())
+                .setScope(request.getScope())
+                .setRepair(request.getRepair())
+                .setClockSkewMs(clockSkewMs);
+        startStep(undo);
+        state.addUndos(undo);
+        if (state.getUndosCount() > MAX_UNDO_COUNT) {
+            state.removeUndos(0);
+        }
+        return undo.getId();
+    }
+
+    long change(ChangeUndo request) {
+        Undo latest = States.findLatestUndo(state)
+                .orElseThrow(() -> Refusals.conflict("there is no undo; start one with `undo rewind` or `undo run`"));
+        if (request.getUndo() != 0 && request.getUndo() != latest.getId()) {
+            throw Refusals.conflict("only the latest undo, " + Names.formatUndo(latest.getId())
+                    + ", can be changed, not " + Names.formatUndo(request.getUndo()));
+        }
+        Undo.Builder undo = latest.toBuilder();
+        addSkippedAddresses(undo, request.getSkippedAddressesList());
+        act(undo, request.getAction(), request.getRepair());
+        advanceToGoal(undo);
+        store(undo);
+        return undo.getId();
+    }
+
+    /** A filter that an operator sets after the repair ends the range of the repair's filter, and stays active. */
+    void supersedeRepairFilter(long version) {
+        States.findLatestUndo(state)
+                .filter(undo -> UndoTransitions.isOpen(undo.getState())
+                        && undo.getRepair().hasFilterSource())
+                .filter(undo -> undo.getRepair().getSupersedingFilterVersion() == 0)
+                .map(Undo::toBuilder)
+                .ifPresent(undo -> {
+                    undo.getRepairBuilder().setSupersedingFilterVersion(version);
+                    renewDirective(undo);
+                    store(undo);
+                });
+    }
+
+    void endStep(StepResult result) {
+        Optional<Undo> current = States.findLatestUndo(state)
+                .filter(undo -> undo.getStepPending() && undo.getSequence() == result.getSequence());
+        if (current.isEmpty()) {
+            return;
+        }
+        Undo.Builder undo = current.get().toBuilder().setStepPending(false);
+        switch (UndoDirectives.getStep(undo)) {
+            case UNDO_STEP_REWIND, UNDO_STEP_REPLAY, UNDO_STEP_COMMIT -> undo.setSummary(result.getSummary());
+            case UNDO_STEP_VERIFY -> undo.setVerification(result.getSummary());
+            case UNDO_STEP_ABORT, UNRECOGNIZED -> {}
+        }
+        if (!result.getRefusal().isEmpty()) {
+            failStep(undo, result.getRefusal(), true);
+        } else if (result.getSummary().getBlockedShardsCount() > 0) {
+            failStep(undo, describeFailures(undo, result.getSummary()), undo.getGoal() != UndoGoal.UNDO_GOAL_MANUAL);
+        } else {
+            if (undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
+                undo.setFinishedMs(origin.getTimeMs()).setPaused(false);
+            }
+            undo.setState(UndoTransitions.afterStep(undo.getState()));
+            advanceToGoal(undo);
+        }
+        store(undo);
+    }
+
+    private void act(Undo.Builder undo, UndoAction action, Repair repair) {
+        UndoState before = undo.getState();
+        UndoState after = UndoTransitions.afterAction(undo.build(), action);
+        undo.setState(after);
+        switch (action) {
+            case UNDO_ACTION_REPAIR -> {
+                new RepairValidator(state, undo.getRewindPoint(), undo.getClockSkewMs()).validate(repair);
+                // Nobody has seen the revised repair's report, so the undo no longer continues by itself.
+                startStep(undo.setRepair(repair)
+                        .setGoal(UndoGoal.UNDO_GOAL_MANUAL)
+                        .clearSummary());
+            }
+            case UNDO_ACTION_REPLAY -> startStep(undo.setPaused(false).clearSummary());
+            case UNDO_ACTION_COMMIT -> {
+                if (before == UndoState.UNDO_STATE_REPLAYED) {
+                    startCommit(undo);
+                } else if (before == UndoState.UNDO_STATE_COMMITTING) {
+                    renewDirective(undo.setPaused(false));
+                }
+            }
+            case UNDO_ACTION_ABORT -> {
+                if (before != after) {
+                    startStep(undo.setPaused(false).setFinishedMs(origin.getTimeMs()));
+                }
+            }
+            case UNDO_ACTION_PAUSE, UNDO_ACTION_RESUME -> {
+                undo.setPaused(action == UndoAction.UNDO_ACTION_PAUSE);
+                if (undo.getStepPending()) {
+                    renewDirective(undo);
+                }
+            }
+            case UNDO_ACTION_VERIFY -> startStep(undo.setVerification(StepSummary.getDefaultInstance()));
+            case UNRECOGNIZED -> throw new IllegalStateException("UndoTransitions accepted an unknown action");
+        }
+    }
+
+    private void startCommit(Undo.Builder undo) {
+        Repair repair = undo.getRepair();
+        boolean coversCluster = undo.getScope().equals(UndoScope.getDefaultInstance());
+        if (repair.hasFilterSource()
+                && coversCluster
+                && !repair.hasUntil()
+                && repair.getSupersedingFilterVersion() == 0) {
+            undo.setActivatedFilterVersion(catalog.addFilter(repair.getFilterSource(), undo.getId()));
+        }
+        startStep(undo.setPaused(false).setCommitStartedMs(origin.getTimeMs()));
+    }
+
+    private void advanceToGoal(Undo.Builder undo) {
+        if (undo.getPaused() || undo.getStepPending() || undo.getGoal() == UndoGoal.UNDO_GOAL_MANUAL) {
+            return;
+        }
+        if (undo.getState() == UndoState.UNDO_STATE_REWOUND) {
+            act(undo, UndoAction.UNDO_ACTION_REPLAY, undo.getRepair());
+        } else if (undo.getState() == UndoState.UNDO_STATE_REPLAYED && undo.getGoal() == UndoGoal.UNDO_GOAL_COMMIT) {
+            act(undo, UndoAction.UNDO_ACTION_COMMIT, undo.getRepair());
+        }
+    }
+
+    /** Aborts the undo if {@code abort} is set and it still can be aborted; otherwise it waits for the operator. */
+    private void failStep(Undo.Builder undo, String error, boolean abort) {
+        if (abort && UndoTransitions.isRevisable(undo.getState())) {
+            act(undo, UndoAction.UNDO_ACTION_ABORT, undo.getRepair());
+        }
+        undo.setError(error);
+    }
+
+    private static String describeFailures(Undo.Builder undo, StepSummary summary) {
+        String example = summary.getErrorsList().stream()
+                .findFirst()
+                .map(error -> " (" + error.getAddress() + ": " + error.getMessage() + ")")
+                .orElse("");
+        String nextStep = switch (UndoDirectives.getStep(undo)) {
+            case UNDO_STEP_COMMIT -> "`undo commit` retries them, and `--skip ADDRESS` finishes without a mailbox";
+            case UNDO_STEP_VERIFY -> "`undo verify` retries them";
+            case UNDO_STEP_REWIND, UNDO_STEP_REPLAY, UNDO_STEP_ABORT, UNRECOGNIZED ->
+                "nothing has changed; in an open undo, `undo replay --skip ADDRESS` continues without a mailbox";
+        };
+        return "mailboxes failed in " + summary.getBlockedShardsCount() + " shards" + example + "; " + nextStep;
+    }
+
+    private static void addSkippedAddresses(Undo.Builder undo, List<String> addresses) {
+        if (!UndoTransitions.isOpen(undo.getState())) {
+            return;
+        }
+        Set<String> skipped = new LinkedHashSet<>(undo.getSkippedAddressesList());
+        skipped.addAll(addresses);
+        if (skipped.size() > MAX_SKIPPED_ADDRESS_COUNT) {
+            throw Refusals.invalid(
+                    "an undo can skip " + MAX_SKIPPED_ADDRESS_COUNT + " mailboxes, not " + skipped.size());
+        }
+        undo.clearSkippedAddresses().addAllSkippedAddresses(skipped);
+    }
+
+    private void startStep(Undo.Builder undo) {
+        renewDirective(undo.setStepStartedMs(origin.getTimeMs()));
+    }
+
+    private void renewDirective(Undo.Builder undo) {
+        // Using the time keeps sequences increasing even if a forced recovery has dropped the end of this log.
+        undo.setSequence(Math.max(undo.getSequence() + 1, origin.getTimeMs()))
+                .setStepPending(true)
+                .clearError();
+    }
+
+    private void store(Undo.Builder latest) {
+        state.setUndos(state.getUndosCount() - 1, latest);
+    }
+}

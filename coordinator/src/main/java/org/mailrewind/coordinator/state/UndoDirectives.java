@@ -1,0 +1,59 @@
+package org.mailrewind.coordinator.state;
+
+import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoOrBuilder;
+import org.mailrewind.coordinator.proto.UndoState;
+
+/** Derives what the shards must do from an {@link Undo}. */
+public final class UndoDirectives {
+    private UndoDirectives() {}
+
+    public static UndoStep getStep(UndoOrBuilder undo) {
+        return switch (undo.getState()) {
+            case UNDO_STATE_REWOUND -> UndoStep.UNDO_STEP_REWIND;
+            case UNDO_STATE_REPLAYING, UNDO_STATE_REPLAYED -> UndoStep.UNDO_STEP_REPLAY;
+            case UNDO_STATE_COMMITTING -> UndoStep.UNDO_STEP_COMMIT;
+            case UNDO_STATE_COMMITTED -> undo.hasVerification() ? UndoStep.UNDO_STEP_VERIFY : UndoStep.UNDO_STEP_COMMIT;
+            case UNDO_STATE_ABORTED -> UndoStep.UNDO_STEP_ABORT;
+            case UNRECOGNIZED -> throw new IllegalStateException("undo " + undo.getId() + " has an unknown state");
+        };
+    }
+
+    /** Returns whether workers are busy with the undo. The shards' clean-up after an abort does not count. */
+    public static boolean isRunning(Undo undo) {
+        return undo.getStepPending() && !undo.getPaused() && undo.getState() != UndoState.UNDO_STATE_ABORTED;
+    }
+
+    /** Returns the present directive. Time points are widened, so that no shard's clock leaves a verb out. */
+    public static UndoDirective create(Undo undo, FilterScript activeFilter) {
+        Repair.Builder repair = undo.getRepair().toBuilder();
+        if (repair.hasSince()) {
+            repair.setSince(shift(repair.getSince(), -undo.getClockSkewMs()));
+        }
+        if (repair.hasUntil()) {
+            repair.setUntil(shift(repair.getUntil(), undo.getClockSkewMs()));
+        }
+        return UndoDirective.newBuilder()
+                .setUndo(undo.getId())
+                .setSequence(undo.getSequence())
+                .setStep(getStep(undo))
+                .setRewindPoint(shift(undo.getRewindPoint(), -undo.getClockSkewMs()))
+                .setScope(undo.getScope())
+                .setRepair(repair)
+                .setPaused(undo.getPaused())
+                .setActiveFilter(activeFilter)
+                .addAllSkippedAddresses(undo.getSkippedAddressesList())
+                .build();
+    }
+
+    private static Point shift(Point point, long deltaMs) {
+        return point.hasTimeMs()
+                ? Point.newBuilder().setTimeMs(point.getTimeMs() + deltaMs).build()
+                : point;
+    }
+}
