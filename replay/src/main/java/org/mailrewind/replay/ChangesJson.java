@@ -1,10 +1,16 @@
 package org.mailrewind.replay;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Function;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
@@ -19,8 +25,11 @@ public final class ChangesJson {
     /** Longer subjects are truncated, so that senders cannot inflate a notice. */
     public static final int MAX_SUBJECT_LENGTH_CODE_POINTS = 1000;
 
-    private static final JsonFactory FACTORY =
-            JsonFactory.builder().disable(StreamWriteFeature.AUTO_CLOSE_TARGET).build();
+    /** Writes array elements as root values, because PagedNotice splits the arrays over pages. */
+    private static final JsonFactory FACTORY = new JsonFactoryBuilder()
+            .rootValueSeparator(",")
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .build();
 
     private ChangesJson() {}
 
@@ -31,24 +40,50 @@ public final class ChangesJson {
      */
     public static void write(long undo, MailboxDiff diff, Function<EmailId, String> subjects, OutputStream output)
             throws IOException {
+        output.write(formatStart(undo));
         try (JsonGenerator json = FACTORY.createGenerator(output)) {
-            json.writeStartObject();
-            json.writeStringField("undo_id", Diffs.formatUndoId(undo));
-            json.writeArrayFieldStart("changes");
             for (ChangeRecord change : diff.getChangesList()) {
                 writeChange(json, change, subjects);
             }
-            json.writeEndArray();
-            json.writeArrayFieldStart("folders");
-            for (FolderRecord folder : diff.getFoldersList()) {
+        }
+        output.write(formatEnd(diff.getFoldersList()));
+    }
+
+    /** Returns the bytes before the first change record. */
+    static byte[] formatStart(long undo) {
+        return ("{\"undo_id\":\"" + Diffs.formatUndoId(undo) + "\",\"changes\":[").getBytes(US_ASCII);
+    }
+
+    static byte[] formatChange(ChangeRecord change, Function<EmailId, String> subjects) {
+        return generateFragment(json -> writeChange(json, change, subjects));
+    }
+
+    /** Returns the bytes after the last change record. */
+    static byte[] formatEnd(List<FolderRecord> folders) {
+        return generateFragment(json -> {
+            json.writeRaw("],\"folders\":[");
+            for (FolderRecord folder : folders) {
                 json.writeStartObject();
                 json.writeStringField("name", folder.getName());
                 json.writeStringField("change", Diffs.getName(folder.getKind()));
                 json.writeEndObject();
             }
-            json.writeEndArray();
-            json.writeEndObject();
+            json.writeRaw("]}");
+        });
+    }
+
+    private interface FragmentWriter {
+        void write(JsonGenerator json) throws IOException;
+    }
+
+    private static byte[] generateFragment(FragmentWriter writer) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream(256);
+        try (JsonGenerator json = FACTORY.createGenerator(output)) {
+            writer.write(json);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+        return output.toByteArray();
     }
 
     private static void writeChange(JsonGenerator json, ChangeRecord change, Function<EmailId, String> subjects)

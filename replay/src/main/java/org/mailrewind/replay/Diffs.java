@@ -31,7 +31,7 @@ public final class Diffs {
 
     /**
      * Returns a follow-up notice's record for a message that a forwarded verb skipped: from the state that the client
-     * requested to the state that the message has after the verb.
+     * requested to the state that the message has after the verb. A notice takes one record per message.
      */
     public static ChangeRecord describeSkipped(Verb verb, Message message) {
         ChangeRecord.Builder change = ChangeRecord.newBuilder()

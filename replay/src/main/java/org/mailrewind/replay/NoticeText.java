@@ -10,7 +10,6 @@ import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.FolderRecord;
-import org.mailrewind.model.proto.MailboxDiff;
 
 /**
  * Writes the readable part of a notice, for a user who knows nothing of undo.
@@ -41,11 +40,11 @@ final class NoticeText {
 
     private NoticeText() {}
 
-    static String format(MailboxDiff diff, Function<EmailId, String> subjects, boolean isFollowUp) {
+    static String format(NoticeSummary summary, Function<EmailId, String> subjects, boolean isFollowUp) {
         NoticeText writer = new NoticeText();
         writer.text.append(isFollowUp ? FOLLOW_UP_INTRODUCTION : INTRODUCTION).append(CRLF);
-        writer.appendTotals(diff);
-        writer.appendRecords(diff, subjects);
+        writer.appendTotals(summary);
+        writer.appendRecords(summary, subjects);
         return writer.text.toString();
     }
 
@@ -56,16 +55,12 @@ final class NoticeText {
         return value.substring(0, value.offsetByCodePoints(0, maxCodePoints - 3)) + "...";
     }
 
-    private void appendTotals(MailboxDiff diff) {
-        int[] counts = new int[ChangeKind.values().length];
-        for (ChangeRecord change : diff.getChangesList()) {
-            counts[change.getKind().getNumber()]++;
-        }
-        appendTotal("Messages restored: ", counts[ChangeKind.CHANGE_KIND_RESTORED_VALUE]);
-        appendTotal("Messages moved: ", counts[ChangeKind.CHANGE_KIND_MOVED_VALUE]);
-        appendTotal("Messages removed: ", counts[ChangeKind.CHANGE_KIND_REMOVED_VALUE]);
-        appendTotal("Messages with changed flags: ", counts[ChangeKind.CHANGE_KIND_FLAGS_VALUE]);
-        appendTotal("Folder changes: ", diff.getFoldersCount());
+    private void appendTotals(NoticeSummary summary) {
+        appendTotal("Messages restored: ", summary.getCount(ChangeKind.CHANGE_KIND_RESTORED));
+        appendTotal("Messages moved: ", summary.getCount(ChangeKind.CHANGE_KIND_MOVED));
+        appendTotal("Messages removed: ", summary.getCount(ChangeKind.CHANGE_KIND_REMOVED));
+        appendTotal("Messages with changed flags: ", summary.getCount(ChangeKind.CHANGE_KIND_FLAGS));
+        appendTotal("Folder changes: ", summary.getFolders().size());
     }
 
     private void appendTotal(String label, int count) {
@@ -74,32 +69,22 @@ final class NoticeText {
         }
     }
 
-    private void appendRecords(MailboxDiff diff, Function<EmailId, String> subjects) {
-        List<ChangeRecord> compensations = selectChanges(diff, true, MAX_LISTED_RECORDS);
-        List<ChangeRecord> others = selectChanges(diff, false, MAX_LISTED_RECORDS - compensations.size());
+    private void appendRecords(NoticeSummary summary, Function<EmailId, String> subjects) {
+        List<ChangeRecord> compensations = summary.listFirstChanges(true, MAX_LISTED_RECORDS);
+        List<ChangeRecord> others = summary.listFirstChanges(false, MAX_LISTED_RECORDS - compensations.size());
         int changeCount = compensations.size() + others.size();
-        int folderCount = Math.min(diff.getFoldersCount(), MAX_LISTED_RECORDS - changeCount);
+        int folderCount = Math.min(summary.getFolders().size(), MAX_LISTED_RECORDS - changeCount);
 
         appendChanges("Messages that you or your mail program had already seen:", compensations, subjects);
         appendChanges("Messages that you had not seen yet:", others, subjects);
         if (folderCount > 0) {
             text.append(CRLF).append("Folders:").append(CRLF);
-            diff.getFoldersList().subList(0, folderCount).forEach(this::appendFolder);
+            summary.getFolders().subList(0, folderCount).forEach(this::appendFolder);
         }
         text.append(CRLF);
-        int unlistedCount = diff.getChangesCount() + diff.getFoldersCount() - changeCount - folderCount;
+        int unlistedCount = summary.getRecordCount() - changeCount - folderCount;
         appendTotal("Further changes, not listed here: ", unlistedCount);
         text.append("The attached file changes.json lists every change.").append(CRLF);
-    }
-
-    private static List<ChangeRecord> selectChanges(MailboxDiff diff, boolean isCompensation, int maxCount) {
-        List<ChangeRecord> selected = new ArrayList<>();
-        for (int index = 0; index < diff.getChangesCount() && selected.size() < maxCount; index++) {
-            if (diff.getChanges(index).getCompensation() == isCompensation) {
-                selected.add(diff.getChanges(index));
-            }
-        }
-        return selected;
     }
 
     private void appendChanges(String heading, List<ChangeRecord> changes, Function<EmailId, String> subjects) {

@@ -1,0 +1,154 @@
+package org.mailrewind.replay;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.mailrewind.model.InMemoryMailbox;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.RuleListener;
+import org.mailrewind.model.UndoRules;
+import org.mailrewind.model.VerbApplier;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeReason;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.proto.Verdict;
+
+/**
+ * The oracle for streaming replay: applies a mailbox's whole history to an empty mailbox. It shares the applier with
+ * the product, but uses no images, rewind point or live state.
+ */
+final class FullReplay implements RuleListener {
+    final InMemoryMailbox state = new InMemoryMailbox();
+    final Set<MessageId> seenIds = new HashSet<>();
+    final Set<Long> repeatedEmails = new HashSet<>();
+
+    final List<HistoryRecord> appliedRecords = new ArrayList<>();
+
+    private final Repair open;
+    private final Map<MessageId, ChangeReason> ruleReasons = new HashMap<>();
+    private final Set<MessageId> idsOfCancelledVerbs = new HashSet<>();
+    private boolean countsReasons;
+
+    FullReplay(TestMailbox mailbox, Repair open) {
+        this.open = open;
+        // The end of each repair that is in force, latest first.
+        Map<Repair, Long> repairEnds = new LinkedHashMap<>(Map.of(open, Long.MAX_VALUE));
+        for (HistoryRecord record : mailbox.history.reversed()) {
+            long undo = record.getVerb().getCutover().getUndo();
+            if (undo != 0
+                    && repairEnds.keySet().stream()
+                            .noneMatch(later -> later.revertedUndos().contains(undo))) {
+                repairEnds.put(mailbox.committedRepairs.get((int) undo - 1), record.getPosition());
+            }
+        }
+        long revertedStart = findRevertedStart(mailbox, open);
+        VerbApplier applier = new VerbApplier(new UndoRules(), state, this);
+        for (HistoryRecord record : mailbox.history) {
+            long position = record.getPosition();
+            Verb verb = record.getVerb();
+            List<Repair> repairs = repairEnds.keySet().stream()
+                    .filter(repair -> position > repair.rewindPosition() && position < repairEnds.get(repair))
+                    .toList();
+            boolean isCancelledNow = repairs.contains(open) && isCancelled(open, record);
+            countsReasons |= isCancelledNow
+                    || position > revertedStart
+                    || (repairs.contains(open)
+                            && open.filterRange() != null
+                            && position > open.filterRange().after());
+            if (Verbs.isClientVerb(verb)) {
+                seenIds.addAll(listNamedAndCreated(record));
+            }
+            if (isCancelledNow) {
+                idsOfCancelledVerbs.addAll(listNamedAndCreated(record));
+            }
+            if (repairs.stream().anyMatch(repair -> isCancelled(repair, record))) {
+                continue;
+            }
+            appliedRecords.add(record);
+            if (verb.hasDeliver()) {
+                repeatedEmails.add(verb.getDeliver().getRepeatOf());
+                Verdict verdict = repairs.stream()
+                        .filter(repair -> repair.filterRange() != null
+                                && repair.filterRange().contains(position))
+                        .findFirst()
+                        .map(repair ->
+                                mailbox.filters.get(repair.undo()).apply(Verbs.getEmailId(position, verb.getDeliver())))
+                        .orElse(verb.getDeliver().getVerdict());
+                applier.deliver(position, verb.getDeliver(), verdict);
+            } else if (verb.hasDeleteFolder()
+                    && state.hasFolder(verb.getDeleteFolder().getName())) {
+                var formerIds = state.listMessageIds(verb.getDeleteFolder().getName());
+                applier.apply(position, verb);
+                if (!verb.getDeleteFolder().getPartial()) {
+                    formerIds.stream()
+                            .filter(id -> state.getMessage(id) != null)
+                            .forEach(id -> setReason(id, ChangeReason.CHANGE_REASON_FOLDER_DELETED));
+                }
+            } else {
+                applier.apply(position, verb);
+            }
+        }
+    }
+
+    ChangeReason getReason(MessageId id, ChangeKind kind) {
+        if (ruleReasons.containsKey(id) && kind != ChangeKind.CHANGE_KIND_REMOVED) {
+            return ruleReasons.get(id);
+        }
+        return open.filterRange() == null || idsOfCancelledVerbs.contains(id)
+                ? ChangeReason.CHANGE_REASON_VERB_CANCELLED
+                : ChangeReason.CHANGE_REASON_FILTER;
+    }
+
+    @Override
+    public void onReinstated(MessageId id) {
+        setReason(id, ChangeReason.CHANGE_REASON_KEPT_SEEN);
+    }
+
+    @Override
+    public void onProtected(MessageId id) {
+        setReason(id, ChangeReason.CHANGE_REASON_DELETE_OVERRIDDEN);
+    }
+
+    @Override
+    public void onRemovalRefused(MessageId id) {
+        setReason(id, ChangeReason.CHANGE_REASON_DELETE_OVERRIDDEN);
+    }
+
+    private void setReason(MessageId id, ChangeReason reason) {
+        if (countsReasons) {
+            ruleReasons.put(id, reason);
+        }
+    }
+
+    private static long findRevertedStart(TestMailbox mailbox, Repair repair) {
+        return repair.revertedUndos().stream()
+                .map(undo -> mailbox.committedRepairs.get(undo.intValue() - 1))
+                .mapToLong(reverted -> Math.min(reverted.rewindPosition(), findRevertedStart(mailbox, reverted)))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private static boolean isCancelled(Repair repair, HistoryRecord record) {
+        return Verbs.isCancellable(record.getVerb())
+                && (repair.cancelledOperations().contains(record.getOperationId())
+                        || (repair.cancelledClients().contains(record.getClientAddress())
+                                && repair.clientRange().contains(record.getPosition())));
+    }
+
+    private static List<MessageId> listNamedAndCreated(HistoryRecord record) {
+        Verb verb = record.getVerb();
+        List<MessageId> ids = new ArrayList<>();
+        verb.getMessagesList().forEach(named -> ids.add(new MessageId(named.getMessageId())));
+        int createdCount = verb.hasAppend() ? 1 : verb.hasCopy() ? verb.getMessagesCount() : 0;
+        for (int ordinal = 0; ordinal < createdCount; ordinal++) {
+            ids.add(MessageId.of(record.getPosition(), ordinal));
+        }
+        return ids;
+    }
+}

@@ -1,0 +1,292 @@
+package org.mailrewind.replay;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.UndoRules;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.replay.MailboxContents.Placement;
+
+/** Plays one seeded history with several undos, and checks every invariant of docs/undo-rules.md at each undo. */
+final class RandomHistory {
+    private final SplittableRandom random;
+    private final TestMailbox mailbox = new TestMailbox();
+    private final RandomTraffic traffic;
+    private final Map<Long, MailboxContents> snapshots = new HashMap<>();
+
+    RandomHistory(long seed, UndoRules replayRules) {
+        random = new SplittableRandom(seed);
+        traffic = new RandomTraffic(mailbox, random);
+        mailbox.replayRules = replayRules;
+    }
+
+    void checkUndoCycles() {
+        for (int remainingUndos = random.nextInt(1, 6); remainingUndos > 0; remainingUndos--) {
+            traffic.logVerbs(random.nextInt(20));
+            snapshots.put(mailbox.position, MailboxContents.of(mailbox.state));
+            checkEmptyRepairChangesNothing();
+            Repair repair = traffic.createRepair();
+            if (random.nextInt(12) == 0) {
+                // The mailbox is outside this undo's scope.
+                mailbox.finishUndo(repair);
+                continue;
+            }
+            checkIncrementalEqualsOnePass(repair);
+            checkRewindPointIsIrrelevant(repair);
+            checkCutover(repair);
+            checkRepeatChangesNothing(repair);
+        }
+        checkEmptyRepairChangesNothing();
+        snapshots.forEach((position, expected) -> assertEquals(
+                expected,
+                MailboxContents.of(MailboxTimelines.rewind(mailbox, mailbox.listHistory(position))),
+                "snapshot " + position));
+    }
+
+    /** Invariant 3. Messages are compared without their ids, because ordinals follow the live verdict. */
+    void checkDeliveriesMatchCorrectFilter() {
+        traffic.logVerbs(random.nextInt(8));
+        if (mailbox.isDeleted()) {
+            return;
+        }
+        long rewindPosition = mailbox.position;
+        for (int remaining = random.nextInt(12); remaining > 0; remaining--) {
+            traffic.logDelivery();
+        }
+        Repair repair = mailbox.createFilterRepair(rewindPosition);
+        Function<EmailId, Verdict> filter = traffic.createFilter();
+        mailbox.filters.put(repair.undo(), filter);
+
+        TestMailbox expected = new TestMailbox();
+        for (HistoryRecord record : mailbox.history) {
+            expected.position = record.getPosition() - 1;
+            Verb verb = record.getVerb();
+            if (verb.hasDeliver()) {
+                Verdict verdict = record.getPosition() > rewindPosition
+                        ? filter.apply(Verbs.getEmailId(record.getPosition(), verb.getDeliver()))
+                        : verb.getDeliver().getVerdict();
+                expected.deliver(verdict, verb.getDeliver().getRepeatOf());
+            } else {
+                expected.log(verb.toBuilder());
+            }
+        }
+        mailbox.runUndo(repair);
+        assertEquals(listPlacements(expected), listPlacements(mailbox), "invariant 3: messages");
+        assertEquals(expected.getFolderNames(), mailbox.getFolderNames(), "invariant 3: folders");
+    }
+
+    private static List<String> listPlacements(TestMailbox mailbox) {
+        return mailbox.state.listMessages().stream()
+                .filter(message -> !Flags.hasKeyword(message.flags(), Flags.UNDO_NOTICE_KEYWORD))
+                .map(message -> Placement.of(message.emailId(), message.folder(), message.flags())
+                        .toString())
+                .sorted()
+                .toList();
+    }
+
+    private void checkEmptyRepairChangesNothing() {
+        Repair empty = Repair.createEmpty(mailbox.getNextUndo(), random.nextLong(mailbox.position + 1));
+        assertEquals(createEmptyDiff(), mailbox.computeDiff(empty), "invariant 1");
+    }
+
+    private void checkRepeatChangesNothing(Repair repair) {
+        mailbox.filters.put(mailbox.getNextUndo(), mailbox.filters.get(repair.undo()));
+        assertEquals(
+                createEmptyDiff(),
+                mailbox.computeDiff(copyRepair(repair, mailbox.getNextUndo(), repair.rewindPosition())),
+                "invariant 2");
+    }
+
+    private void checkRewindPointIsIrrelevant(Repair repair) {
+        Repair earlier = copyRepair(repair, repair.undo(), random.nextLong(repair.rewindPosition() + 1));
+        assertEquals(mailbox.computeDiff(repair), mailbox.computeDiff(earlier), "invariant 7");
+    }
+
+    private void checkIncrementalEqualsOnePass(Repair repair) {
+        MailboxReplay replay = mailbox.replay(repair);
+        Map<Long, ChangeRecord> changes = new TreeMap<>();
+        replay.computeDiff(mailbox).getChangesList().forEach(change -> changes.put(change.getMessageId(), change));
+        for (int remainingRounds = random.nextInt(4); remainingRounds > 0; remainingRounds--) {
+            traffic.logVerbs(random.nextInt(4));
+            mailbox.catchUp(replay);
+            DiffUpdate update = replay.computeUpdate(mailbox);
+            update.withdrawnMessageIds().forEach(id -> Objects.requireNonNull(changes.remove(id)));
+            update.diff().getChangesList().forEach(change -> changes.put(change.getMessageId(), change));
+            MailboxDiff merged = update.diff().toBuilder()
+                    .clearChanges()
+                    .addAllChanges(changes.values())
+                    .build();
+            assertEquals(mailbox.computeDiff(repair), merged, "incremental diff");
+        }
+    }
+
+    private void checkCutover(Repair repair) {
+        MailboxContents before = MailboxContents.of(mailbox.state);
+        FullReplay expected = new FullReplay(mailbox, repair);
+        MailboxDiff diff = mailbox.runUndo(repair);
+        traffic.onCutover(diff);
+
+        MailboxContents after = MailboxContents.of(mailbox.state);
+        MessageId noticeId = MessageId.of(mailbox.position, 0);
+        if (!mailbox.isDeleted()) {
+            boolean hasNotice = after.messages().remove(noticeId) != null;
+            assertEquals(!before.equals(after), hasNotice, "a notice exactly if something changed");
+            assertEquals(expected.state.getDiscardedEmails(), mailbox.state.getDiscardedEmails(), "discarded emails");
+            checkShownMessagesSurvive(expected.appliedRecords);
+            checkMessageCounts();
+        }
+        checkDiffListsEveryDifference(before, after, diff);
+        assertEquals(MailboxContents.of(expected.state), after, "contents of a full replay");
+        for (ChangeRecord change : diff.getChangesList()) {
+            MessageId id = new MessageId(change.getMessageId());
+            assertEquals(expected.getReason(id, change.getKind()), change.getReason(), "reason of " + id);
+            // A repeat can reuse the id of a message that both timelines had lost. That message starts unseen again.
+            boolean mayBeRecreated =
+                    expected.seenIds.contains(id) && expected.repeatedEmails.contains(id.getPosition());
+            if (!mayBeRecreated) {
+                assertEquals(expected.seenIds.contains(id), change.getCompensation(), "compensation of " + id);
+            }
+        }
+    }
+
+    /** Invariant 4. */
+    private void checkShownMessagesSurvive(List<HistoryRecord> uncancelledRecords) {
+        Map<Long, Long> emailIdByShownId = new HashMap<>();
+        for (HistoryRecord record : uncancelledRecords) {
+            Verb verb = record.getVerb();
+            if (verb.hasFetch()) {
+                verb.getMessagesList().forEach(named -> emailIdByShownId.put(named.getMessageId(), named.getEmailId()));
+            } else if (verb.hasExpunge() || verb.hasDeleteFolder() || verb.hasPurge()) {
+                verb.getMessagesList().forEach(named -> emailIdByShownId.remove(named.getMessageId()));
+            } else if (verb.hasFollowUp()) {
+                emailIdByShownId.remove(verb.getFollowUp().getReplacedMessageId());
+            }
+        }
+        emailIdByShownId.forEach((id, emailId) -> {
+            Message message = mailbox.state.getMessage(new MessageId(id));
+            assertTrue(message != null && message.emailId().value() == emailId, "invariant 4: " + new MessageId(id));
+        });
+    }
+
+    /** Invariant 5. */
+    private void checkMessageCounts() {
+        Map<EmailId, Integer> largestVerdicts = new HashMap<>();
+        Map<EmailId, Integer> uncopiedCounts = new HashMap<>();
+        mailbox.state.listMessages().forEach(message -> uncopiedCounts.merge(message.emailId(), 1, Integer::sum));
+        for (HistoryRecord record : mailbox.history) {
+            Verb verb = record.getVerb();
+            if (verb.hasDeliver()) {
+                EmailId emailId = Verbs.getEmailId(record.getPosition(), verb.getDeliver());
+                largestVerdicts.merge(emailId, verb.getDeliver().getVerdict().getTargetsCount(), Math::max);
+                for (Repair repair : mailbox.committedRepairs) {
+                    if (repair.filtersDelivery(record.getPosition())) {
+                        largestVerdicts.merge(
+                                emailId,
+                                mailbox.filters
+                                        .get(repair.undo())
+                                        .apply(emailId)
+                                        .getTargetsCount(),
+                                Math::max);
+                    }
+                }
+            } else if (verb.hasCopy()) {
+                verb.getMessagesList()
+                        .forEach(named -> uncopiedCounts.merge(new EmailId(named.getEmailId()), -1, Integer::sum));
+            }
+        }
+        uncopiedCounts.forEach((emailId, count) ->
+                assertTrue(count <= largestVerdicts.getOrDefault(emailId, 1), "invariant 5: " + emailId));
+    }
+
+    /** Invariant 6, and its converse. */
+    private static void checkDiffListsEveryDifference(MailboxContents before, MailboxContents after, MailboxDiff diff) {
+        Set<MessageId> ids = new TreeSet<>(before.messages().keySet());
+        ids.addAll(after.messages().keySet());
+        List<String> expectedChanges = new ArrayList<>();
+        for (MessageId id : ids) {
+            Placement from = before.messages().get(id);
+            Placement to = after.messages().get(id);
+            if (!Objects.equals(from, to)) {
+                String kind = from == null
+                        ? "restored"
+                        : to == null ? "removed" : from.folder().equals(to.folder()) ? "flags" : "moved";
+                expectedChanges.add(id + " " + kind + " " + from + " " + to);
+            }
+        }
+        assertEquals(
+                expectedChanges,
+                diff.getChangesList().stream()
+                        .map(RandomHistory::describeChange)
+                        .toList(),
+                "invariant 6: messages");
+
+        Set<String> expectedFolders = new HashSet<>();
+        addMissing(after.folders(), before.folders(), " created", expectedFolders);
+        addMissing(before.folders(), after.folders(), " removed", expectedFolders);
+        addMissing(after.subscriptions(), before.subscriptions(), " subscribed", expectedFolders);
+        addMissing(before.subscriptions(), after.subscriptions(), " unsubscribed", expectedFolders);
+        List<String> folders = diff.getFoldersList().stream()
+                .map(folder -> folder.getName() + " " + Diffs.getName(folder.getKind()))
+                .sorted()
+                .toList();
+        assertEquals(expectedFolders.stream().sorted().toList(), folders, "invariant 6: folders");
+    }
+
+    private static String describeChange(ChangeRecord change) {
+        EmailId emailId = new EmailId(change.getEmailId());
+        Placement from = change.getKind() == ChangeKind.CHANGE_KIND_RESTORED
+                ? null
+                : Placement.of(
+                        emailId,
+                        change.getBefore().getFolder(),
+                        change.getBefore().getFlags());
+        Placement to = change.hasAfter()
+                ? Placement.of(
+                        emailId,
+                        change.getAfter().getFolder(),
+                        change.getAfter().getFlags())
+                : null;
+        return new MessageId(change.getMessageId()) + " " + Diffs.getName(change.getKind()) + " " + from + " " + to;
+    }
+
+    private static void addMissing(Set<String> names, Set<String> excludedNames, String suffix, Set<String> output) {
+        names.stream().filter(name -> !excludedNames.contains(name)).forEach(name -> output.add(name + suffix));
+    }
+
+    private MailboxDiff createEmptyDiff() {
+        return MailboxDiff.newBuilder().setDeleted(mailbox.isDeleted()).build();
+    }
+
+    private static Repair copyRepair(Repair repair, long undo, long rewindPosition) {
+        return new Repair(
+                undo,
+                rewindPosition,
+                Repair.OPEN,
+                repair.filterRange(),
+                repair.cancelledOperations(),
+                repair.cancelledClients(),
+                repair.clientRange(),
+                repair.revertedUndos());
+    }
+}

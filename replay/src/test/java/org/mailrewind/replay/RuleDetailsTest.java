@@ -1,0 +1,209 @@
+package org.mailrewind.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.mailrewind.replay.TestVerbs.addFlags;
+import static org.mailrewind.replay.TestVerbs.append;
+import static org.mailrewind.replay.TestVerbs.createFolder;
+import static org.mailrewind.replay.TestVerbs.deleteMailbox;
+import static org.mailrewind.replay.TestVerbs.expunge;
+import static org.mailrewind.replay.TestVerbs.fetchBody;
+import static org.mailrewind.replay.TestVerbs.fetchMetadata;
+import static org.mailrewind.replay.TestVerbs.moveTo;
+import static org.mailrewind.replay.TestVerbs.parseVerdict;
+import static org.mailrewind.replay.TestVerbs.renameFolder;
+import static org.mailrewind.replay.TestVerbs.setFlags;
+import static org.mailrewind.replay.TestVerbs.subscribe;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.FlagOperation;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.Verb;
+
+/** The clauses of the rules that no worked example covers. */
+class RuleDetailsTest extends ReplayScenario {
+    @Test
+    void givesEachFolderOneMessageWithItsLastTargetsFlags() {
+        mailbox.deliver();
+        repairFilter("Missing \\Seen", "New", "inbox \\Flagged $UndoNotice", "New :create \\Draft");
+        assertMessages("INBOX \\Flagged", "New \\Draft");
+    }
+
+    @Test
+    void countsReadingOnlyForASingleMessageWithItsBodyShown() {
+        MessageId withoutBody = mailbox.deliver("Junk");
+        MessageId first = mailbox.deliver("Junk");
+        MessageId second = mailbox.deliver("Junk");
+        MessageId inLastPage = mailbox.deliver("Junk");
+        mailbox.log(fetchBody(), first, second, inLastPage);
+        mailbox.log(addFlags("\\Seen"), withoutBody);
+        mailbox.log(addFlags("\\Seen"), first, second);
+        Verb.Builder lastPage = addFlags("\\Seen");
+        lastPage.getSetFlagsBuilder().setSplit(true);
+        mailbox.log(lastPage, inLastPage);
+        List.of(withoutBody, first, second, inLastPage).forEach(this::deleteMessage);
+        repairFilter("INBOX");
+        assertMessages("INBOX \\Seen", "INBOX \\Seen", "INBOX \\Seen", "INBOX \\Seen");
+    }
+
+    @Test
+    void keepsDeletionsMadeInInbox() {
+        deleteMessage(mailbox.deliver("INBOX"));
+        assertRecords(repairFilter("Work"));
+    }
+
+    @Test
+    void treatsReplacingFlagsAsAddingThem() {
+        mailbox.log(setFlags(FlagOperation.FLAG_OPERATION_REPLACE, "\\Deleted", "$Later"), mailbox.deliver("Junk"));
+        assertRecords(repairFilter("INBOX $New"), "moved delete-overridden (c)");
+        assertMessages("INBOX $Later");
+    }
+
+    @Test
+    void treatsAnAppendOfTheSameEmailAsACopy() {
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.log(append("INBOX", "\\Seen"), id);
+        deleteMessage(id);
+        assertRecords(repairFilter("INBOX"));
+        assertMessages("INBOX \\Seen");
+    }
+
+    @Test
+    void ignoresARepeatOfMailThatAnUndoRestored() {
+        long first = mailbox.deliver(parseVerdict(), 0);
+        repairFilter("INBOX");
+        deleteMessage(MessageId.of(first, 0));
+        mailbox.deliver(parseVerdict("INBOX"), first);
+        assertMessages();
+        assertThat(mailbox.history.getLast().getVerb().getDeliver().getDuplicate())
+                .isTrue();
+    }
+
+    @Test
+    void filtersARepeatOfDiscardedMailUnderTheFirstId() {
+        long first = mailbox.deliver(parseVerdict(), 0);
+        mailbox.deliver(parseVerdict("Work"), first);
+        assertThat(mailbox.state.getMessage(MessageId.of(first, 0)).folder()).isEqualTo("Work");
+        assertRecords(repairFilter("INBOX"), "moved filter");
+        assertMessages("INBOX");
+    }
+
+    @Test
+    void keepsTheSkipOfAForwardedDeletionWhenTheUndoIsReverted() {
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.log(fetchMetadata(), id);
+        repairFilter("INBOX");
+        Verb recorded = mailbox.logForwarded(addFlags("\\Deleted"), id, "Junk").getVerb();
+        assertThat(recorded.getMessages(0).getSkipped()).isTrue();
+        assertMessages("INBOX");
+        mailbox.runUndo(mailbox.createRevertRepair(1));
+        assertMessages("Junk");
+    }
+
+    @Test
+    void appliesAForwardedDeletionAfterAForwardedReading() {
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.log(fetchBody(), id);
+        repairFilter("INBOX");
+        mailbox.logForwarded(addFlags("\\Seen"), id, "Junk");
+        mailbox.logForwarded(moveTo("Trash"), id, "Junk");
+        assertMessages("Trash \\Seen");
+    }
+
+    @Test
+    void protectsAgainstAForwardedDeletionThatWasNotSkippedLive() {
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.log(fetchMetadata(), id);
+        repairFilter("Trash");
+        mailbox.logForwarded(addFlags("\\Deleted"), id, "Junk");
+        mailbox.logForwarded(expunge(), id, "Junk");
+        assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
+    }
+
+    @Test
+    void revertsARevert() {
+        mailbox.deliver("Junk");
+        repairFilter("INBOX");
+        assertRecords(mailbox.runUndo(mailbox.createRevertRepair(1)), "moved verb-cancelled");
+        assertMessages("Junk");
+        mailbox.runUndo(mailbox.createRevertRepair(2));
+        assertMessages("INBOX");
+    }
+
+    @Test
+    void refusesToRevertAnUnknownUndo() {
+        mailbox.runUndo(Repair.createEmpty(1, start));
+        Repair revert = mailbox.createRevertRepair(1);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new ReplayPlan(List.of(), revert))
+                .withMessageContaining("undo 1");
+    }
+
+    @Test
+    void restoresADeletedMailbox() {
+        mailbox.deliver("Work");
+        mailbox.log(subscribe("Work", true));
+        HistoryRecord deletion = mailbox.log(deleteMailbox());
+        MailboxDiff diff = mailbox.runUndo(mailbox.createCancelRepair(deletion.getPosition() - 1, deletion));
+        assertRecords(
+                diff,
+                "restored verb-cancelled",
+                "Archive created",
+                "Drafts created",
+                "INBOX created",
+                "Junk created",
+                "Sent created",
+                "Trash created",
+                "Work created",
+                "Work subscribed");
+        assertThat(mailbox.isDeleted()).isFalse();
+        assertMessages("Work");
+    }
+
+    @Test
+    void costsNothingPerMessageThatTheRepairDoesNotChange() {
+        for (int index = 0; index < 1000; index++) {
+            openMessage(mailbox.deliver("Work"));
+        }
+        mailbox.log(renameFolder("Work", "Old"));
+        mailbox.log(createFolder("Work"));
+        mailbox.deliver("Junk");
+        MailboxReplay replay = mailbox.replay(mailbox.createFilterRepair(start, "Work"));
+        assertRecords(replay.computeDiff(mailbox), "moved filter");
+        assertThat(replay.getTrackedMessageCount()).isEqualTo(1);
+        assertThat(mailbox.visitedMessageCount).isZero();
+    }
+
+    @Test
+    void updatesOnlyTheRecordsThatNewVerbsChanged() {
+        mailbox.deliver("Junk");
+        MessageId flagged = mailbox.deliver("Junk");
+        MessageId rescued = mailbox.deliver("Junk");
+        MailboxReplay replay = mailbox.replay(mailbox.createFilterRepair(start, "INBOX"));
+        assertThat(replay.computeDiff(mailbox).getChangesCount()).isEqualTo(3);
+        mailbox.log(addFlags("\\Flagged"), flagged);
+        mailbox.log(moveTo("INBOX"), rescued);
+        mailbox.catchUp(replay);
+        DiffUpdate update = replay.computeUpdate(mailbox);
+        assertRecords(update.diff(), "moved filter (c)");
+        assertThat(update.withdrawnMessageIds()).containsExactly(rescued.value());
+    }
+
+    @Test
+    void showsTheThreeTimelines() {
+        MessageId id = mailbox.deliver("INBOX");
+        HistoryRecord move = mailbox.log(moveTo("Work"), id);
+        mailbox.log(addFlags("\\Seen"), id);
+        ReplayPlan plan = mailbox.createPlan(mailbox.createCancelRepair(move.getPosition() - 1, move));
+        long afterPosition = plan.getStartPosition();
+        MailboxTimelines timelines = MailboxTimelines.compute(
+                plan, mailbox, mailbox, mailbox.listLayoutIndex(afterPosition), mailbox.listHistory(afterPosition));
+        assertThat(List.of(timelines.snapshot(), timelines.live(), timelines.repaired()))
+                .map(timeline -> MailboxContents.of(timeline).messages().get(id))
+                .map(placement -> placement.folder() + placement.flags())
+                .containsExactly("INBOX[]", "Work[\\seen]", "INBOX[\\seen]");
+    }
+}

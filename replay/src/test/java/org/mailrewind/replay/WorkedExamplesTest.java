@@ -1,0 +1,167 @@
+package org.mailrewind.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.replay.TestVerbs.addFlags;
+import static org.mailrewind.replay.TestVerbs.copyTo;
+import static org.mailrewind.replay.TestVerbs.deleteFolder;
+import static org.mailrewind.replay.TestVerbs.expunge;
+import static org.mailrewind.replay.TestVerbs.fetchBody;
+import static org.mailrewind.replay.TestVerbs.fetchMetadata;
+import static org.mailrewind.replay.TestVerbs.moveTo;
+import static org.mailrewind.replay.TestVerbs.purge;
+import static org.mailrewind.replay.TestVerbs.renameFolder;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.HistoryRecord;
+
+/** The examples of docs/undo-rules.md, by number. */
+class WorkedExamplesTest extends ReplayScenario {
+    @Test
+    void example01RestoresDiscardedMail() {
+        mailbox.deliver();
+        assertRecords(repairFilter("INBOX"), "restored filter");
+        assertMessages("INBOX");
+    }
+
+    @Test
+    void example02OverridesEmptyingJunk() {
+        deleteMessage(mailbox.deliver("Junk"));
+        assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
+        assertMessages("INBOX");
+    }
+
+    @Test
+    void example03KeepsDeletionAfterReading() {
+        MessageId id = mailbox.deliver("Junk");
+        openMessage(id);
+        deleteMessage(id);
+        assertRecords(repairFilter("INBOX"));
+        assertMessages();
+    }
+
+    @Test
+    void example04DoesNotCountSeenWithDeletedAsReading() {
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.log(fetchBody(), id);
+        mailbox.log(addFlags("\\Seen", "\\Deleted"), id);
+        mailbox.log(expunge(), id);
+        assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
+        assertMessages("INBOX \\Seen");
+    }
+
+    @Test
+    void example05DoesNotDuplicateRescuedMail() {
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.log(copyTo("INBOX"), id);
+        deleteMessage(id);
+        assertRecords(repairFilter("INBOX"));
+        assertMessages("INBOX");
+    }
+
+    @Test
+    void example06OverridesDeletionThroughTrash() {
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.log(copyTo("Trash"), id);
+        deleteMessage(id);
+        assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
+        assertMessages("INBOX", "Trash");
+    }
+
+    @Test
+    void example07OverridesMoveToJunkAndPurge() {
+        MessageId id = mailbox.deliver("Work");
+        mailbox.log(moveTo("Junk"), id);
+        mailbox.log(purge(), id);
+        assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
+        assertMessages("INBOX");
+    }
+
+    @Test
+    void example08KeepsShownMailInJunk() {
+        mailbox.log(fetchMetadata(), mailbox.deliver("INBOX"));
+        assertRecords(repairFilter(), "moved kept-seen (c)");
+        assertMessages("Junk");
+    }
+
+    @Test
+    void example09KeepsFlaggedMailOutOfJunk() {
+        mailbox.log(addFlags("\\Flagged"), mailbox.deliver("INBOX"));
+        assertRecords(repairFilter("Junk"));
+        assertMessages("INBOX \\Flagged");
+    }
+
+    @Test
+    void example10ExpungesOnlyWhatIsDeletedOnTheNewTimeline() {
+        MessageId id = mailbox.deliver("INBOX \\Deleted");
+        MessageId copyId = MessageId.of(mailbox.log(copyTo("Work"), id).getPosition(), 0);
+        mailbox.log(expunge(), id);
+        mailbox.log(expunge(), copyId);
+        assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)", "restored delete-overridden (c)");
+        assertMessages("INBOX", "Work");
+    }
+
+    @Test
+    void example11MovesMailOfDeletedFolderToInbox() {
+        mailbox.deliver("Junk");
+        mailbox.log(deleteFolder("Work", false));
+        assertRecords(repairFilter("Work"), "moved folder-deleted");
+        assertMessages("INBOX");
+    }
+
+    @Test
+    void example12KeepsEachShownMessageOfAnEmail() {
+        mailbox.log(fetchMetadata(), mailbox.deliver("Work", "Junk"));
+        assertRecords(repairFilter("Junk"), "moved kept-seen (c)");
+        assertMessages("Junk", "Junk");
+    }
+
+    @Test
+    void example13KeepsTheDestinationOfARename() {
+        mailbox.deliver("Held :create");
+        mailbox.log(renameFolder("Held", "Old"));
+        assertRecords(repairFilter("INBOX"), "moved filter");
+        assertMessages("INBOX");
+        assertThat(mailbox.getFolderNames()).contains("Old").doesNotContain("Held");
+    }
+
+    @Test
+    void example14CancelsARename() {
+        MessageId id = mailbox.deliver("Work");
+        HistoryRecord rename = mailbox.log(renameFolder("Work", "Old"));
+        mailbox.log(addFlags("\\Flagged"), id);
+        assertRecords(
+                mailbox.runUndo(mailbox.createCancelRepair(start, rename)),
+                "moved verb-cancelled (c)",
+                "Work created",
+                "Old removed");
+        assertMessages("Work \\Flagged");
+    }
+
+    @Test
+    void example15KeepsMailThatWasShownAfterAnEarlierUndo() {
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.log(fetchMetadata(), id);
+        deleteMessage(id);
+        repairFilter("INBOX");
+        mailbox.log(fetchMetadata(), id);
+        assertRecords(repairFilter("Junk"), "moved kept-seen (c)");
+        assertMessages("Junk");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void example16ForgetsReadingAtACutover(boolean rewindsBeforeFirstUndo) {
+        MessageId id = mailbox.deliver("Junk");
+        openMessage(id);
+        repairFilter("INBOX");
+        long rewindPosition = rewindsBeforeFirstUndo ? start : mailbox.position;
+        HistoryRecord move = mailbox.log(moveTo("Trash"), id);
+        deleteMessage(id);
+        assertRecords(
+                mailbox.runUndo(mailbox.createCancelRepair(rewindPosition, move)), "restored delete-overridden (c)");
+        assertMessages("INBOX \\Seen");
+    }
+}
