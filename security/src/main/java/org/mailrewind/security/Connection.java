@@ -13,7 +13,7 @@ public final class Connection {
     private final InetAddress clientAddress;
     private boolean encrypted;
 
-    Connection(Channel channel, ListenerOptions options, InetAddress clientAddress, boolean encrypted) {
+    public Connection(Channel channel, ListenerOptions options, InetAddress clientAddress, boolean encrypted) {
         this.channel = channel;
         this.options = options;
         this.clientAddress = clientAddress;
