@@ -16,11 +16,20 @@ public final class Bytes {
 
     private Bytes() {}
 
+    /** Returns the eight bytes at {@code index}, with the first in the lowest bits. */
+    public static long readWord(byte[] bytes, int index) {
+        return (long) ARRAY_WORD.get(bytes, index);
+    }
+
+    static void writeWord(byte[] bytes, int index, long word) {
+        ARRAY_WORD.set(bytes, index, word);
+    }
+
     /** Returns the first index of the ASCII character {@code target}, or {@code to} if it is absent. */
     public static int find(byte[] bytes, int from, int to, char target) {
         int index = from;
         for (; index <= to - Long.BYTES; index += Long.BYTES) {
-            long matches = markMatches((long) ARRAY_WORD.get(bytes, index), target);
+            long matches = markMatches(readWord(bytes, index), target);
             if (matches != 0) {
                 return index + (Long.numberOfTrailingZeros(matches) >>> 3);
             }
@@ -77,9 +86,14 @@ public final class Bytes {
     }
 
     /** Sets the high bit of each byte of {@code word} that equals {@code target} and clears all other bits. */
-    private static long markMatches(long word, char target) {
+    static long markMatches(long word, char target) {
         long difference = word ^ (ONE_PER_BYTE * target);
         return ~(((difference & LOW_SEVEN_BITS) + LOW_SEVEN_BITS) | difference | LOW_SEVEN_BITS);
+    }
+
+    /** Sets the high bit of each byte of {@code word} that is a space or below, and clears all other bits. */
+    static long markBlanks(long word) {
+        return ~(((word & LOW_SEVEN_BITS) + ONE_PER_BYTE * (0x7F - ' ')) | word | LOW_SEVEN_BITS);
     }
 
     /** Folds only A to Z. */

@@ -47,41 +47,46 @@ public final class HtmlText {
 
     private ByteRange extractText() {
         while (index < end) {
-            int markupStart = Bytes.find(input, index, end, '<');
-            while (index < markupStart) {
-                copyText(Bytes.find(input, index, markupStart, '&'));
-                if (index < markupStart) {
-                    decodeReference();
-                }
-            }
-            if (index < end) {
+            byte next = input[index];
+            if (next == '<') {
                 skipMarkup();
+            } else if (next == '&') {
+                decodeReference();
+            } else if (next >= 0 && next <= ' ') {
+                appendSpace();
+                index++;
+            } else {
+                output[length++] = input[index++];
+                copyPlainText();
             }
         }
         return new ByteRange(output, 0, endsWithSpace() ? Math.max(length - 1, 0) : length);
     }
 
-    /** Branch-free, because spaces in prose are too frequent and irregular for the branch predictor. */
-    private void copyText(int textEnd) {
-        int outputIndex = length;
-        int afterSpace = endsWithSpace() ? 1 : 0;
-        for (int inputIndex = index; inputIndex < textEnd; inputIndex++) {
-            int octet = input[inputIndex] & 0xFF;
-            int isSpace = (octet - (' ' + 1)) >>> 31;
-            output[outputIndex] = (byte) (octet + (-isSpace & (' ' - octet)));
-            outputIndex += 1 - (isSpace & afterSpace);
-            afterSpace = isSpace;
+    /** Copies eight bytes at a time, up to markup, a reference, or whitespace other than a single space. */
+    private void copyPlainText() {
+        long stops = 0;
+        while (stops == 0 && index < end - Long.BYTES) {
+            long word = Bytes.readWord(input, index);
+            long blanks = Bytes.markBlanks(word);
+            stops = Bytes.markMatches(word, '<')
+                    | Bytes.markMatches(word, '&')
+                    | (blanks & ~Bytes.markMatches(word, ' '))
+                    | (blanks & Bytes.markBlanks(Bytes.readWord(input, index - 1)));
+            Bytes.writeWord(output, length, word);
+            int plainBytes = Long.numberOfTrailingZeros(stops) >>> 3;
+            index += plainBytes;
+            length += plainBytes;
         }
-        length = outputIndex;
-        index = textEnd;
     }
 
     private void skipMarkup() {
-        boolean isEndTag = hasText(index, "</");
+        byte second = index + 1 < end ? input[index + 1] : 0;
+        boolean isEndTag = second == '/';
         int nameStart = index + (isEndTag ? 2 : 1);
-        if (hasText(index, "<!--")) {
+        if (second == '!' && hasText(index, "<!--")) {
             index = Math.min(findText(index + 2, "-->") + 3, end);
-        } else if (isLetter(nameStart) || hasText(index, "<!") || hasText(index, "<?")) {
+        } else if (isLetter(nameStart) || second == '!' || second == '?') {
             long name = 0;
             for (index = nameStart; isLetter(index); index++) {
                 name = name << Byte.SIZE | Bytes.toLowerCase(input[index]);
@@ -89,7 +94,7 @@ public final class HtmlText {
             skipAttributes();
             if (!isEndTag && (name == SCRIPT || name == STYLE)) {
                 index = findText(index, name == SCRIPT ? "</script" : "</style");
-            } else if (!isInlineTag(name)) {
+            } else if (!endsWithSpace() && !isInlineTag(name)) {
                 appendSpace();
             }
         } else {

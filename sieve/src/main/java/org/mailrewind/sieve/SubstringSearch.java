@@ -1,27 +1,28 @@
 package org.mailrewind.sieve;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import org.mailrewind.mime.ByteRange;
+import org.mailrewind.mime.Bytes;
 
 /**
  * Decides up to 64 {@code :contains} tests in one pass over a value, in time linear in its length.
  *
  * <p>It is an Aho-Corasick automaton with a complete transition table. Each transition waits for the previous one's
- * load, so in the root state the scan skips ahead with a hash table of key prefixes, whose loads are independent.
+ * load, so in the root state the scan skips ahead instead: it samples a few bytes (a gram) at every {@code stride}-th
+ * index, and looks them up in a hash table of the grams at the first {@code stride} offsets of every key.
  */
 final class SubstringSearch {
     static final int MAX_TEST_COUNT = Long.SIZE;
 
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int LETTER_CASE_BITS = 0x20202020;
-    private static final int HASH_MULTIPLIER = 0x9E3779B1;
-    private static final int PREFIX_HASH_BITS = 13;
+    private static final long LETTER_CASE_BITS = 0x2020202020202020L;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final int MAX_STRIDE = 4;
+    private static final int MIN_STRIDED_GRAM_BYTES = 4;
+    private static final int TABLE_ENTRIES_PER_GRAM = 512;
+    private static final int MAX_HASH_BITS = 18;
     private static final int ROOT = 0;
 
     /** Maps an octet to its column of the transition table. Column 0 stands for the octets that no key has. */
@@ -36,24 +37,32 @@ final class SubstringSearch {
     private final long[] matchedTests;
 
     private final long allTests;
-    private final int prefixMask;
-    private final boolean[] prefixHashes = new boolean[1 << PREFIX_HASH_BITS];
+    private final int stride;
+    private final long gramMask;
+    private final boolean[] gramHashes;
 
     /** Test {@code i} holds if the value contains any of {@code keysByTest.get(i)}. */
     SubstringSearch(List<List<ByteRange>> keysByTest, Collation collation) {
         List<ByteRange> keys = keysByTest.stream().flatMap(List::stream).toList();
         allTests = -1L >>> (MAX_TEST_COUNT - keysByTest.size());
-        int prefixLength =
-                Math.clamp(keys.stream().mapToInt(ByteRange::length).min().orElseThrow(), 0, Integer.BYTES);
-        prefixMask = (int) ((1L << (Byte.SIZE * prefixLength)) - 1);
         columnCount = assignColumns(keys, collation);
         int maxStateCount = 1 + keys.stream().mapToInt(ByteRange::length).sum();
         transitions = new int[maxStateCount * columnCount];
         matchedTests = new long[maxStateCount];
         buildTrie(keysByTest);
         addFailureTransitions();
+
+        int minKeyBytes = keys.stream().mapToInt(ByteRange::length).min().orElseThrow();
+        stride = Math.clamp(minKeyBytes - MIN_STRIDED_GRAM_BYTES + 1, 1, MAX_STRIDE);
+        int gramBytes = minKeyBytes - stride + 1;
+        gramMask = gramBytes >= Long.BYTES ? -1L : (1L << (Byte.SIZE * gramBytes)) - 1;
+        long entryCount = Long.highestOneBit((long) keys.size() * stride * TABLE_ENTRIES_PER_GRAM);
+        gramHashes = new boolean[(int) Math.min(entryCount, 1 << MAX_HASH_BITS)];
         for (ByteRange key : keys) {
-            prefixHashes[hashPrefix(Arrays.copyOf(key.toByteArray(), Integer.BYTES), 0)] = true;
+            byte[] padded = Arrays.copyOf(key.toByteArray(), stride + Long.BYTES);
+            for (int offset = 0; offset < stride; offset++) {
+                gramHashes[hashGram(padded, offset)] = true;
+            }
         }
     }
 
@@ -72,7 +81,8 @@ final class SubstringSearch {
         long matched = alreadyMatched;
         int index = value.start();
         while (index < end && matched != allTests) {
-            index = findCandidate(bytes, index, end);
+            int sampleIndex = findSample(bytes, index + stride - 1, end);
+            index = sampleIndex - (stride - 1);
             int state = ROOT;
             do {
                 state = transitions[state + columns[bytes[index++] & 0xFF]];
@@ -80,23 +90,31 @@ final class SubstringSearch {
                     state = ~state;
                     matched |= matchedTests[state / columnCount];
                 }
-            } while (state != ROOT && index < end);
+            } while ((state != ROOT || index <= sampleIndex) && index < end);
         }
         return matched;
     }
 
-    /** Returns the first index in {@code [from, end)} at which a key may start. */
-    private int findCandidate(byte[] bytes, int from, int end) {
+    /** Returns the first sampled index whose gram may belong to a key, or that is too near the end to tell. */
+    private int findSample(byte[] bytes, int from, int end) {
+        int limit = end - (Long.BYTES - 1);
         int index = from;
-        while (index < end - (Integer.BYTES - 1) && !prefixHashes[hashPrefix(bytes, index)]) {
-            index++;
+        if (stride == 1) {
+            // The JIT compiler unrolls a loop and removes its range checks only if the step is a constant.
+            while (index < limit && !gramHashes[hashGram(bytes, index)]) {
+                index++;
+            }
+            return index;
+        }
+        while (index < limit && !gramHashes[hashGram(bytes, index)]) {
+            index += stride;
         }
         return index;
     }
 
-    private int hashPrefix(byte[] bytes, int index) {
-        int prefix = ((int) WORD.get(bytes, index) | LETTER_CASE_BITS) & prefixMask;
-        return (prefix * HASH_MULTIPLIER) >>> (Integer.SIZE - PREFIX_HASH_BITS);
+    private int hashGram(byte[] bytes, int index) {
+        long gram = (Bytes.readWord(bytes, index) | LETTER_CASE_BITS) & gramMask;
+        return (int) ((gram * HASH_MULTIPLIER) >>> (Long.SIZE - MAX_HASH_BITS)) & (gramHashes.length - 1);
     }
 
     private int assignColumns(List<ByteRange> keys, Collation collation) {

@@ -74,7 +74,9 @@ class DovecotAgreementTest {
             }
             Map<String, Set<String>> expected = parseVerdict(runDovecot(script, input));
             assertThat(actual)
-                    .as("seed %d, %s to %s%n%s%n%s", seed, input.sender(), input.recipient(), script, UTF_8.decode(email.duplicate()))
+                    .as(
+                            "seed %d, %s to %s%n%s%n%s",
+                            seed, input.sender(), input.recipient(), script, UTF_8.decode(email.duplicate()))
                     .isEqualTo(expected);
         }
     }
@@ -85,7 +87,10 @@ class DovecotAgreementTest {
         List<String> command = new ArrayList<>(List.of(SIEVE_TEST.toString(), "-C", "-c", "dovecot.conf"));
         command.addAll(List.of("-f", input.sender(), "-a", input.recipient(), "-r", input.recipient()));
         command.addAll(List.of(directory + "/script.sieve", directory + "/email.eml"));
-        Process process = new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+        Process process = new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.waitFor()).as("%s%n%s", output, script).isZero();
         return output;

@@ -33,7 +33,9 @@ final class EmailGenerator {
     }
 
     String repeat(int minCount, int maxCount, String separator, Supplier<String> element) {
-        return Stream.generate(element).limit(random.nextInt(minCount, maxCount + 1)).collect(joining(separator));
+        return Stream.generate(element)
+                .limit(random.nextInt(minCount, maxCount + 1))
+                .collect(joining(separator));
     }
 
     String generateAddress() {
@@ -56,7 +58,9 @@ final class EmailGenerator {
 
     private String generateMailbox() {
         String name = pick(List.of("Ann Lee", "\"Lee, <Ann@example.net>\"", "=?utf-8?q?J=C3=B6rg?=", "(note)", ""));
-        return random.nextBoolean() ? name + " <" + generateAddress() + ">" : generateAddress() + pick(List.of("", " (Ann)"));
+        return random.nextBoolean()
+                ? name + " <" + generateAddress() + ">"
+                : generateAddress() + pick(List.of("", " (Ann)"));
     }
 
     private String generateListElement() {
@@ -69,7 +73,13 @@ final class EmailGenerator {
             byte[] text = generatePhrase(2).getBytes(charset);
             return switch (random.nextInt(4)) {
                 case 0 -> "=?" + charset + "?B?" + Base64.getEncoder().encodeToString(text) + "?=";
-                case 1 -> "=?" + charset + "?q?" + HexFormat.of().withPrefix("=").withUpperCase().formatHex(text).replace("=20", "_") + "?=";
+                case 1 ->
+                    "=?" + charset + "?q?"
+                            + HexFormat.of()
+                                    .withPrefix("=")
+                                    .withUpperCase()
+                                    .formatHex(text)
+                                    .replace("=20", "_") + "?=";
                 default -> new String(generatePhrase(2).getBytes(UTF_8), ISO_8859_1);
             };
         });
@@ -80,7 +90,8 @@ final class EmailGenerator {
             case 0, 1 -> generateLeaf("text/plain", generatePhrase(4) + "\r\n");
             case 2 -> generateLeaf("text/html", "<p class=\"invoice\">" + generatePhrase(4) + "</p>\r\n");
             case 3 -> generateLeaf("application/octet-stream", generatePhrase(4) + "\r\n");
-            case 4 -> "Content-Type: message/rfc822\r\n\r\nSubject: money\r\nMIME-Version: 1.0\r\n" + generatePart(depth + 1);
+            case 4 ->
+                "Content-Type: message/rfc822\r\n\r\nSubject: money\r\nMIME-Version: 1.0\r\n" + generatePart(depth + 1);
             default -> {
                 String boundary = "part" + boundaryCount++ + "_";
                 yield "Content-Type: multipart/mixed;\r\n boundary=\"" + boundary + "\"\r\n\r\ninvoice\r\n"

@@ -23,12 +23,13 @@ class MatcherTest {
     @Test
     void substringSearchAgreesWithStringContains() {
         for (int round = 0; round < 10_000; round++) {
-            int minLength = round % 6;
+            int minLength = round % 14;
             boolean ignoresCase = random.nextBoolean();
             List<String> keys = Stream.generate(() -> generateString("abA@`", minLength, minLength + 2))
                     .limit(random.nextInt(1, 65))
                     .toList();
-            String value = generateString("abAB@`z", 0, 80);
+            String value =
+                    generateString("abAB@`z", 0, 40) + keys.get(round % keys.size()) + generateString("abAB@`z", 0, 12);
             long expected = 0;
             for (int test = 0; test < keys.size(); test++) {
                 boolean contains = ignoresCase

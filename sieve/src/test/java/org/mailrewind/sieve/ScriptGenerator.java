@@ -77,9 +77,14 @@ final class ScriptGenerator {
             case 3, 4 -> "address " + addressPart + generateComparison(addressHeaders, this::generateAddressKey);
             case 5 -> "envelope " + addressPart + generateComparison(addressHeaders, this::generateAddressKey);
             case 6, 7 -> "body " + generateBodyTransform() + generateBodyComparison();
-            case 8 -> "header " + generateNumericMatch(":value") + headers + " " + quote(vocabulary.pick(EmailGenerator.NUMBERS));
-            case 9 -> pick("header " + generateNumericMatch(":count") + headers, "address " + generateNumericMatch(":count") + addressHeaders)
-                    + " " + quote(Integer.toString(random.nextInt(5)));
+            case 8 ->
+                "header " + generateNumericMatch(":value") + headers + " "
+                        + quote(vocabulary.pick(EmailGenerator.NUMBERS));
+            case 9 ->
+                pick(
+                                "header " + generateNumericMatch(":count") + headers,
+                                "address " + generateNumericMatch(":count") + addressHeaders)
+                        + " " + quote(Integer.toString(random.nextInt(5)));
             case 10 -> "exists " + headers;
             case 11 -> "size " + pick(":over ", ":under ") + pick("1K", Integer.toString(random.nextInt(1000)));
             case 12 -> "not " + generateTest(depth + 1);
@@ -88,7 +93,12 @@ final class ScriptGenerator {
     }
 
     private String generateAddressKey() {
-        return pick(vocabulary.generateAddress(), vocabulary.pick(EmailGenerator.LOCAL_PARTS), vocabulary.pick(EmailGenerator.DOMAINS), "news", "bob");
+        return pick(
+                vocabulary.generateAddress(),
+                vocabulary.pick(EmailGenerator.LOCAL_PARTS),
+                vocabulary.pick(EmailGenerator.DOMAINS),
+                "news",
+                "bob");
     }
 
     private String generateNumericMatch(String matchType) {
@@ -96,13 +106,22 @@ final class ScriptGenerator {
     }
 
     private String generateBodyTransform() {
-        return pick("", ":text ", ":raw ", ":content " + generateList(() -> pick("", "text", "text/HTML", "application", "multipart", "message/rfc822")) + " ");
+        return pick(
+                "",
+                ":text ",
+                ":raw ",
+                ":content "
+                        + generateList(
+                                () -> pick("", "text", "text/HTML", "application", "multipart", "message/rfc822"))
+                        + " ");
     }
 
     private String generateBodyComparison() {
         return pick("", ":comparator \"i;octet\" ")
-                + pick(":contains " + generateList(() -> vocabulary.generatePhrase(2)),
-                        ":matches " + generateList(() -> "*" + insertWildcards(vocabulary.generatePhrase(2), "*") + "*"));
+                + pick(
+                        ":contains " + generateList(() -> vocabulary.generatePhrase(2)),
+                        ":matches "
+                                + generateList(() -> "*" + insertWildcards(vocabulary.generatePhrase(2), "*") + "*"));
     }
 
     private String generateComparison(String subject, Supplier<String> key) {
@@ -118,7 +137,9 @@ final class ScriptGenerator {
 
     /** Dovecot 2.3 misjudges some patterns that have both wildcards; {@link MatcherTest} covers those. */
     private String generatePattern(String text) {
-        return random.nextInt(3) == 0 ? insertWildcards(text, "?") : pick("", "*") + insertWildcards(text, "*") + pick("", "*");
+        return random.nextInt(3) == 0
+                ? insertWildcards(text, "?")
+                : pick("", "*") + insertWildcards(text, "*") + pick("", "*");
     }
 
     private String insertWildcards(String text, String wildcard) {
@@ -130,7 +151,9 @@ final class ScriptGenerator {
     }
 
     private String generateList(Supplier<String> element) {
-        return random.nextBoolean() ? quote(element.get()) : "[" + vocabulary.repeat(1, 3, ", ", () -> quote(element.get())) + "]";
+        return random.nextBoolean()
+                ? quote(element.get())
+                : "[" + vocabulary.repeat(1, 3, ", ", () -> quote(element.get())) + "]";
     }
 
     private String pick(String... choices) {

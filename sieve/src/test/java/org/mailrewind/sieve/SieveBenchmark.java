@@ -11,13 +11,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Measures evaluation on one thread. No rule stops the script and no body key occurs, so nothing exits early. */
 public final class SieveBenchmark {
     private static final int ROUND_COUNT = 7;
-    private static final long ROUND_NANOS = 500_000_000;
+    private static final long ROUND_NANOS = 200_000_000;
     private static final int BODY_SIZE_BYTES = 75_000;
 
     /** Letters in roughly their English frequencies, so that key prefixes occur in the text as they do in prose. */
@@ -56,13 +55,21 @@ public final class SieveBenchmark {
 
     private void runWorkloads() throws SieveSyntaxException {
         measure("20 header rules", HEADER_SCRIPT, 10_000, this::generateHeaders);
-        for (int keyCount : List.of(20, 1000)) {
-            String script = IntStream.range(0, keyCount)
-                    .mapToObj(_ -> '"' + generateWord(5, 9) + " " + generateWord(5, 9) + '"')
-                    .collect(joining(",", "require \"body\"; if body :contains [", "] { discard; }"));
-            for (String format : List.of("plain 8bit", "plain base64", "plain quoted-printable", "html quoted-printable")) {
-                measure(keyCount + " body keys, " + format, script, 400, () -> generateEmail(format));
-            }
+        measureBodies("20 phrases", generateKeys(20));
+        measureBodies("20 phrases and \"xxx\"", generateKeys(20) + ",\"xxx\"");
+        measureBodies("1000 phrases", generateKeys(1000));
+    }
+
+    private String generateKeys(int count) {
+        return Stream.generate(() -> '"' + generateWord(4, 9) + " " + generateWord(7, 9) + '"')
+                .limit(count)
+                .collect(joining(","));
+    }
+
+    private void measureBodies(String name, String keys) throws SieveSyntaxException {
+        String script = "require \"body\"; if body :contains [" + keys + "] { discard; }";
+        for (String format : List.of("plain 8bit", "plain base64", "plain quoted-printable", "html quoted-printable")) {
+            measure(name + ", " + format, script, 400, () -> generateEmail(format));
         }
     }
 
@@ -72,13 +79,15 @@ public final class SieveBenchmark {
         List<SieveInput> inputs = Stream.generate(generator)
                 .limit(emailCount)
                 .map(text -> ByteBuffer.wrap(text.getBytes(ISO_8859_1)))
-                .map(email -> new SieveInput("a@example.net", "b@example.com", email.limit(), email, () -> email, _ -> true))
+                .map(email ->
+                        new SieveInput("a@example.net", "b@example.com", email.limit(), email, () -> email, _ -> true))
                 .toList();
-        double meanBytes = inputs.stream().mapToLong(SieveInput::sizeBytes).average().orElseThrow();
+        double meanBytes =
+                inputs.stream().mapToLong(SieveInput::sizeBytes).average().orElseThrow();
         double[] micros = new double[ROUND_COUNT];
         long targetCount = 0;
         // The negative rounds warm up the JIT compiler.
-        for (int round = -3; round < ROUND_COUNT; round++) {
+        for (int round = -6; round < ROUND_COUNT; round++) {
             long startNanos = System.nanoTime();
             long evaluationCount = 0;
             while (System.nanoTime() - startNanos < ROUND_NANOS) {
@@ -93,8 +102,13 @@ public final class SieveBenchmark {
         double median = micros[ROUND_COUNT / 2];
         System.out.printf(
                 Locale.ROOT,
-                "%-38s %6.0f bytes  median %6.2f us (%4.0f MB/s)  worst %6.2f us  (%d targets)%n",
-                name, meanBytes, median, meanBytes / median, micros[ROUND_COUNT - 1], targetCount);
+                "%-45s %6.0f bytes  median %6.2f us (%4.0f MB/s)  worst %6.2f us  (%d targets)%n",
+                name,
+                meanBytes,
+                median,
+                meanBytes / median,
+                micros[ROUND_COUNT - 1],
+                targetCount);
     }
 
     private String generateWord(int minLength, int maxLength) {
@@ -125,7 +139,8 @@ public final class SieveBenchmark {
                 \tby mx.example.com (Postfix) with ESMTPS id 4Zx9Kq2%2$s
                 \tfor <b@example.com>; Thu, 7 Jan 2027 10:00:00 +0000 (UTC)
                 """.formatted(domain, generateWord(6, 6));
-        return (hop.repeat(random.nextInt(2, 6)) + """
+        return (hop.repeat(random.nextInt(2, 6))
+                        + """
                 Authentication-Results: mx.example.com; dkim=pass header.d=%1$s header.s=s1;
                 \tspf=pass smtp.mailfrom=%1$s; dmarc=pass (p=none) header.from=%1$s
                 ARC-Seal: i=1; a=rsa-sha256; cv=none; d=%1$s; s=arc; b=%3$s
@@ -154,9 +169,12 @@ public final class SieveBenchmark {
         StringBuilder text = new StringBuilder();
         while (text.length() < BODY_SIZE_BYTES) {
             String line = generateWords(random.nextInt(6, 14)) + (random.nextInt(4) == 0 ? " café" : "");
-            text.append(subtypeAndEncoding[0].equals("html")
-                    ? "<tr><td class=\"text\" style=\"padding:8px;color:#333\">" + line + "&nbsp;</td></tr>"
-                    : line).append("\r\n");
+            text.append(
+                            subtypeAndEncoding[0].equals("html")
+                                    ? "<tr><td class=\"text\" style=\"padding:8px;color:#333\">" + line
+                                            + "&nbsp;</td></tr>"
+                                    : line)
+                    .append("\r\n");
         }
         return generateHeaders() + "Content-Type: multipart/mixed; boundary=\"=_part\"\r\n\r\n--=_part\r\n"
                 + "Content-Type: text/" + subtypeAndEncoding[0] + "; charset=utf-8\r\n"

@@ -29,7 +29,8 @@ public final class SieveFuzzTarget {
         assertThat(targets).map(SieveTarget::folder).doesNotHaveDuplicates();
         for (SieveTarget target : targets) {
             assertThat(FolderNames.validate(target.folder())).isEqualTo(target.folder());
-            assertThat(Flags.hasKeyword(Flags.parse(target.flags()), Flags.UNDO_NOTICE_KEYWORD)).isFalse();
+            assertThat(Flags.hasKeyword(Flags.parse(target.flags()), Flags.UNDO_NOTICE_KEYWORD))
+                    .isFalse();
         }
     }
 }

@@ -29,7 +29,8 @@ public final class SmtpFuzzTarget {
 
     public static void fuzzerTestOneInput(byte[] input) {
         SmtpDialect dialect = input.length > 0 && input[0] == 'L' ? SmtpDialect.LMTP : SmtpDialect.SMTP;
-        assertThat(runSession(dialect, input, 1 + input.length % 7)).isEqualTo(runSession(dialect, input, input.length));
+        assertThat(runSession(dialect, input, 1 + input.length % 7))
+                .isEqualTo(runSession(dialect, input, input.length));
     }
 
     private static String runSession(SmtpDialect dialect, byte[] input, int segmentBytes) {
@@ -52,8 +53,11 @@ public final class SmtpFuzzTarget {
             }
             reply.release();
         }
-        assertThat(channel.isActive() || lastReply.matches("(?s)(221|421|501).*")).as(lastReply).isTrue();
-        assertThat(replies.indexOf("Accepted as") >= 0).isEqualTo(!shards.listRequests(OperationCase.DELIVER).isEmpty());
+        assertThat(channel.isActive() || lastReply.matches("(?s)(221|421|501).*"))
+                .as(lastReply)
+                .isTrue();
+        assertThat(replies.indexOf("Accepted as") >= 0)
+                .isEqualTo(!shards.listRequests(OperationCase.DELIVER).isEmpty());
         channel.finishAndReleaseAll();
         assertThat(server.spoolHeapBudget().availablePermits()).isEqualTo(MAX_EMAIL_BYTES);
         return replies.toString();
