@@ -101,6 +101,10 @@ final class Divergence implements MailboxState, RuleListener {
     /** Stops tracking the current record's messages on which the timelines agree. */
     void endRecord() {
         for (TrackedMessage message : touchedMessages) {
+            if (message.liveFolder == null && message.resolveRepairedFolder() == null) {
+                // A repeat may create the id again. Whether that message is seen must not depend on what is tracked.
+                message.seen = false;
+            }
             if (message.isRedundant(lastUndo)) {
                 messages.remove(message.id);
             }

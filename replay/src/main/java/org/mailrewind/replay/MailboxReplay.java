@@ -155,13 +155,14 @@ public final class MailboxReplay {
         } else if (isCancelledNow) {
             divergence.getTouchedMessages().forEach(message -> message.hasCancelledVerb = true);
         }
-        if (verb.hasCutover()) {
-            divergence.discards.applyLiveDiff(verb.getCutover().getDiff());
-        }
         if (verb.hasRenameFolder() || verb.hasDeleteFolder() || verb.hasDeleteMailbox() || verb.hasCutover()) {
             dirtyIds = null;
         }
         advanceLiveTimeline(record, images);
+        if (verb.hasCutover()) {
+            divergence.discards.applyLiveDiff(verb.getCutover().getDiff());
+            divergence.getTrackedMessages().forEach(TrackedMessage::adoptLiveSpelling);
+        }
     }
 
     private List<MessageImages> loadBeforeImages(HistoryRecord record) {

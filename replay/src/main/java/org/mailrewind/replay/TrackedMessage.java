@@ -58,6 +58,13 @@ final class TrackedMessage {
         repairedFolder = folder;
     }
 
+    /** A cutover leaves a message alone if only its keywords' spelling differs, so that spelling holds from then on. */
+    void adoptLiveSpelling() {
+        if (liveFolder != null && Flags.areEqual(liveFlags, repairedFlags)) {
+            repairedFlags = liveFlags;
+        }
+    }
+
     /** Returns whether the before-image of a later record can restore everything that this object holds. */
     boolean isRedundant(long lastUndo) {
         RepairedFolder folder = resolveRepairedFolder();
@@ -68,7 +75,7 @@ final class TrackedMessage {
             return liveFolder == null && folder == null;
         }
         return folder.equals(liveFolder.counterpart)
-                && Flags.areEqual(liveFlags, repairedFlags)
+                && liveFlags.equals(repairedFlags)
                 && Handling.getMarks(liveHandling, lastUndo) == Handling.getMarks(repairedHandling, lastUndo);
     }
 }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxState;
 import org.mailrewind.model.Message;
@@ -34,6 +35,12 @@ class ReplayPropertyTest {
     @Test
     void matchesMailboxThatAlwaysHadTheCorrectFilter() {
         checkHistories(new UndoRules(), RandomHistory::checkDeliveriesMatchCorrectFilter);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {410_354, 608_713, 1_315_889})
+    void keepsInvariantsForSeedsThatOnceFailed(long seed) {
+        new RandomHistory(seed, new UndoRules()).checkUndoCycles();
     }
 
     @ParameterizedTest

@@ -16,6 +16,7 @@ import static org.mailrewind.replay.TestVerbs.setFlags;
 import static org.mailrewind.replay.TestVerbs.subscribe;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.FlagOperation;
@@ -121,6 +122,25 @@ class RuleDetailsTest extends ReplayScenario {
         mailbox.logForwarded(addFlags("\\Deleted"), id, "Junk");
         mailbox.logForwarded(expunge(), id, "Junk");
         assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
+    }
+
+    @Test
+    void keepsTheRepairedSpellingOfAKeywordWithoutReportingIt() {
+        MessageId id = mailbox.deliver("INBOX $Later");
+        assertRecords(mailbox.computeDiff(mailbox.createFilterRepair(start, "INBOX $later")));
+        HistoryRecord marking = mailbox.log(addFlags("\\Seen"), id);
+        Repair filter = mailbox.createFilterRepair(start, "INBOX $later");
+        Repair cancel = mailbox.createCancelRepair(start, marking);
+        mailbox.runUndo(new Repair(
+                1,
+                start,
+                Repair.OPEN,
+                filter.filterRange(),
+                Set.of(),
+                cancel.cancelledClients(),
+                cancel.clientRange(),
+                Set.of()));
+        assertMessages("INBOX $later");
     }
 
     @Test
