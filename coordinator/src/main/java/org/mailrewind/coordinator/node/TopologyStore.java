@@ -2,14 +2,13 @@ package org.mailrewind.coordinator.node;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.raft.wal.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,13 +16,16 @@ import org.slf4j.LoggerFactory;
 final class TopologyStore {
     private static final Logger LOG = LoggerFactory.getLogger(TopologyStore.class);
 
+    private final Path directory;
     private final Path file;
     private final Consumer<Topology> listener;
     private volatile Topology topology = Topology.getDefaultInstance();
 
     /** {@code listener} receives every newer topology, starting with the stored one. */
     TopologyStore(Path directory, Consumer<Topology> listener) throws IOException {
-        this.file = Files.createDirectories(directory).resolve("topology.pb");
+        DurableFiles.createDirectories(directory);
+        this.directory = directory;
+        this.file = directory.resolve("topology.pb");
         this.listener = listener;
     }
 
@@ -77,17 +79,9 @@ final class TopologyStore {
                 .putInt(computeChecksum(ByteBuffer.wrap(encoded)))
                 .put(encoded)
                 .array();
-        Files.write(
-                temporary,
-                content,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.SYNC);
+        DurableFiles.sync(Files.write(temporary, content));
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel directory = FileChannel.open(file.getParent())) {
-            directory.force(true);
-        }
+        DurableFiles.sync(directory);
     }
 
     private static int computeChecksum(ByteBuffer bytes) {

@@ -1,0 +1,97 @@
+package org.mailrewind.coordinator.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.proto.TopologyResponse;
+import org.mailrewind.rpc.InMemoryNetwork;
+import org.mailrewind.rpc.NodeAddress;
+
+class TopologyDiscoveryTest {
+    private static final List<InitialNode> NODES = IntStream.rangeClosed(1, 3)
+            .mapToObj(index -> new InitialNode("n" + index, new NodeAddress("node", index), ""))
+            .toList();
+
+    private final InMemoryNetwork network = new InMemoryNetwork();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void createsTheClusterOnlyWhenEveryInitialNodeHasNone() {
+        TopologyDiscovery discovery = createDiscovery(4);
+        serve(0, createEmptyResponse(4));
+        serve(1, createEmptyResponse(4));
+        assertThat(discovery.findOrCreate()).isEmpty();
+        serve(2, createEmptyResponse(4));
+        assertThat(discovery.findOrCreate())
+                .isPresent()
+                .isEqualTo(createDiscovery(4).findOrCreate());
+    }
+
+    @Test
+    void createsNothingIfTheConfigurationsDiffer() {
+        serve(0, createEmptyResponse(4));
+        serve(1, createEmptyResponse(4));
+        serve(2, createEmptyResponse(8));
+        assertThat(createDiscovery(4).findOrCreate()).isEmpty();
+    }
+
+    @Test
+    void emptiedNodeTakesTheNewestTopologyWhileAPeerIsDown() {
+        serve(0, TopologyResponse.newBuilder().setTopology(createTopology(5)).build());
+        serve(1, TopologyResponse.newBuilder().setTopology(createTopology(9)).build());
+        assertThat(createDiscovery(4).findOrCreate()).contains(createTopology(9));
+    }
+
+    @Test
+    void storeKeepsTheNewestTopologyAndIgnoresADamagedFile() throws IOException {
+        TopologyStore store = loadStore();
+        store.adopt(createTopology(7));
+        store.adopt(createTopology(6));
+        store.adopt(createTopology(8).toBuilder().setClusterId("another").build());
+        assertThat(loadStore().get()).isEqualTo(createTopology(7));
+
+        Path file = directory.resolve("topology.pb");
+        byte[] content = Files.readAllBytes(file);
+        content[content.length - 1] ^= 1;
+        Files.write(file, content);
+        assertThat(loadStore().get().getEpoch()).isZero();
+    }
+
+    private TopologyStore loadStore() throws IOException {
+        TopologyStore store = new TopologyStore(directory, _ -> {});
+        store.load();
+        return store;
+    }
+
+    private static Topology createTopology(long epoch) {
+        return Topology.newBuilder().setClusterId("cluster").setEpoch(epoch).build();
+    }
+
+    private TopologyDiscovery createDiscovery(int shardCount) {
+        return new TopologyDiscovery(
+                network.newClient(NODES.getFirst().rpcAddress()),
+                new StorageAgentOptions(directory, NODES, shardCount, Duration.ofMinutes(1)));
+    }
+
+    private TopologyResponse createEmptyResponse(int shardCount) {
+        return TopologyResponse.newBuilder()
+                .setInitialClusterId(createDiscovery(shardCount).getInitialClusterId())
+                .build();
+    }
+
+    private void serve(int nodeIndex, TopologyResponse response) {
+        network.newServer(NODES.get(nodeIndex).rpcAddress())
+                .register(NodeMethods.GET_TOPOLOGY, _ -> completedFuture(response));
+    }
+}

@@ -1,0 +1,360 @@
+package org.mailrewind.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_ABORT;
+import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_COMMIT;
+import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_PAUSE;
+import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_REPAIR;
+import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_REPLAY;
+import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_RESUME;
+import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_VERIFY;
+import static org.mailrewind.coordinator.proto.UndoGoal.UNDO_GOAL_COMMIT;
+import static org.mailrewind.coordinator.proto.UndoGoal.UNDO_GOAL_MANUAL;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.client.proto.MailboxError;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.PurgeRequest;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.proto.ChangeUndo;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorResponse;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.Node;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.proto.OpenUndo;
+import org.mailrewind.coordinator.proto.OperationResult;
+import org.mailrewind.coordinator.proto.StepResult;
+import org.mailrewind.coordinator.proto.StepSummary;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoAction;
+import org.mailrewind.coordinator.proto.UndoGoal;
+import org.mailrewind.coordinator.proto.UndoState;
+
+class CommandsTest {
+    private static final Point START = Point.newBuilder().setTimeMs(1_000).build();
+    private static final Repair FILTER_REPAIR =
+            Repair.newBuilder().setFilterSource("keep;").build();
+    private static final StepSummary BLOCKED = StepSummary.newBuilder()
+            .addBlockedShards(1)
+            .addErrors(MailboxError.newBuilder().setAddress("a@example.com").setMessage("unreadable"))
+            .build();
+
+    private CoordinatorState state = CoordinatorState.getDefaultInstance();
+    private long timeMs = 10_000;
+
+    @ParameterizedTest
+    @CsvSource({
+        "rewound, REPAIR REPLAY ABORT PAUSE RESUME",
+        "replaying, REPAIR REPLAY ABORT PAUSE RESUME",
+        "replayed, REPAIR REPLAY COMMIT ABORT PAUSE RESUME",
+        "committing, COMMIT PAUSE RESUME",
+        "committed, COMMIT VERIFY",
+        "aborted, ABORT"
+    })
+    void acceptsOnlyTheLegalActions(String stateName, String expectedActions) {
+        Undo undo = Undo.newBuilder()
+                .setId(1)
+                .setRewindPoint(START)
+                .setState(UndoState.valueOf("UNDO_STATE_" + stateName.toUpperCase(Locale.ROOT)))
+                .build();
+        List<String> accepted = new ArrayList<>();
+        for (UndoAction action : EnumSet.complementOf(EnumSet.of(UndoAction.UNRECOGNIZED))) {
+            state = CoordinatorState.newBuilder().addUndos(undo).build();
+            if (!send(createChange(action)).hasFailure()) {
+                accepted.add(action.name().substring("UNDO_ACTION_".length()));
+            }
+        }
+        assertThat(String.join(" ", accepted)).isEqualTo(expectedActions);
+    }
+
+    @Test
+    void runAdvancesByItselfAndActivatesItsFilterAtCommit() {
+        submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        endStep();
+        assertThat(getStateName()).isEqualTo("replaying");
+        assertThat(States.getActiveFilter(state).getVersion()).isZero();
+        endStep();
+        assertThat(getStateName()).isEqualTo("committing");
+        assertThat(States.getActiveFilter(state).getSource()).isEqualTo("keep;");
+        endStep();
+        assertThat(getStateName()).isEqualTo("committed");
+        assertThat(getUndo().getStepPending()).isFalse();
+    }
+
+    @Test
+    void boundedOrScopedRepairLeavesTheActiveFilter() {
+        runUndo(createOpening(
+                UNDO_GOAL_COMMIT,
+                START,
+                FILTER_REPAIR.toBuilder().setUntil(START).build()));
+        Command.Builder scoped = createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR);
+        scoped.getOpenUndoBuilder().getScopeBuilder().addDomains("example.com");
+        runUndo(scoped);
+        assertThat(state.getFiltersList()).isEmpty();
+    }
+
+    @Test
+    void laterFilterEndsTheRepairRangeAndStaysActive() {
+        submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        long firstVersion = submit(Command.newBuilder().setSetFilter("discard;"));
+        submit(Command.newBuilder().setSetFilter("stop;"));
+        endAllSteps();
+        assertThat(getStateName()).isEqualTo("committed");
+        assertThat(getUndo().getRepair().getSupersedingFilterVersion()).isEqualTo(firstVersion);
+        assertThat(States.getActiveFilter(state).getSource()).isEqualTo("stop;");
+    }
+
+    @Test
+    void ignoresTheResultOfAnEarlierDirective() {
+        submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
+        submit(createChange(UNDO_ACTION_REPLAY));
+        long earlierSequence = getUndo().getSequence();
+        submit(createChange(UNDO_ACTION_REPAIR));
+        submit(createChange(UNDO_ACTION_REPLAY));
+        submit(Command.newBuilder().setStepEnded(StepResult.newBuilder().setSequence(earlierSequence)));
+        assertThat(getStateName()).isEqualTo("replaying");
+    }
+
+    @Test
+    void pausedRunDoesNotPassThePointOfNoReturn() {
+        submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        endStep();
+        submit(createChange(UNDO_ACTION_PAUSE));
+        endAllSteps();
+        assertThat(getStateName()).isEqualTo("replayed");
+        submit(createChange(UNDO_ACTION_RESUME));
+        assertThat(getStateName()).isEqualTo("committing");
+    }
+
+    @Test
+    void revisedRepairIsNotCommittedAutomatically() {
+        submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        submit(createChange(UNDO_ACTION_REPAIR));
+        endAllSteps();
+        assertThat(getStateName()).isEqualTo("rewound");
+    }
+
+    @Test
+    void replayErrorAbortsRun() {
+        submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        endStep();
+        endStep(BLOCKED);
+        endAllSteps();
+        assertThat(getStateName()).isEqualTo("aborted");
+        assertThat(getUndo().getError()).contains("a@example.com: unreadable");
+        assertThat(state.getFiltersList()).isEmpty();
+    }
+
+    @Test
+    void commitErrorWaitsForTheOperatorToSkip() {
+        submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        endStep();
+        endStep();
+        endStep(BLOCKED);
+        assertThat(getStateName()).isEqualTo("committing");
+        assertThat(UndoDirectives.isRunning(getUndo())).isFalse();
+
+        Command.Builder retry = createChange(UNDO_ACTION_COMMIT);
+        retry.getChangeUndoBuilder().addSkippedAddresses("a@example.com");
+        submit(retry);
+        assertThat(createDirective().getSkippedAddressesList()).containsExactly("a@example.com");
+        endStep();
+        assertThat(getStateName()).isEqualTo("committed");
+        assertThat(getUndo().getError()).isEmpty();
+        assertThat(state.getFiltersList()).hasSize(1);
+    }
+
+    @Test
+    void newUndoReplacesAnUnfinishedVerificationWithAHigherSequence() {
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        submit(createChange(UNDO_ACTION_VERIFY));
+        UndoDirective verification = createDirective();
+        assertThat(verification.getStep()).isEqualTo(UndoStep.UNDO_STEP_VERIFY);
+        timeMs = 0;
+        submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
+        assertThat(createDirective().getSequence()).isGreaterThan(verification.getSequence());
+        assertThat(state.getUndos(0).getStepPending()).isFalse();
+    }
+
+    @Test
+    void refusesASecondOpenUndo() {
+        submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
+        assertThat(getRefusal(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR)))
+                .contains("u1 is rewound");
+        submit(createChange(UNDO_ACTION_ABORT));
+        assertThat(submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR)))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void widensTimePointsByTheClockSkew() {
+        Repair bounded =
+                FILTER_REPAIR.toBuilder().setSince(START).setUntil(START).build();
+        submit(createOpening(UNDO_GOAL_MANUAL, START, bounded).setClockSkewMs(40));
+        UndoDirective directive = createDirective();
+        assertThat(directive.getRewindPoint().getTimeMs()).isEqualTo(960);
+        assertThat(directive.getRepair().getSince().getTimeMs()).isEqualTo(960);
+        assertThat(directive.getRepair().getUntil().getTimeMs()).isEqualTo(1_040);
+    }
+
+    @Test
+    void refusesUnknownAndFuturePoints() {
+        Map<Point.Builder, String> expectedMessages = Map.of(
+                Point.newBuilder().setSnapshot("missing"), "names no snapshot",
+                Point.newBuilder().setFilterVersion(3), "names no filter activation",
+                Point.newBuilder().setTimeMs(timeMs + 60_000), "is in the future");
+        expectedMessages.forEach((point, expected) -> assertThat(
+                        getRefusal(createOpening(UNDO_GOAL_MANUAL, point.build(), FILTER_REPAIR)))
+                .contains(expected));
+    }
+
+    @Test
+    void cancellingAnOperationNamesARewindPointThatWorks() {
+        Repair cancel = Repair.newBuilder().addCancelledOperations(1).build();
+        assertThat(getRefusal(createOpening(UNDO_GOAL_MANUAL, START, cancel))).contains("no operation op1");
+        submit(Command.newBuilder().setPurge(PurgeRequest.newBuilder().setFolder("Junk")));
+        assertThat(getRefusal(createOpening(UNDO_GOAL_MANUAL, START, cancel))).contains("still running");
+        submit(Command.newBuilder()
+                .setOperationFinished(OperationResult.newBuilder().setId(1)));
+        submit(Command.newBuilder().setCreateSnapshot("after"));
+        submit(Command.newBuilder().setSnapshotRecorded("after"));
+
+        String message = getRefusal(createOpening(
+                UNDO_GOAL_MANUAL, Point.newBuilder().setSnapshot("after").build(), cancel));
+        Instant suggestion = Instant.parse(message.replaceAll(".*--to (\\S+) .*", "$1"));
+        Point point = Point.newBuilder().setTimeMs(suggestion.toEpochMilli()).build();
+        assertThat(submit(createOpening(UNDO_GOAL_MANUAL, point, cancel))).isEqualTo(1);
+    }
+
+    @Test
+    void revertsOnlyACommittedUndoAfterTheRewindPoint() {
+        submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
+        submit(createChange(UNDO_ACTION_ABORT));
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        Repair revertAborted = Repair.newBuilder().addRevertedUndos(1).build();
+        Repair revertCommitted = Repair.newBuilder().addRevertedUndos(2).build();
+        assertThat(getRefusal(createOpening(UNDO_GOAL_MANUAL, START, revertAborted)))
+                .contains("u1 is aborted");
+        assertThat(getRefusal(createOpening(
+                        UNDO_GOAL_MANUAL, Point.newBuilder().setTimeMs(timeMs).build(), revertCommitted)))
+                .contains("--to 1970-01-01T00:00:01Z");
+        Point activation = Point.newBuilder()
+                .setFilterVersion(getUndo().getActivatedFilterVersion())
+                .build();
+        assertThat(submit(createOpening(UNDO_GOAL_MANUAL, activation, revertCommitted)))
+                .isEqualTo(3);
+    }
+
+    @Test
+    void repeatedKeyAppliesAndIsAuditedOnce() {
+        Command.Builder command = Command.newBuilder().setSetFilter("keep;").setIdempotencyKey("key");
+        assertThat(List.of(submit(command), submit(command))).containsExactly(1L, 1L);
+        assertThat(state.getFiltersList()).hasSize(1);
+        assertThat(state.getAuditEntriesList())
+                .extracting(entry -> entry.getOrigin().getActor() + ": " + entry.getAction())
+                .containsExactly("alice: filter set");
+    }
+
+    @Test
+    void drainsOnlyWithASpareNodeAndRemovesOnlyAnEmptyOne() {
+        List<NodeDescription> nodes = IntStream.rangeClosed(1, 4)
+                .mapToObj(index -> NodeDescription.newBuilder()
+                        .setName("n" + index)
+                        .setRpcAddress("host:" + index)
+                        .build())
+                .toList();
+        submit(Command.newBuilder().setBootstrap(InitialTopology.create(nodes.subList(0, 3), 6)));
+        assertThat(getRefusal(Command.newBuilder().setDrainNode("n1"))).contains("add-node");
+        assertThat(getRefusal(
+                        Command.newBuilder().setAddNode(nodes.get(3).toBuilder().setRpcAddress("host:1"))))
+                .contains("already has node n1");
+        submit(Command.newBuilder().setAddNode(nodes.get(3)));
+        submit(Command.newBuilder().setDrainNode("n1"));
+        assertThat(getRefusal(Command.newBuilder().setRemoveNode("n1"))).contains("still holds 7 replicas");
+
+        submit(Command.newBuilder().setAddNode(nodes.getFirst()));
+        submit(Command.newBuilder().setRemoveNode("n4"));
+        assertThat(state.getTopology().getNodesList()).hasSize(3).noneMatch(Node::getDraining);
+    }
+
+    private CoordinatorResponse send(Command.Builder command) {
+        timeMs += 100;
+        command.getOriginBuilder().setTimeMs(timeMs).setActor("alice");
+        Commands.Outcome outcome = Commands.apply(state, command.build());
+        state = outcome.state();
+        return outcome.response();
+    }
+
+    private long submit(Command.Builder command) {
+        CoordinatorResponse response = send(command);
+        assertThat(response.getFailure().getMessage()).isEmpty();
+        return response.getId();
+    }
+
+    private String getRefusal(Command.Builder command) {
+        CoordinatorState before = state;
+        String message = send(command).getFailure().getMessage();
+        assertThat(state).isEqualTo(before);
+        return message;
+    }
+
+    private void runUndo(Command.Builder opening) {
+        submit(opening);
+        endAllSteps();
+        assertThat(getStateName()).isEqualTo("committed");
+    }
+
+    private void endAllSteps() {
+        while (getUndo().getStepPending()) {
+            endStep();
+        }
+    }
+
+    private void endStep() {
+        endStep(StepSummary.getDefaultInstance());
+    }
+
+    private void endStep(StepSummary summary) {
+        submit(Command.newBuilder()
+                .setStepEnded(StepResult.newBuilder()
+                        .setSequence(getUndo().getSequence())
+                        .setSummary(summary)));
+    }
+
+    private Undo getUndo() {
+        return state.getUndosList().getLast();
+    }
+
+    private String getStateName() {
+        return Names.formatState(getUndo().getState());
+    }
+
+    private UndoDirective createDirective() {
+        return UndoDirectives.create(getUndo(), States.getActiveFilter(state));
+    }
+
+    private static Command.Builder createOpening(UndoGoal goal, Point point, Repair repair) {
+        return Command.newBuilder()
+                .setOpenUndo(OpenUndo.newBuilder()
+                        .setGoal(goal)
+                        .setRewindPoint(point)
+                        .setRepair(repair));
+    }
+
+    private static Command.Builder createChange(UndoAction action) {
+        return Command.newBuilder().setChangeUndo(ChangeUndo.newBuilder().setAction(action));
+    }
+}
