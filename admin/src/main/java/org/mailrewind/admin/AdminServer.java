@@ -39,6 +39,10 @@ public final class AdminServer implements Protocol {
         new UndoRoutes(backend).register(router);
     }
 
+    List<String> listRoutes() {
+        return router.listRoutes();
+    }
+
     @Override
     public void initializeConnection(Connection connection) {
         HttpConnection.install(connection, router);

@@ -126,7 +126,7 @@ class PlacementPlannerTest {
                         deadNodes.add(nodeId);
                     }
                 }
-                plan(GroupCondition.values()[random.nextInt(3)]).ifPresent(this::apply);
+                plan(List.of(GroupCondition.values()).get(random.nextInt(3))).ifPresent(this::apply);
             }
             converge();
             assertThat(topology.getShardsList())

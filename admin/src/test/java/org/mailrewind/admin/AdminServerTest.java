@@ -1,0 +1,257 @@
+package org.mailrewind.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.admin.http.Json;
+import org.mailrewind.client.ShardClient;
+import org.mailrewind.client.ShardMethods;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.coordinator.node.InitialNode;
+import org.mailrewind.coordinator.node.ShardReplicas;
+import org.mailrewind.coordinator.node.StorageAgent;
+import org.mailrewind.coordinator.node.StorageAgentOptions;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.state.CoordinatorStateMachine;
+import org.mailrewind.raft.LocalRaftGroup;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.RaftNode;
+import org.mailrewind.raft.RaftSettings;
+import org.mailrewind.raft.jraft.JRaftNode;
+import org.mailrewind.rpc.InMemoryNetwork;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcServer;
+import org.mailrewind.security.Listener;
+import org.mailrewind.security.ListenerOptions;
+
+/** The HTTP layer and a real one-node coordinator, over shards that accept every request. */
+class AdminServerTest {
+    private static final String ADMIN = "admin-secret";
+    private static final String READER = "reader-secret";
+    private static final List<String> PUBLIC_ROUTES =
+            List.of("GET /healthz", "GET /readyz", "GET /api/v1/openapi.yaml");
+    private static final Deque<AutoCloseable> RESOURCES = new ArrayDeque<>();
+
+    private static AdminServer server;
+    private static InetSocketAddress address;
+    private static HttpClient client;
+
+    @BeforeAll
+    static void startNode(@TempDir Path directory) throws IOException {
+        MeterRegistry registry = new SimpleMeterRegistry();
+        NodeAddress node = new NodeAddress("admin-test", 1);
+        InMemoryNetwork network = new InMemoryNetwork();
+        RpcServer rpcServer = network.newServer(node);
+        RpcClient rpc = network.newClient(node);
+        rpcServer.register(ShardMethods.CONTROL, _ -> completedFuture(ControlResponse.getDefaultInstance()));
+        RaftNode raft =
+                register(JRaftNode.open(RaftSettings.defaults(directory.resolve("raft")), rpcServer, rpc, registry));
+        ShardClient shards = register(new ShardClient(rpc, registry));
+        StorageAgent agent = register(StorageAgent.start(
+                new StorageAgentOptions(
+                        directory, List.of(new InitialNode("storage1", node, "")), 2, Duration.ofMinutes(10)),
+                NodeDescription.newBuilder().setName("storage1").build(),
+                raft,
+                rpcServer,
+                rpc,
+                shards,
+                new LeaderlessReplicas(),
+                registry));
+        server = new AdminServer(
+                List.of(new AdminToken("alice", ADMIN, false), new AdminToken("monitor", READER, true)),
+                agent,
+                shards,
+                () -> "up 1\n");
+        EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        RESOURCES.push(() -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+        address = register(Listener.bind(loop, ListenerOptions.onLoopback("admin", 0), server, registry))
+                .getLocalAddress();
+        client = register(
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
+    }
+
+    @AfterAll
+    static void stopNode() throws Exception {
+        while (!RESOURCES.isEmpty()) {
+            RESOURCES.pop().close();
+        }
+    }
+
+    @Test
+    void openApiFileListsExactlyTheRoutes() throws Exception {
+        List<String> documented = new ArrayList<>(List.of("GET /", "GET /console/{file}"));
+        String path = "";
+        for (String line :
+                send("GET /api/v1/openapi.yaml", "", "").body().lines().toList()) {
+            if (line.startsWith("  /")) {
+                path = line.strip().replace(":", "");
+            } else if (line.matches(" {4}(get|post|put|patch|delete):.*")) {
+                documented.add(line.strip().split(":", 2)[0].toUpperCase(Locale.ROOT) + " " + path);
+            }
+        }
+        assertThat(server.listRoutes()).containsExactlyInAnyOrderElementsOf(documented);
+    }
+
+    @Test
+    void everyRouteNeedsATokenAndEveryChangeAnAdminToken() throws Exception {
+        for (String route : server.listRoutes()) {
+            if (PUBLIC_ROUTES.contains(route) || !route.matches(".* /(api|metrics).*")) {
+                continue;
+            }
+            String request = route.replaceAll("\\{\\w+}", "x");
+            assertThat(send(request, "", "").statusCode()).as(route).isEqualTo(401);
+            assertThat(send(request, ADMIN + "x", "").statusCode()).as(route).isEqualTo(401);
+            boolean readsMail = route.matches(".*/(messages|emails/.*)");
+            if (readsMail || !(route.startsWith("GET") || route.endsWith("/filters/test"))) {
+                assertThat(send(request, READER, "").statusCode()).as(route).isEqualTo(403);
+            }
+        }
+    }
+
+    @Test
+    void repeatedKeyActsOnceAndIsAudited() throws Exception {
+        HttpRequest request = createRequest("POST /api/v1/snapshots", ADMIN, "{\"name\": \"once\"}")
+                .header("Idempotency-Key", "key")
+                .build();
+        assertThat(sendUntilAvailable(request).statusCode()).isEqualTo(200);
+        assertThat(sendUntilAvailable(request).statusCode()).isEqualTo(200);
+        assertThat(send("POST /api/v1/snapshots", ADMIN, "{\"name\": \"once\"}").statusCode())
+                .isEqualTo(409);
+        assertThat(parse(send("GET /api/v1/audit", READER, "")).path("entries"))
+                .filteredOn(entry -> entry.path("detail").asText().equals("once"))
+                .map(entry -> entry.path("actor").asText() + " "
+                        + entry.path("action").asText())
+                .containsExactly("alice snapshot create");
+    }
+
+    @Test
+    void statusBeforeAnyUndoHasNullIdAndState() throws Exception {
+        JsonNode status = parse(send("GET /api/v1/undo", READER, ""));
+        assertThat(List.of(status.get("id"), status.get("state"))).allMatch(JsonNode::isNull);
+        assertThat(status.path("blocked_shards")).isEmpty();
+    }
+
+    @Test
+    void clusterStatusNamesLeaderlessShards() throws Exception {
+        JsonNode status = parse(send("GET /api/v1/cluster", READER, ""));
+        assertThat(status.path("healthy").asBoolean(true)).isFalse();
+        assertThat(status.path("leaderless_shards").toString()).isEqualTo("[0,1]");
+        assertThat(status.path("nodes").path(0).path("state").asText()).isEqualTo("up");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            POST /api/v1/undo/run | {"to": "1h", "mailbox": "a@example.com"} | unknown field 'mailbox'
+            POST /api/v1/undo/run | {"to": 1} | must be a string
+            POST /api/v1/undo/run | {"to": "1h", "cancel_operations": ["op9"]} | no operation op9
+            POST /api/v1/undo/rewind | {"to": "snapshot:missing"} | names no snapshot
+            POST /api/v1/filters | {"source": "keep;\\nredirect \\"a@example.com\\";"} | line 2
+            POST /api/v1/mailboxes | {"mailboxes": [{"address": "a@example.com", "password": "hunter2"}]} | no {SCHEME} prefix
+            POST /api/v1/mailboxes | {"mailboxes": hunter2} | not valid JSON at line 1
+            GET /api/v1/mailboxes?page=x | '' | next_page
+            """)
+    void badInputNamesItsCauseAndNoPassword(String request, String body, String expected) throws Exception {
+        HttpResponse<String> response = send(request, ADMIN, body);
+        assertThat(response.statusCode()).isEqualTo(400);
+        assertThat(parse(response).path("error").asText()).contains(expected).doesNotContain("hunter2");
+    }
+
+    @Test
+    void refusesAnOversizedBodyAndFilesOutsideTheConsole() throws Exception {
+        assertThat(send("POST /api/v1/filters/test", READER, "x".repeat(3 << 20))
+                        .statusCode())
+                .isEqualTo(413);
+        assertThat(send("GET /console/..%2Fopenapi.yaml", "", "").statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws IOException {
+        try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+            socket.getOutputStream()
+                    .write(
+                            "GET /healthz HTTP/1.1\r\n\r\nGET /metrics HTTP/1.1\r\n\r\nGET /missing HTTP/1.1\r\nConnection: close\r\n\r\n"
+                                    .getBytes(UTF_8));
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 401", "HTTP/1.1 404");
+        }
+    }
+
+    private static <T extends AutoCloseable> T register(T resource) {
+        RESOURCES.push(resource);
+        return resource;
+    }
+
+    private static HttpRequest.Builder createRequest(String methodAndPath, String token, String body) {
+        String[] parts = methodAndPath.split(" ", 2);
+        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + address.getPort() + parts[1]))
+                .header("Authorization", "Bearer " + token)
+                .method(parts[0], HttpRequest.BodyPublishers.ofString(body));
+    }
+
+    private static HttpResponse<String> send(String methodAndPath, String token, String body) throws Exception {
+        return sendUntilAvailable(createRequest(methodAndPath, token, body).build());
+    }
+
+    /** The node answers 503 until it has created the cluster. */
+    private static HttpResponse<String> sendUntilAvailable(HttpRequest request) throws Exception {
+        HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+        for (int attempt = 0; attempt < 600 && response.statusCode() == 503; attempt++) {
+            Thread.sleep(100);
+            response = client.send(request, HttpResponse.BodyHandlers.ofString());
+        }
+        return response;
+    }
+
+    private static JsonNode parse(HttpResponse<String> response) {
+        return Json.parseObject(ByteString.copyFromUtf8(response.body()));
+    }
+
+    private static final class LeaderlessReplicas implements ShardReplicas {
+        @Override
+        public RaftGroup<?, ?> start(int shard, int shardCount, List<NodeAddress> initialVoters) {
+            return new LocalRaftGroup<>(
+                    "shard", initialVoters.getFirst(), new CoordinatorStateMachine(null), Runnable::run);
+        }
+
+        @Override
+        public void delete(int shard) {
+            throw new AssertionError("Shard " + shard + " has not moved");
+        }
+
+        @Override
+        public Set<Integer> list() {
+            return Set.of();
+        }
+    }
+}
