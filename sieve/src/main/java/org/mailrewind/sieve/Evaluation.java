@@ -1,5 +1,6 @@
 package org.mailrewind.sieve;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +123,11 @@ final class Evaluation {
 
     private void scanHeaders() {
         headersScanned = true;
-        for (HeaderCursor cursor = HeaderBlock.of(input.headers()).openCursor(); cursor.advance(); ) {
+        ByteBuffer headers = input.headers();
+        if (headers.remaining() > SieveScript.MAX_HEADER_BYTES) {
+            headers = headers.slice(headers.position(), SieveScript.MAX_HEADER_BYTES);
+        }
+        for (HeaderCursor cursor = HeaderBlock.of(headers).openCursor(); cursor.advance(); ) {
             int slot = plan.findSlot(cursor);
             if (slot != ScanPlan.NO_SLOT) {
                 List<HeaderField> fields = fieldsBySlot[slot];

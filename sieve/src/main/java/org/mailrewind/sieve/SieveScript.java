@@ -17,6 +17,9 @@ public final class SieveScript {
     /** Bounds the search tables. A key counts once for each header or body transform that it is searched in. */
     public static final int MAX_SUBSTRING_KEY_BYTES = 256 * 1024;
 
+    /** Tests see only this much of a header block, which bounds the objects that one email can produce. */
+    public static final int MAX_HEADER_BYTES = 512 * 1024;
+
     /** A run that names more folders is a runtime error, which keeps the email in INBOX only. */
     public static final int MAX_TARGET_COUNT = 32;
 

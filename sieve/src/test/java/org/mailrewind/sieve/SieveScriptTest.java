@@ -173,6 +173,14 @@ class SieveScriptTest {
     }
 
     @Test
+    void ignoresFieldsBeyondTheHeaderLimit() throws Exception {
+        String headers = "First: a\r\n" + "To: a\r\n".repeat(SieveScript.MAX_HEADER_BYTES) + "Last: a\r\n";
+        ByteBuffer email = ByteBuffer.wrap(headers.getBytes(UTF_8));
+        SieveScript script = SieveScript.compile("if allof (exists \"first\", not exists \"last\") { discard; }");
+        assertThat(script.evaluate(new SieveInput("", "", email.limit(), email, () -> email, _ -> true))).isEmpty();
+    }
+
+    @Test
     void reportsWhatAScriptReads() throws Exception {
         SieveScript headerScript = SieveScript.compile(REQUIRE + "if exists \"a\" {}");
         assertThat(headerScript.readsBody()).isFalse();
