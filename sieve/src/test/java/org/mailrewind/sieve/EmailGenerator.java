@@ -63,8 +63,9 @@ final class EmailGenerator {
                 : generateAddress() + pick(List.of("", " (Ann)"));
     }
 
+    /** No group is empty: Dovecot 2.3 treats a field with only an empty group as one address. */
     private String generateListElement() {
-        return random.nextInt(5) == 0 ? "Team: " + repeat(0, 2, ", ", this::generateMailbox) + ";" : generateMailbox();
+        return random.nextInt(5) == 0 ? "Team: " + repeat(1, 2, ", ", this::generateMailbox) + ";" : generateMailbox();
     }
 
     private String generateSubject() {

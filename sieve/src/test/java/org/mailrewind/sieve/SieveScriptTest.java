@@ -27,6 +27,7 @@ class SieveScriptTest {
             \ttoday
             X-Spam-Score: 007.5
             X-Empty:
+            Cc: Nobody:;
             Content-Type: multipart/mixed; boundary=b
 
             preamble
@@ -69,6 +70,7 @@ class SieveScriptTest {
             true  | allof (address :user "from" "jane", address :detail "from" "news")
             false | address :contains "from" "Doe"
             true  | allof (address "to" "b@y.example", address "to" "local", not address :localpart "to" "local")
+            true  | address :count "eq" :comparator "i;ascii-numeric" ["to", "cc"] "3"
             false | address :detail :matches "to" "*"
             true  | allof (envelope :domain "from" "", envelope :detail "to" "tag")
             true  | exists ["from", "x-empty"]
@@ -177,7 +179,8 @@ class SieveScriptTest {
         String headers = "First: a\r\n" + "To: a\r\n".repeat(SieveScript.MAX_HEADER_BYTES) + "Last: a\r\n";
         ByteBuffer email = ByteBuffer.wrap(headers.getBytes(UTF_8));
         SieveScript script = SieveScript.compile("if allof (exists \"first\", not exists \"last\") { discard; }");
-        assertThat(script.evaluate(new SieveInput("", "", email.limit(), email, () -> email, _ -> true))).isEmpty();
+        assertThat(script.evaluate(new SieveInput("", "", email.limit(), email, () -> email, _ -> true)))
+                .isEmpty();
     }
 
     @Test
