@@ -33,7 +33,7 @@ public final class EmailSpool implements AutoCloseable {
     /** Appends and consumes the remaining bytes of {@code data}. */
     public void append(ByteBuffer data) {
         int newSize = Math.addExact(sizeBytes, data.remaining());
-        if (newSize <= EmailUploader.CHUNK_SIZE_BYTES) {
+        if (file == null && newSize <= EmailUploader.CHUNK_SIZE_BYTES) {
             if (newSize > heapBytes.length) {
                 heapBytes = Arrays.copyOf(heapBytes, Math.max(newSize, 2 * heapBytes.length));
             }
@@ -46,6 +46,19 @@ public final class EmailSpool implements AutoCloseable {
             }
         }
         sizeBytes = newSize;
+    }
+
+    /** Frees the heap: the bytes so far and all later ones go to the file. */
+    public void moveToFile() {
+        try {
+            openFile();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot spool an email in " + directory, e);
+        }
+    }
+
+    public boolean isInHeap() {
+        return file == null;
     }
 
     public int getSizeBytes() {

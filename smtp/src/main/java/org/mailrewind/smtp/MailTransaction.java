@@ -11,7 +11,6 @@ import java.util.List;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailSpool;
-import org.mailrewind.client.EmailUploader;
 import org.mailrewind.smtp.RecipientResolver.Recipient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,13 +92,15 @@ final class MailTransaction implements AutoCloseable {
         if (sizeBytes > server.options().maxEmailBytes()) {
             return Reply.createSizeError(server.options().maxEmailBytes());
         }
-        int heapBytes = (int) Math.min(sizeBytes, EmailUploader.CHUNK_SIZE_BYTES);
-        if (!server.spoolHeapBudget().tryAcquire(heapBytes - reservedHeapBytes)) {
-            return Reply.NO_SPOOL_SPACE;
-        }
-        reservedHeapBytes = heapBytes;
         digest.update(content.duplicate());
         try {
+            if (spool.isInHeap() && server.spoolHeapBudget().tryAcquire(content.remaining())) {
+                reservedHeapBytes += content.remaining();
+            } else {
+                // Refusing instead would let a few slow senders defer everyone's mail.
+                spool.moveToFile();
+                releaseHeapBudget();
+            }
             spool.append(content);
             return null;
         } catch (UncheckedIOException e) {
@@ -127,8 +128,12 @@ final class MailTransaction implements AutoCloseable {
     /** Idempotent. */
     @Override
     public void close() {
+        releaseHeapBudget();
+        spool.close();
+    }
+
+    private void releaseHeapBudget() {
         server.spoolHeapBudget().release(reservedHeapBytes);
         reservedHeapBytes = 0;
-        spool.close();
     }
 }

@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param hostName appears in the greeting and in Received headers
  * @param spoolDirectory an existing directory for large emails in transit
  * @param maxEmailBytes the largest email, as received
- * @param maxSpoolHeapBytes bounds the email bytes that all sessions together hold in the heap
+ * @param maxSpoolHeapBytes bounds the email bytes that all sessions together hold in the heap; the rest go to files
  */
 public record SmtpOptions(
         String hostName, Path spoolDirectory, int maxEmailBytes, int maxSpoolHeapBytes, Duration idleTimeout) {

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -134,13 +135,16 @@ class SmtpSessionTest extends SmtpFixture {
     }
 
     @Test
-    void exhaustedHeapBudgetDefersEmail() throws Exception {
+    void emailBeyondTheHeapBudgetIsSpooledToAFile() throws Exception {
+        Files.delete(spoolDirectory);
         SmtpTestClient first = openSession(SMTP, createOptions(1000, 100));
         first.send(MAIL, RCPT, "BDAT 90", "x".repeat(88)).expect("250", "250", "250");
         SmtpTestClient second = connect().send("EHLO a").expect("250");
         startData(second, "bob").send(EMAIL, ".").expect("452 4.3.1");
-        first.send("RSET").expect("250");
-        startData(second, "bob").send(EMAIL, ".").expect("250");
+
+        Files.createDirectory(spoolDirectory);
+        startData(second, "bob").send(EMAIL, "..dot", ".").expect("250");
+        assertThat(shards.listDeliveredEmails()).singleElement().asString().endsWith(EMAIL + "\r\n.dot\r\n");
     }
 
     @Test
