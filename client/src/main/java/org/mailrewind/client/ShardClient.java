@@ -83,17 +83,18 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         if (knownRoutes.isEmpty()) {
             return failWithoutShardMap();
         }
-        ShardRoute route =
-                knownRoutes.get(MailboxId.of(new Address(request.getAddress())).getShardIndex(knownRoutes.size()));
+        int shard = MailboxId.of(new Address(request.getAddress())).getShardIndex(knownRoutes.size());
+        ShardRoute route = knownRoutes.get(shard);
+        MailboxRequest.Builder routed = request.toBuilder().setShard(shard);
         if (request.hasWatch()) {
-            return watch(route, request);
+            return watch(route, routed.build());
         }
         boolean write = isWrite(request);
         RequestId requestId = write ? route.allocateRequestId(clientId) : RequestId.getDefaultInstance();
         long start = System.nanoTime();
         var call = new ShardCall<>(
                 ShardMethods.MAILBOX,
-                write ? request.toBuilder().setRequestId(requestId).build() : request,
+                (write ? routed.setRequestId(requestId) : routed).build(),
                 response -> response.hasFailure() ? response.getFailure() : null,
                 requestId.getSequence(),
                 start + MAILBOX_SUSPECT_DELAY.toNanos(),

@@ -71,6 +71,13 @@ public final class EmailTable {
                 this, rows.scan(HEADERS, Keys.ofPosition(mailbox, position + 1), Keys.ofPosition(mailbox, -1)));
     }
 
+    /** Returns the first {@code length} bytes of a message's email. */
+    public ByteString readPrefix(StoredMessage message, int length) {
+        return length <= Math.min(message.headerSizeBytes(), MAX_STORED_HEADER_BYTES)
+                ? UnsafeByteOperations.unsafeWrap(readHeader(message.emailId())).substring(0, length)
+                : read(message.emailId(), get(message.emailId()), 0, length);
+    }
+
     public ByteString readWhole(EmailId id) {
         StoredEmail email = get(id);
         return read(id, email, 0, email.sizeBytes());

@@ -3,7 +3,6 @@ package org.mailrewind.store;
 import static org.mailrewind.store.kv.Family.HISTORY;
 import static org.mailrewind.store.kv.Family.STATE;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,7 +51,7 @@ public final class HistoryTable {
         try (Cursor cursor =
                 rows.scan(STATE, Keys.of(mailbox, Keys.LAYOUT, position + 1), Keys.of(mailbox, Keys.LAYOUT, -1))) {
             while (cursor.next()) {
-                entries.add(parse(cursor.value(), 0));
+                entries.add(new Decoder(cursor.value()).readMessage(HistoryRecord.parser()));
             }
         }
         return entries;
@@ -82,6 +81,7 @@ public final class HistoryTable {
     /** Adds the folder's UIDs of one row to {@code uids}, and returns the position of the folder's previous change. */
     private long readLink(byte[] value, long position, long folderId, LongArrayList uids) {
         Decoder in = new Decoder(value);
+        in.readVarint();
         int end = in.readInt() + in.getOffset();
         while (in.getOffset() < end) {
             boolean matches = in.readVarint() == folderId;
@@ -100,8 +100,12 @@ public final class HistoryTable {
         throw new IllegalStateException("verb " + position + " of " + mailbox + " did not change folder " + folderId);
     }
 
-    /** Appends a record, and returns its stored size. */
-    int append(HistoryRecord record, Collection<FolderChange> changes) {
+    /**
+     * Appends a record, and returns its stored size.
+     *
+     * @param stageId the stage whose rows hold a Cutover's change records, or zero
+     */
+    int append(HistoryRecord record, Collection<FolderChange> changes, long stageId) {
         Encoder links = new Encoder();
         for (FolderChange change : changes) {
             links.putVarint(change.folderId())
@@ -114,6 +118,7 @@ public final class HistoryTable {
             }
         }
         byte[] value = new Encoder(record.getSerializedSize() + 32)
+                .putVarint(stageId)
                 .putBytes(links.build())
                 .putRaw(record.toByteArray())
                 .build();
@@ -127,15 +132,9 @@ public final class HistoryTable {
 
     HistoryRecord decodeRecord(byte[] value) {
         Decoder in = new Decoder(value);
+        in.readVarint();
         in.skip(in.readInt());
-        return parse(value, in.getOffset());
-    }
-
-    private HistoryRecord parse(byte[] value, int offset) {
-        try {
-            return HistoryRecord.parser().parseFrom(value, offset, value.length - offset);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("mailbox " + mailbox + " has an unreadable history record", e);
-        }
+        HistoryRecord record = in.readMessage(HistoryRecord.parser());
+        return record;
     }
 }

@@ -17,7 +17,7 @@ final class Keys {
     static final char SNAPSHOT = 's'; // name
     static final char TIME = 't'; // milliseconds
     static final char EXTENSION = 'x'; // the extension's key
-    static final char PENDING_WORK = 'z'; // mailbox id
+    static final char PENDING_TASK = 'z'; // mailbox id, undo of the follow-up notice or zero
 
     // STATE: the mailbox id, a tag, then the fields.
     static final char HEAD = 'A';

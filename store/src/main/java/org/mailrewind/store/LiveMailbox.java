@@ -117,7 +117,7 @@ public final class LiveMailbox extends StoredMailbox {
         HistoryRecord completed =
                 HistoryRecorder.apply(new State(), record.setPosition(position).setTimeMs(shard.getTimeMs()));
         applyUnrewoundEffects(verb);
-        shard.counters.retainedBytes += history.append(completed, verbChanges.values());
+        shard.counters.retainedBytes += history.append(completed, verbChanges.values(), 0);
         verbChanges.clear();
         head.version = position;
         head.verbCount++;

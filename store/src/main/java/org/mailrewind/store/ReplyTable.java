@@ -89,7 +89,7 @@ public final class ReplyTable {
         return clients.computeIfAbsent(clientId, _ -> new Client());
     }
 
-    private static byte[] getReplyKey(long clientId, long sequence) {
+    static byte[] getReplyKey(long clientId, long sequence) {
         return Keys.start(Keys.REPLY).putOrdered(clientId).putOrdered(sequence).build();
     }
 }

@@ -164,6 +164,22 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         }
     }
 
+    /** Returns whether a write has applied whose client may still wait for the reply. */
+    public boolean hasReply(long clientId, long sequence) {
+        return rows.get(META, ReplyTable.getReplyKey(clientId, sequence)) != null;
+    }
+
+    /** Returns up to {@code limit} of the tasks that commands have left to the leader. */
+    public List<PendingTask> listPendingTasks(int limit) {
+        List<PendingTask> tasks = new ArrayList<>();
+        try (Cursor cursor = rows.scanPrefix(META, Keys.start(Keys.PENDING_TASK).build())) {
+            while (tasks.size() < limit && cursor.next()) {
+                tasks.add(PendingTask.decode(cursor.key()));
+            }
+        }
+        return tasks;
+    }
+
     /** Returns one of the rows that belong to the shard's extension. */
     public @Nullable ByteString findExtensionRow(ByteString key) {
         byte[] value = rows.get(META, getExtensionKey(key));

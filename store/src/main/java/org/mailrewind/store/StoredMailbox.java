@@ -88,6 +88,10 @@ public sealed class StoredMailbox permits LiveMailbox {
         return history;
     }
 
+    public FollowUpTable getFollowUps(long undo) {
+        return new FollowUpTable(rows, id, undo);
+    }
+
     public @Nullable Message getMessage(MessageId messageId) {
         StoredMessage message = messages.find(messageId);
         return message == null ? null : toMessage(message);

@@ -3,7 +3,6 @@ package org.mailrewind.shard.extension;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.store.ShardView;
@@ -25,9 +24,6 @@ public interface ShardContext<R> {
      * a few milliseconds, because live requests queue behind it. When the future completes, new views hold its effects.
      */
     CompletableFuture<R> propose(ByteString command);
-
-    /** Returns {@code email} as inline content if it is small, and otherwise logs it as an invisible upload first. */
-    CompletableFuture<EmailContent> uploadEmail(MailboxId mailbox, ByteString email);
 
     /** Completes once a new view holds every entry committed before this call. */
     CompletableFuture<Void> readBarrier();

@@ -43,7 +43,7 @@ public interface ShardTransaction {
      * Logs a Cutover verb: applies the diff with new UIDs, MODSEQs and forwarding, and files the notice. The caller has
      * checked that the diff matches the mailbox's version.
      *
-     * @param notice inline, or from {@link ShardContext#uploadEmail}
+     * @param notice inline, or an upload from {@link #putUploadChunk}
      * @return the verb's position
      */
     long cutOver(MailboxId mailbox, long undo, MailboxDiff diff, @Nullable EmailContent notice);
@@ -53,11 +53,18 @@ public interface ShardTransaction {
      * {@code stageId} of the mailbox is discarded.
      *
      * @param stageId unique within the mailbox
-     * @param part only its {@code changes}, {@code hidden_changes} and {@code deleted} are used
-     * @param withdrawnIds messages whose staged records no longer apply
+     * @param part its {@code folders} and {@code hidden_folders} are ignored
+     * @param withdrawnMessageIds messages whose staged records no longer apply
+     * @param withdrawnEmailIds emails whose staged discard marks no longer apply
      * @return false, with nothing staged, while the rows of an earlier stage are being cleaned up; retry shortly
      */
-    boolean stageChanges(MailboxId mailbox, long undo, long stageId, MailboxDiff part, List<Long> withdrawnIds);
+    boolean stageChanges(
+            MailboxId mailbox,
+            long undo,
+            long stageId,
+            MailboxDiff part,
+            List<Long> withdrawnMessageIds,
+            List<Long> withdrawnEmailIds);
 
     boolean isStaged(MailboxId mailbox, long messageId);
 
@@ -65,7 +72,7 @@ public interface ShardTransaction {
      * Like {@link #cutOver}, with the staged records. The time does not depend on their number, except for one row
      * per 1,024 UIDs. History readers see a Cutover with the whole diff.
      *
-     * @param rest the diff without {@code changes} and {@code hidden_changes}
+     * @param rest the folder records and {@code deleted}
      * @return false, with nothing published, if the stage is lost or live writes have used up its reserved UIDs
      */
     boolean publishStage(MailboxId mailbox, long stageId, MailboxDiff rest, @Nullable EmailContent notice);

@@ -149,6 +149,17 @@ public final class Database implements AutoCloseable {
                 .join();
     }
 
+    /** Deletes a closed database. A crash leaves it whole or empty, because only numbered entries count. */
+    public static void discard(Path directory) throws IOException {
+        if (Files.isDirectory(directory)) {
+            for (Path entry : listDirectory(directory)) {
+                Files.move(entry, directory.resolve("discarded-" + entry.getFileName()));
+            }
+            sync(directory);
+            deleteRecursively(directory);
+        }
+    }
+
     /** Deletes a file or a directory tree, if it exists. */
     public static void deleteRecursively(Path path) throws IOException {
         if (Files.exists(path)) {

@@ -2,6 +2,8 @@ package org.mailrewind.store.kv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import java.util.Arrays;
 
 /** Reads what {@link Encoder} wrote. */
@@ -76,6 +78,17 @@ public final class Decoder {
         byte[] rest = Arrays.copyOfRange(bytes, offset, bytes.length);
         offset = bytes.length;
         return rest;
+    }
+
+    /** Reads the remaining bytes as a Protobuf message. */
+    public <M> M readMessage(Parser<M> parser) {
+        try {
+            M message = parser.parseFrom(bytes, offset, bytes.length - offset);
+            offset = bytes.length;
+            return message;
+        } catch (InvalidProtocolBufferException e) {
+            throw new StorageException(StorageException.Kind.CORRUPT, "a stored record is unreadable", e);
+        }
     }
 
     public String readString() {

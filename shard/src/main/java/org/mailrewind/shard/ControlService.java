@@ -1,0 +1,98 @@
+package org.mailrewind.shard;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.CreateMailboxes;
+import org.mailrewind.shard.extension.ShardExtension;
+import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.query.ControlQueries;
+import org.mailrewind.store.ShardView;
+
+/** Serves the control API on a shard's leader. It never blocks its caller: scans run on the scan pool. */
+final class ControlService {
+    private static final int MAX_COMMAND_ACCOUNT_COUNT = 250;
+
+    private final ShardReplica replica;
+    private final ShardExtension<?> extension;
+    private final WorkerPool pool;
+
+    ControlService(ShardReplica replica, ShardExtension<?> extension, WorkerPool pool) {
+        this.replica = replica;
+        this.extension = extension;
+        this.pool = pool;
+    }
+
+    CompletableFuture<ControlResponse> handle(ControlRequest request) {
+        return switch (request.getOperationCase()) {
+            case CONFIRM_LEADER -> replica.readBarrier().thenApply(_ -> ControlResponse.getDefaultInstance());
+            case DIRECT_UNDO, INSPECT_UNDO -> extension.handle(request);
+            // A script that does not compile would fail every delivery.
+            case ACTIVATE_FILTER ->
+                CompletableFuture.runAsync(
+                                () -> FilterEvaluator.compile(
+                                        request.getActivateFilter().getSource()),
+                                pool)
+                        .thenCompose(_ -> log(request));
+            // A point is resolved in the log, where no entry with an earlier time can follow it.
+            case CREATE_SNAPSHOT, RESOLVE_POINT, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX -> log(request);
+            case CREATE_MAILBOXES -> createMailboxes(request.getCreateMailboxes());
+            case PURGE -> purge(request);
+            case GET_RETENTION, LIST_ACCOUNTS, GET_HISTORY, TRACE_MESSAGES, GET_DELIVERY_COUNTS, TEST_FILTER ->
+                scan(view -> ControlQueries.answer(view, request));
+            case OPERATION_NOT_SET -> throw new IllegalArgumentException("the request has no known operation");
+        };
+    }
+
+    private <T> CompletableFuture<T> scan(Function<ShardView, T> reader) {
+        pool.checkCapacity();
+        return replica.readBarrier().thenApplyAsync(_ -> replica.scan(reader), pool);
+    }
+
+    private CompletableFuture<ControlResponse> log(ControlRequest request) {
+        return log(Command.newBuilder().setControl(request));
+    }
+
+    private CompletableFuture<ControlResponse> log(Command.Builder command) {
+        return replica.getProposer().submit(command).thenApply(ControlResponse.class::cast);
+    }
+
+    private CompletableFuture<ControlResponse> createMailboxes(CreateMailboxes request) {
+        List<Account> accounts = request.getAccountsList();
+        List<CompletableFuture<ControlResponse>> parts = new ArrayList<>();
+        for (int start = 0; start < accounts.size(); start += MAX_COMMAND_ACCOUNT_COUNT) {
+            CreateMailboxes.Builder part = CreateMailboxes.newBuilder()
+                    .setBatchId(request.getBatchId())
+                    .addAllAccounts(
+                            accounts.subList(start, Math.min(accounts.size(), start + MAX_COMMAND_ACCOUNT_COUNT)));
+            parts.add(log(ControlRequest.newBuilder().setCreateMailboxes(part).build()));
+        }
+        return sumCounts(parts, ByteString.EMPTY);
+    }
+
+    private CompletableFuture<ControlResponse> purge(ControlRequest request) {
+        return scan(view -> ControlQueries.selectPurge(view, request.getPurge(), request.getPage()))
+                .thenCompose(page -> sumCounts(
+                        page.commands().stream()
+                                .map(command -> log(Command.newBuilder().setPurge(command)))
+                                .toList(),
+                        page.nextPage()));
+    }
+
+    private static CompletableFuture<ControlResponse> sumCounts(
+            List<CompletableFuture<ControlResponse>> parts, ByteString nextPage) {
+        return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> ControlResponse.newBuilder()
+                        .setCount(parts.stream()
+                                .mapToLong(part -> part.join().getCount())
+                                .sum())
+                        .setNextPage(nextPage)
+                        .build());
+    }
+}

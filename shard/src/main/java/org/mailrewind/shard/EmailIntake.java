@@ -1,0 +1,130 @@
+package org.mailrewind.shard;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.DeliverEmail;
+import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.raft.RaftException;
+import org.mailrewind.shard.machine.EmailCommands;
+import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.shard.machine.IncomingEmail;
+import org.mailrewind.shard.machine.Retry;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.store.StoredMailbox;
+
+/** Prepares deliveries and appends on the leader, off the apply thread: it parses the header and runs the filter. */
+final class EmailIntake {
+    private static final long RETRY_DELAY_MS = 5;
+    private static final int MAX_ATTEMPT_COUNT = 200;
+
+    private final ShardReplica replica;
+    private final NodeResources resources;
+    private final Executor delayedPool;
+
+    EmailIntake(ShardReplica replica, NodeResources resources) {
+        this.replica = replica;
+        this.resources = resources;
+        delayedPool = CompletableFuture.delayedExecutor(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, resources.requestPool);
+    }
+
+    CompletableFuture<MailboxResponse> submit(MailboxId id, MailboxRequest request) {
+        if (resources.availableWriteBytes.get() < 0) {
+            throw new RaftException(RaftException.Reason.OVERLOADED, "the node has too many pending writes");
+        }
+        return attempt(id, request, 1, resources.requestPool);
+    }
+
+    private CompletableFuture<MailboxResponse> attempt(
+            MailboxId id, MailboxRequest request, int attemptNumber, Executor executor) {
+        int queuedBytes = getContent(request).getData().size();
+        resources.availableWriteBytes.addAndGet(-queuedBytes);
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            resources.availableWriteBytes.addAndGet(queuedBytes);
+                            return propose(id, request);
+                        },
+                        executor)
+                .thenCompose(Function.identity())
+                .thenCompose(result -> {
+                    if (result instanceof MailboxResponse response) {
+                        return CompletableFuture.completedFuture(response);
+                    }
+                    if (attemptNumber == MAX_ATTEMPT_COUNT) {
+                        throw new RaftException(
+                                RaftException.Reason.OVERLOADED,
+                                "an identical email is being delivered to this mailbox");
+                    }
+                    Executor next = result == Retry.FILTER_SUPERSEDED ? resources.requestPool : delayedPool;
+                    return attempt(id, request, attemptNumber + 1, next);
+                });
+    }
+
+    private CompletableFuture<Object> propose(MailboxId id, MailboxRequest request) {
+        ActiveFilter filter = replica.getActiveFilter();
+        MailboxCommand.Builder command =
+                MailboxCommand.newBuilder().setMailboxId(id.value()).setRequest(request);
+        boolean needsStore = getContent(request).hasUploadId()
+                || request.getDeliver().getAnonymous()
+                || (request.hasDeliver() && filter.getScript().readsFolders());
+        if (!needsStore) {
+            describeEmail(command, filter, null);
+        } else {
+            boolean inProgress = replica.read(view -> {
+                StoredMailbox mailbox = view.findMailbox(id);
+                // The state machine refuses a command without a summary, unless it repeats one that has applied.
+                if (mailbox == null || !IncomingEmail.isComplete(getContent(request), mailbox.getEmails())) {
+                    return false;
+                }
+                // Waiting here keeps attempts out of the log. A request that has a reply is itself the open one.
+                if (EmailCommands.isInProgress(mailbox, request.getDeliver(), replica.getTimeMs())
+                        && !view.hasReply(
+                                request.getRequestId().getClient(),
+                                request.getRequestId().getSequence())) {
+                    return true;
+                }
+                describeEmail(command, filter, mailbox);
+                return false;
+            });
+            if (inProgress) {
+                return CompletableFuture.completedFuture(Retry.DELIVERY_IN_PROGRESS);
+            }
+        }
+        return replica.getProposer()
+                .submit(Command.newBuilder().setMailbox(command).build(), Proposer.Priority.WRITE, id);
+    }
+
+    private static void describeEmail(
+            MailboxCommand.Builder command, ActiveFilter filter, @Nullable StoredMailbox storedMailbox) {
+        Supplier<StoredMailbox> mailbox = () -> Objects.requireNonNull(storedMailbox);
+        EmailContent content = getContent(command.getRequest());
+        IncomingEmail email = new IncomingEmail(content, () -> mailbox.get().getEmails());
+        command.setEmail(email.summarize());
+        if (command.getRequest().hasDeliver()) {
+            DeliverEmail deliver = command.getRequest().getDeliver();
+            command.setFilterVersion(filter.getVersion())
+                    .setVerdict(FilterEvaluator.evaluate(
+                            filter.getScript(),
+                            deliver.getEnvelope(),
+                            IncomingEmail.getSizeBytes(content),
+                            email.getHeader(),
+                            email::readWhole,
+                            name -> mailbox.get().getFolders().find(FolderNames.normalize(name)) != null));
+        }
+    }
+
+    private static EmailContent getContent(MailboxRequest request) {
+        return request.hasDeliver()
+                ? request.getDeliver().getContent()
+                : request.getAppend().getContent();
+    }
+}

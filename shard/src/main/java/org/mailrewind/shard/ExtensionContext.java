@@ -1,0 +1,70 @@
+package org.mailrewind.shard;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.shard.extension.ShardContext;
+import org.mailrewind.shard.machine.ExtensionResult;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.store.ShardView;
+
+/** Gives an extension access to its replica. */
+final class ExtensionContext<R> implements ShardContext<R> {
+    private final ShardReplica replica;
+    private final NodeAddress nodeAddress;
+
+    ExtensionContext(ShardReplica replica, NodeAddress nodeAddress) {
+        this.replica = replica;
+        this.nodeAddress = nodeAddress;
+    }
+
+    @Override
+    public int getShard() {
+        return replica.getShard();
+    }
+
+    @Override
+    public NodeAddress getNodeAddress() {
+        return nodeAddress;
+    }
+
+    @Override
+    public long getTimeMs() {
+        return replica.getTimeMs();
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // The result is what this context's own extension returned.
+    public CompletableFuture<R> propose(ByteString command) {
+        return replica.getProposer()
+                .submit(Command.newBuilder().setExtension(command))
+                .thenApply(result -> (R) ((ExtensionResult) result).value());
+    }
+
+    @Override
+    public CompletableFuture<Void> readBarrier() {
+        return replica.readBarrier();
+    }
+
+    @Override
+    public ShardView openView() {
+        return replica.openBulkView();
+    }
+
+    @Override
+    public CompletableFuture<Void> holdWrites(MailboxId mailbox, Duration timeout) {
+        return replica.getProposer().holdWrites(mailbox, timeout).thenAccept(_ -> {});
+    }
+
+    @Override
+    public void releaseWrites(MailboxId mailbox) {
+        replica.getProposer().releaseWrites(mailbox);
+    }
+
+    @Override
+    public void reportIfCorrupt(Throwable failure) {
+        replica.reportIfCorrupt(failure);
+    }
+}

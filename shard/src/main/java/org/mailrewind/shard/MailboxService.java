@@ -1,0 +1,194 @@
+package org.mailrewind.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.client.proto.UidRanges;
+import org.mailrewind.client.proto.Watch;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.shard.Proposer.Priority;
+import org.mailrewind.shard.machine.Refusals;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.shard.query.ChangeQuery;
+import org.mailrewind.shard.query.FetchPage;
+import org.mailrewind.shard.query.MailboxQueries;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
+
+/** Serves the mailbox API on a shard's leader. It never blocks its caller: disk reads run on the request pool. */
+final class MailboxService {
+    /** Bounds a selection's size in the log, and the seeks that it costs the apply thread. */
+    private static final int MAX_SELECTION_RANGE_COUNT = 1000;
+
+    private final ShardReplica replica;
+    private final WorkerPool pool;
+    private final EmailIntake emailIntake;
+
+    MailboxService(ShardReplica replica, NodeResources resources) {
+        this.replica = replica;
+        this.pool = resources.requestPool;
+        this.emailIntake = new EmailIntake(replica, resources);
+    }
+
+    CompletableFuture<MailboxResponse> handle(MailboxId id, MailboxRequest request) {
+        pool.checkCapacity();
+        return switch (request.getOperationCase()) {
+            case GET_ACCOUNT, CHECK_RECIPIENT, LIST_FOLDERS, OPEN_FOLDER, POLL, READ_EMAIL -> read(id, request);
+            case WATCH -> watch(id, request);
+            case FETCH_MESSAGES -> fetch(id, request);
+            case DELIVER, APPEND -> addChanges(id, request, emailIntake.submit(id, request));
+            case EXPUNGE, DELETE_FOLDER, STORE_FLAGS -> write(id, request, Priority.REMOVAL);
+            // SELECT claims \Recent, and must work while the disk is full or the mailbox is held.
+            case CLAIM_RECENT, COMPLETE_DELIVERY -> write(id, request, Priority.ESSENTIAL);
+            case UPLOAD_CHUNK, COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE ->
+                write(id, request, Priority.WRITE);
+            case OPERATION_NOT_SET -> throw new IllegalArgumentException("the request has no known operation");
+        };
+    }
+
+    private CompletableFuture<MailboxResponse> read(MailboxId id, MailboxRequest request) {
+        return readAfter(replica.readBarrier(), view -> MailboxQueries.answer(view, id, request));
+    }
+
+    private <T> CompletableFuture<T> readAfter(CompletableFuture<?> condition, Function<ShardView, T> reader) {
+        return condition.thenApplyAsync(_ -> replica.read(reader), pool);
+    }
+
+    private CompletableFuture<MailboxResponse> watch(MailboxId id, MailboxRequest request) {
+        Watch watch = request.getWatch();
+        // Registered before the state is read, so that no change falls between the two.
+        CompletableFuture<Boolean> changed =
+                replica.getWatches().add(id, watch.getFolderId(), Integer.toUnsignedLong(watch.getTimeoutMs()));
+        readAfter(completedFuture(null), view -> hasChanged(view, id, watch))
+                .whenComplete((alreadyChanged, failure) -> {
+                    if (failure != null) {
+                        changed.completeExceptionally(failure);
+                    } else if (alreadyChanged) {
+                        changed.complete(true);
+                    }
+                });
+        return changed.thenCompose(
+                _ -> request.hasSync() ? read(id, request) : completedFuture(MailboxResponse.getDefaultInstance()));
+    }
+
+    private static boolean hasChanged(ShardView view, MailboxId id, Watch watch) {
+        StoredMailbox mailbox = view.findMailbox(id);
+        Folder folder = mailbox == null || mailbox.isDeleted()
+                ? null
+                : mailbox.getFolders().find(watch.getFolderId());
+        return folder == null || folder.getHighestModseq() > watch.getModseq();
+    }
+
+    private CompletableFuture<MailboxResponse> fetch(MailboxId id, MailboxRequest request) {
+        return readAfter(replica.readBarrier(), view -> {
+                    StoredMailbox mailbox = Refusals.requireMailbox(view.findMailbox(id), request.getAddress());
+                    FetchPage page = FetchPage.select(mailbox, request.getFetchMessages());
+                    return page.getUnshownUids().isEmpty()
+                            ? completedFuture(answerFetch(mailbox, page, request))
+                            : logFetch(id, page, request);
+                })
+                .thenCompose(Function.identity());
+    }
+
+    private CompletableFuture<MailboxResponse> logFetch(MailboxId id, FetchPage page, MailboxRequest request) {
+        MailboxRequest logged = MailboxRequest.newBuilder()
+                .setAddress(request.getAddress())
+                .setClientAddress(request.getClientAddress())
+                .setFetchMessages(FetchMessages.newBuilder()
+                        .setFolderId(request.getFetchMessages().getFolderId())
+                        .setShow(request.getFetchMessages().getShow())
+                        .setUids(page.getUnshownUids().toProto()))
+                .build();
+        return write(id, logged, Priority.ESSENTIAL)
+                .thenApplyAsync(
+                        result -> result.hasFailure()
+                                ? result
+                                : replica.read(view -> {
+                                    StoredMailbox mailbox =
+                                            Refusals.requireMailbox(view.findMailbox(id), request.getAddress());
+                                    return answerFetch(mailbox, page.reread(mailbox), request);
+                                }),
+                        pool);
+    }
+
+    private static MailboxResponse answerFetch(StoredMailbox mailbox, FetchPage page, MailboxRequest request) {
+        MailboxResponse.Builder response = page.toResponse(mailbox);
+        if (request.hasSync()) {
+            response.setChanges(ChangeQuery.read(mailbox, request.getSync()));
+        }
+        return response.build();
+    }
+
+    private CompletableFuture<MailboxResponse> write(MailboxId id, MailboxRequest request, Priority priority) {
+        MailboxCommand.Builder command =
+                MailboxCommand.newBuilder().setMailboxId(id.value()).setRequest(request);
+        truncateSelection(command);
+        CompletableFuture<Object> result = replica.getProposer()
+                .submit(Command.newBuilder().setMailbox(command).build(), priority, id);
+        return addChanges(id, request, result.thenApply(MailboxResponse.class::cast));
+    }
+
+    /** The write's own entry confirms the leader, so this read needs no barrier. */
+    private CompletableFuture<MailboxResponse> addChanges(
+            MailboxId id, MailboxRequest request, CompletableFuture<MailboxResponse> result) {
+        if (!request.hasSync()) {
+            return result;
+        }
+        return result.thenApplyAsync(
+                response -> response.hasFailure()
+                        ? response
+                        : replica.read(view -> response.toBuilder()
+                                .setChanges(ChangeQuery.read(view.findMailbox(id), request.getSync()))
+                                .build()),
+                pool);
+    }
+
+    private static void truncateSelection(MailboxCommand.Builder command) {
+        MailboxRequest request = command.getRequest();
+        Selection selection = switch (request.getOperationCase()) {
+            case STORE_FLAGS -> request.getStoreFlags().getSelection();
+            case COPY -> request.getCopy().getSelection();
+            case MOVE -> request.getMove().getSelection();
+            case EXPUNGE -> request.getExpunge().getSelection();
+            default -> Selection.getDefaultInstance();
+        };
+        long truncationUid =
+                Math.min(getFirstExcessUid(selection.getUids()), getFirstExcessUid(selection.getUnlistedRanges()));
+        if (truncationUid > UidSet.MAX_UID) {
+            return;
+        }
+        Selection truncated = selection.toBuilder()
+                .setUids(dropExcessRanges(selection.getUids()))
+                .setUnlistedRanges(dropExcessRanges(selection.getUnlistedRanges()))
+                .build();
+        MailboxRequest.Builder builder =
+                command.setTruncationUid((int) truncationUid).getRequestBuilder();
+        switch (request.getOperationCase()) {
+            case STORE_FLAGS -> builder.getStoreFlagsBuilder().setSelection(truncated);
+            case COPY -> builder.getCopyBuilder().setSelection(truncated);
+            case MOVE -> builder.getMoveBuilder().setSelection(truncated);
+            default -> builder.getExpungeBuilder().setSelection(truncated);
+        }
+    }
+
+    private static long getFirstExcessUid(UidRanges ranges) {
+        return ranges.getBoundsCount() > 2 * MAX_SELECTION_RANGE_COUNT
+                ? Integer.toUnsignedLong(ranges.getBounds(2 * MAX_SELECTION_RANGE_COUNT))
+                : Long.MAX_VALUE;
+    }
+
+    private static UidRanges dropExcessRanges(UidRanges ranges) {
+        int boundCount = Math.min(ranges.getBoundsCount(), 2 * MAX_SELECTION_RANGE_COUNT);
+        return UidRanges.newBuilder()
+                .addAllBounds(ranges.getBoundsList().subList(0, boundCount))
+                .build();
+    }
+}

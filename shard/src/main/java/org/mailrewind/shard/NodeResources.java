@@ -1,0 +1,66 @@
+package org.mailrewind.shard;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import org.mailrewind.store.kv.StorageEngine;
+
+/** The memory, threads and meters that the replicas of a node share. */
+final class NodeResources implements AutoCloseable {
+    private static final int MAX_QUEUED_REQUEST_COUNT = 8192;
+    private static final int MAX_QUEUED_SCAN_COUNT = 1024;
+
+    final ShardOptions options;
+    final StorageEngine engine;
+    /** Serves reads and runs the filter. */
+    final WorkerPool requestPool;
+    /** Serves operators' scans and maintenance, which must not delay clients. */
+    final WorkerPool scanPool;
+
+    final ExecutorService checkpointPool = Executors.newFixedThreadPool(
+            2, Thread.ofPlatform().name("shard-checkpoint-", 1).daemon().factory());
+    /** What remains of the heap that emails and commands may use before they have applied. */
+    final AtomicLong availableWriteBytes;
+
+    final MeterRegistry registry;
+    final Counter appliedVerbs;
+    final Counter corruptions;
+
+    NodeResources(ShardOptions options, MeterRegistry registry) {
+        this.options = options;
+        this.registry = registry;
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        engine = new StorageEngine(options.memoryBytes(), Math.clamp(coreCount / 2, 2, 8));
+        requestPool = new WorkerPool("shard-request", Math.clamp(coreCount, 4, 32), MAX_QUEUED_REQUEST_COUNT);
+        scanPool = new WorkerPool("shard-scan", Math.clamp(coreCount / 2, 2, 8), MAX_QUEUED_SCAN_COUNT);
+        long writeBudgetBytes = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+        availableWriteBytes = new AtomicLong(writeBudgetBytes);
+        appliedVerbs = Counter.builder("mailrewind.shard.verbs")
+                .description("Verbs applied while leading")
+                .register(registry);
+        corruptions = Counter.builder("mailrewind.shard.corruptions")
+                .description("Reads that found corrupt data")
+                .register(registry);
+        Gauge.builder("mailrewind.shard.memory", engine, StorageEngine::getMemoryUsageBytes)
+                .description("Native memory of the block cache and the write buffers")
+                .baseUnit("bytes")
+                .register(registry);
+        Gauge.builder("mailrewind.shard.pending", availableWriteBytes, available -> writeBudgetBytes - available.get())
+                .description("Writes that have been accepted and not yet applied")
+                .baseUnit("bytes")
+                .register(registry);
+        Gauge.builder("mailrewind.shard.queued.requests", requestPool, WorkerPool::getTaskCount)
+                .register(registry);
+    }
+
+    @Override
+    public void close() {
+        requestPool.close();
+        scanPool.close();
+        checkpointPool.close();
+        engine.close();
+    }
+}

@@ -1,0 +1,228 @@
+package org.mailrewind.shard;
+
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.raft.RaftException;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.Entry;
+
+/**
+ * Packs commands into log entries. A command is proposed at once while few entries are in flight; otherwise it waits
+ * for one of them or for a full entry, so batches grow with the load and an idle shard adds no delay. Thread-safe.
+ */
+final class Proposer {
+    static final int MAX_ENTRY_BYTES = 256 * 1024;
+    private static final int MAX_ENTRY_COMMAND_COUNT = 256;
+    private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 2;
+
+    /** The heap that a pending command uses beyond its bytes. It makes the byte bounds limit the count too. */
+    private static final int COMMAND_OVERHEAD_BYTES = 1024;
+
+    private static final long MAX_PENDING_BYTES = 32 << 20;
+
+    /** What may delay or refuse a command. */
+    enum Priority {
+        /** A client's write: it waits while its mailbox is held, and is refused while the disk is full. */
+        WRITE,
+        /** A client's write that leads to freeing space: it may use the disk reserve. */
+        REMOVAL,
+        /** A Fetch, or a command of the system: it is never held, and may use the disk reserve. */
+        ESSENTIAL
+    }
+
+    private record Pending(Command command, int sizeBytes, Priority priority, CompletableFuture<Object> result) {
+        long getCostBytes() {
+            return (long) sizeBytes + COMMAND_OVERHEAD_BYTES;
+        }
+    }
+
+    private final Supplier<RaftGroup<Entry, List<Object>>> group;
+    private final InstantSource clock;
+    private final AtomicLong nodeAvailableBytes;
+
+    private final Queue<Pending> queue = new ArrayDeque<>();
+    private final Map<MailboxId, List<Pending>> heldWrites = new HashMap<>();
+    private long queuedBytes;
+    private long pendingBytes;
+    private int entriesInFlight;
+    private boolean draining;
+
+    /** @param nodeAvailableBytes the budget that the proposers of a node share */
+    Proposer(Supplier<RaftGroup<Entry, List<Object>>> group, InstantSource clock, AtomicLong nodeAvailableBytes) {
+        this.group = group;
+        this.clock = clock;
+        this.nodeAvailableBytes = nodeAvailableBytes;
+    }
+
+    /** Logs a command that belongs to no client. */
+    CompletableFuture<Object> submit(Command.Builder command) {
+        return submit(command.build(), Priority.ESSENTIAL, null);
+    }
+
+    /**
+     * Logs a command. The future fails with {@link RaftException} or with the exception that rolled the command back.
+     *
+     * @param mailbox the mailbox whose hold the command obeys, unless it is essential
+     */
+    CompletableFuture<Object> submit(Command command, Priority priority, @Nullable MailboxId mailbox) {
+        Pending pending = new Pending(command, command.getSerializedSize(), priority, new CompletableFuture<>());
+        synchronized (this) {
+            // Essential commands get twice the bound, so that a flood of writes cannot starve reads or an undo.
+            boolean overloaded = priority == Priority.ESSENTIAL
+                    ? pendingBytes > 2 * MAX_PENDING_BYTES
+                    : pendingBytes > MAX_PENDING_BYTES || nodeAvailableBytes.get() < 0;
+            if (overloaded) {
+                return CompletableFuture.failedFuture(new RaftException(
+                        RaftException.Reason.OVERLOADED, "the shard has " + pendingBytes + " bytes of pending writes"));
+            }
+            addPendingBytes(pending.getCostBytes());
+            List<Pending> held = priority == Priority.ESSENTIAL || mailbox == null ? null : heldWrites.get(mailbox);
+            if (held != null) {
+                held.add(pending);
+            } else {
+                enqueue(pending);
+            }
+        }
+        drain();
+        return pending.result();
+    }
+
+    /** Holds a mailbox's writes. The future completes when its earlier writes have applied. */
+    CompletableFuture<Object> holdWrites(MailboxId mailbox, Duration timeout) {
+        List<Pending> held = new ArrayList<>();
+        synchronized (this) {
+            // A second hold does not extend the first, so no write waits longer than one timeout.
+            heldWrites.putIfAbsent(mailbox, held);
+        }
+        CompletableFuture.delayedExecutor(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .execute(() -> release(mailbox, held));
+        return submit(Command.newBuilder());
+    }
+
+    void releaseWrites(MailboxId mailbox) {
+        release(mailbox, null);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The list identifies the hold.
+    private void release(MailboxId mailbox, @Nullable List<Pending> expectedHold) {
+        synchronized (this) {
+            List<Pending> held = heldWrites.get(mailbox);
+            if (held != null && (expectedHold == null || expectedHold == held)) {
+                heldWrites.remove(mailbox);
+                held.forEach(this::enqueue);
+            }
+        }
+        drain();
+    }
+
+    private void enqueue(Pending pending) {
+        queue.add(pending);
+        queuedBytes += pending.sizeBytes();
+    }
+
+    private void addPendingBytes(long byteCount) {
+        pendingBytes += byteCount;
+        nodeAvailableBytes.addAndGet(-byteCount);
+    }
+
+    /** One thread at a time proposes, outside the lock, so entries keep the order of their commands. */
+    private void drain() {
+        for (List<Pending> batch = takeBatch(false); batch != null; batch = takeBatch(true)) {
+            propose(batch, false);
+        }
+    }
+
+    private synchronized @Nullable List<Pending> takeBatch(boolean isDrainingThread) {
+        if (draining && !isDrainingThread) {
+            return null;
+        }
+        boolean full = queuedBytes >= MAX_ENTRY_BYTES || queue.size() >= MAX_ENTRY_COMMAND_COUNT;
+        draining = !queue.isEmpty() && (full || entriesInFlight < MAX_PARTIAL_ENTRIES_IN_FLIGHT);
+        if (!draining) {
+            return null;
+        }
+        List<Pending> batch = new ArrayList<>();
+        long batchBytes = 0;
+        do {
+            batch.add(queue.remove());
+            batchBytes += batch.getLast().sizeBytes();
+        } while (!queue.isEmpty()
+                && batch.size() < MAX_ENTRY_COMMAND_COUNT
+                && batchBytes + queue.element().sizeBytes() <= MAX_ENTRY_BYTES);
+        queuedBytes -= batchBytes;
+        entriesInFlight++;
+        return batch;
+    }
+
+    private void propose(List<Pending> batch, boolean useReserve) {
+        Entry.Builder builder = Entry.newBuilder().setTimeMs(clock.millis());
+        batch.forEach(pending -> builder.addCommands(pending.command()));
+        Entry entry = builder.build();
+        CompletableFuture<List<Object>> results;
+        try {
+            results = useReserve
+                    ? group.get().proposeEssential(entry.toByteString(), entry)
+                    : group.get().propose(entry.toByteString(), entry);
+        } catch (RuntimeException e) {
+            results = CompletableFuture.failedFuture(e);
+        }
+        results.whenComplete((values, failure) -> {
+            if (failure == null) {
+                finishEntry(batch, values);
+            } else {
+                failEntry(batch, failure, useReserve);
+            }
+        });
+    }
+
+    private void finishEntry(List<Pending> batch, List<Object> results) {
+        releaseBudget(batch, true);
+        drain();
+        for (int i = 0; i < batch.size(); i++) {
+            if (results.get(i) instanceof RuntimeException exception) {
+                batch.get(i).result().completeExceptionally(exception);
+            } else {
+                batch.get(i).result().complete(results.get(i));
+            }
+        }
+    }
+
+    private void failEntry(List<Pending> batch, Throwable failure, boolean usedReserve) {
+        boolean mayUseReserve = !usedReserve
+                && RaftException.findIn(failure)
+                        .filter(cause -> cause.reason() == RaftException.Reason.DISK_FULL)
+                        .isPresent();
+        List<Pending> retried = new ArrayList<>();
+        List<Pending> failed = new ArrayList<>();
+        batch.forEach(
+                pending -> (mayUseReserve && pending.priority() != Priority.WRITE ? retried : failed).add(pending));
+        releaseBudget(failed, retried.isEmpty());
+        if (!retried.isEmpty()) {
+            propose(retried, true);
+        }
+        drain();
+        failed.forEach(pending -> pending.result().completeExceptionally(failure));
+    }
+
+    private synchronized void releaseBudget(List<Pending> finished, boolean entryFinished) {
+        long costBytes = 0;
+        for (Pending pending : finished) {
+            costBytes += pending.getCostBytes();
+        }
+        addPendingBytes(-costBytes);
+        entriesInFlight -= entryFinished ? 1 : 0;
+    }
+}

@@ -1,0 +1,168 @@
+package org.mailrewind.shard;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.mailrewind.client.ShardMethods;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.Failure;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.RaftNode;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcServer;
+import org.mailrewind.shard.extension.ShardExtension;
+import org.mailrewind.store.kv.Database;
+
+/**
+ * The shard replicas of one storage node, and the RPC methods that they serve. Thread-safe. The lifecycle methods
+ * block on disk I/O. Close it before the {@link RaftNode}.
+ */
+public final class ShardHost implements AutoCloseable {
+
+    private final NodeResources resources;
+    private final RaftNode raftNode;
+    private final ShardExtension.Factory<?> extensionFactory;
+    private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("shard-timer-", 1).daemon().factory());
+    private boolean closed;
+
+    public ShardHost(
+            ShardOptions options,
+            RaftNode raftNode,
+            RpcServer rpcServer,
+            ShardExtension.Factory<?> extensionFactory,
+            MeterRegistry registry) {
+        this.raftNode = raftNode;
+        this.extensionFactory = extensionFactory;
+        resources = new NodeResources(options, registry);
+        rpcServer.register(ShardMethods.MAILBOX, this::handle);
+        rpcServer.register(ShardMethods.CONTROL, this::handle);
+    }
+
+    /**
+     * Starts this node's replica of a shard, from its data if there is any, or returns the running one.
+     *
+     * @param initialVoters see {@link RaftNode#startGroup}
+     */
+    public synchronized RaftGroup<?, ?> startReplica(int shard, List<NodeAddress> initialVoters) throws IOException {
+        if (closed) {
+            throw new IllegalStateException("the shard host is closed");
+        }
+        ShardReplica replica = replicas.get(shard);
+        if (replica == null) {
+            replica = new ShardReplica(shard, getDirectory(shard), resources, raftNode, extensionFactory);
+            try {
+                replica.start(initialVoters);
+            } catch (IOException | RuntimeException e) {
+                replica.close();
+                throw e;
+            }
+            replicas.put(shard, replica);
+        }
+        return replica.getGroup();
+    }
+
+    public Optional<RaftGroup<?, ?>> findGroup(int shard) {
+        return Optional.ofNullable(replicas.get(shard)).map(ShardReplica::getGroup);
+    }
+
+    /** Stops a replica, if it runs, and keeps its data. */
+    public synchronized void stopReplica(int shard) {
+        ShardReplica replica = replicas.remove(shard);
+        if (replica != null) {
+            replica.close();
+        }
+    }
+
+    /** Stops a replica, and deletes its log and its data. After a crash in between, the shard is still listed. */
+    public synchronized void deleteReplica(int shard) throws IOException {
+        stopReplica(shard);
+        // The data goes first: a log can rebuild missing data, but data without its log would look current.
+        Database.discard(getDirectory(shard));
+        raftNode.deleteGroup(ShardReplica.getGroupId(shard));
+    }
+
+    /** Returns the shards that have data on this node, running or not. */
+    public Set<Integer> listStoredShards() {
+        Path directory = resources.options.dataDirectory();
+        try (Stream<Path> entries = Files.isDirectory(directory) ? Files.list(directory) : Stream.empty()) {
+            return Stream.concat(entries.map(entry -> entry.getFileName().toString()), raftNode.listGroups().stream())
+                    .filter(name -> name.matches("shard-\\d+"))
+                    .map(name -> Integer.valueOf(name.substring("shard-".length())))
+                    .collect(Collectors.toUnmodifiableSet());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list " + directory, e);
+        }
+    }
+
+    private Path getDirectory(int shard) {
+        return resources.options.dataDirectory().resolve(ShardReplica.getGroupId(shard));
+    }
+
+    private CompletableFuture<MailboxResponse> handle(MailboxRequest request) {
+        return serve(
+                request.getShard(),
+                replica -> replica.getMailboxService().handle(MailboxId.of(new Address(request.getAddress())), request),
+                failure -> MailboxResponse.newBuilder().setFailure(failure).build());
+    }
+
+    private CompletableFuture<ControlResponse> handle(ControlRequest request) {
+        return serve(
+                request.getShard(),
+                replica -> replica.getControlService().handle(request),
+                failure -> ControlResponse.newBuilder().setFailure(failure).build());
+    }
+
+    private <R> CompletableFuture<R> serve(
+            int shard, Function<ShardReplica, CompletableFuture<R>> handler, Function<Failure, R> toResponse) {
+        ShardReplica replica = replicas.get(shard);
+        if (replica == null) {
+            return CompletableFuture.completedFuture(toResponse.apply(Failures.create(
+                    FailureCode.FAILURE_CODE_NOT_LEADER, raftNode.address() + " has no replica of shard " + shard)));
+        }
+        CompletableFuture<R> response;
+        try {
+            replica.checkLeader();
+            response = handler.apply(replica);
+        } catch (RuntimeException e) {
+            response = CompletableFuture.failedFuture(e);
+        }
+        return response.exceptionally(failure -> {
+            replica.reportIfCorrupt(failure);
+            return toResponse.apply(Failures.classify(failure));
+        });
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        timer.close();
+        // Each replica hands over its leadership and flushes, which mostly waits.
+        try (var closers = Executors.newThreadPerTaskExecutor(
+                Thread.ofPlatform().name("shard-close-", 1).factory())) {
+            replicas.values().forEach(replica -> closers.execute(replica::close));
+        }
+        replicas.clear();
+        resources.close();
+    }
+}

@@ -1,0 +1,224 @@
+package org.mailrewind.shard;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.raft.RaftException;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.RaftNode;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.shard.extension.ShardExtension;
+import org.mailrewind.shard.machine.ShardStateMachine;
+import org.mailrewind.shard.proto.Entry;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.kv.Database;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's replica of one shard: its database, state machine and Raft group, and what it runs while leading. */
+final class ShardReplica implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
+
+    private final int shard;
+    private final NodeResources resources;
+    private final RaftNode raftNode;
+    private final Database database;
+    private final Proposer proposer;
+    private final Watches watches = new Watches();
+    private final CompletableFuture<RaftGroup<Entry, List<Object>>> group = new CompletableFuture<>();
+    private final ShardStateMachine stateMachine;
+    private final MailboxService mailboxService;
+    private final ControlService controlService;
+    private volatile ActiveFilter activeFilter = new ActiveFilter(0, "");
+    private volatile boolean leading;
+
+    /** Opens the database. The replica serves nothing before {@link #start}. */
+    ShardReplica(
+            int shard, Path directory, NodeResources resources, RaftNode raftNode, ShardExtension.Factory<?> factory)
+            throws IOException {
+        this.shard = shard;
+        this.resources = resources;
+        this.raftNode = raftNode;
+        database = new Database(resources.engine, directory);
+        proposer = new Proposer(this::getGroup, resources.options.clock(), resources.availableWriteBytes);
+        ShardExtension<?> extension = createExtension(factory);
+        stateMachine = openStateMachine(extension);
+        mailboxService = new MailboxService(this, resources);
+        controlService = new ControlService(this, extension, resources.scanPool);
+    }
+
+    private <R> ShardExtension<R> createExtension(ShardExtension.Factory<R> factory) {
+        return factory.create(new ExtensionContext<>(this, raftNode.address()));
+    }
+
+    private ShardStateMachine openStateMachine(ShardExtension<?> extension) throws IOException {
+        try {
+            return new ShardStateMachine(database, extension, new MachineListener(), resources.checkpointPool);
+        } catch (RuntimeException e) {
+            if (Failures.findCorruption(e).isEmpty()) {
+                database.close();
+                throw e;
+            }
+            LOG.error("Shard {} is corrupt; rebuilding it from a checkpoint and the log", shard, e);
+            resources.corruptions.increment();
+            database.clear();
+            return new ShardStateMachine(database, extension, new MachineListener(), resources.checkpointPool);
+        }
+    }
+
+    static String getGroupId(int shard) {
+        return "shard-" + shard;
+    }
+
+    void start(List<NodeAddress> initialVoters) throws IOException {
+        group.complete(raftNode.startGroup(getGroupId(shard), initialVoters, stateMachine));
+    }
+
+    int getShard() {
+        return shard;
+    }
+
+    /** Leadership can begin before {@link #start} returns, so a worker may wait here for a moment. */
+    RaftGroup<Entry, List<Object>> getGroup() {
+        return group.join();
+    }
+
+    /** @throws RaftException with NOT_LEADER unless this replica leads and has applied all entries of earlier terms */
+    void checkLeader() {
+        if (!isLeading()) {
+            NodeAddress leader = getGroup()
+                    .getLeader()
+                    .filter(address -> !address.equals(raftNode.address()))
+                    .orElse(null);
+            throw new RaftException(
+                    RaftException.Reason.NOT_LEADER, raftNode.address() + " does not lead shard " + shard, leader);
+        }
+    }
+
+    boolean isLeading() {
+        return leading;
+    }
+
+    CompletableFuture<Void> readBarrier() {
+        return getGroup().readBarrier();
+    }
+
+    /** Runs {@code reader} on the calling thread, on a view of the local state. */
+    <T> T read(Function<ShardView, T> reader) {
+        try (ShardView view = new ShardView(database.openSnapshot())) {
+            return reader.apply(view);
+        }
+    }
+
+    /** Like {@link #read}, for a scan that must not displace the clients' blocks from the cache. */
+    <T> T scan(Function<ShardView, T> reader) {
+        try (ShardView view = openBulkView()) {
+            return reader.apply(view);
+        }
+    }
+
+    ShardView openBulkView() {
+        return new ShardView(database.openBulkSnapshot());
+    }
+
+    Database getDatabase() {
+        return database;
+    }
+
+    void reportIfCorrupt(Throwable failure) {
+        Failures.findCorruption(failure).ifPresent(cause -> {
+            LOG.error("Shard {} is corrupt; taking this replica out of service to rebuild it", shard, cause);
+            resources.corruptions.increment();
+            getGroup().reportCorruption(cause);
+        });
+    }
+
+    long getTimeMs() {
+        return resources.options.clock().millis();
+    }
+
+    ActiveFilter getActiveFilter() {
+        return activeFilter;
+    }
+
+    Proposer getProposer() {
+        return proposer;
+    }
+
+    Watches getWatches() {
+        return watches;
+    }
+
+    MailboxService getMailboxService() {
+        return mailboxService;
+    }
+
+    ControlService getControlService() {
+        return controlService;
+    }
+
+    /** Stops the group, then flushes and closes the database. */
+    @Override
+    public void close() {
+        group.completeExceptionally(new RaftException(RaftException.Reason.NOT_LEADER, "the replica did not start"));
+        raftNode.stopGroup(getGroupId(shard));
+        if (leading) {
+            stateMachine.onLeaderStop();
+        }
+        stateMachine.close();
+        database.close();
+    }
+
+    private final class MachineListener implements ShardStateMachine.Listener {
+        private final List<Watches.Change> changes = new ArrayList<>();
+        private long countedPosition;
+
+        @Override
+        public void onFolderChanged(MailboxId mailbox, long folderId) {
+            if (leading) {
+                changes.add(new Watches.Change(mailbox, folderId));
+            }
+        }
+
+        @Override
+        public void onCommit(ShardWriter state) {
+            if (!leading) {
+                return;
+            }
+            updateFilter(state);
+            resources.appliedVerbs.increment((double) (state.getPosition() - countedPosition));
+            countedPosition = state.getPosition();
+            if (!changes.isEmpty()) {
+                watches.notifyChanges(changes);
+                changes.clear();
+            }
+        }
+
+        @Override
+        public void onLeaderStart(ShardWriter state) {
+            updateFilter(state);
+            countedPosition = state.getPosition();
+            watches.open();
+            leading = true;
+        }
+
+        @Override
+        public void onLeaderStop() {
+            leading = false;
+            changes.clear();
+            watches.close();
+        }
+
+        private void updateFilter(ShardWriter state) {
+            long version = state.getFilterVersion();
+            if (version != activeFilter.getVersion()) {
+                activeFilter = new ActiveFilter(version, state.getFilterSource(version));
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package org.mailrewind.shard.machine;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.Failure;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.RequestId;
+import org.mailrewind.client.proto.UploadChunk;
+import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.shard.extension.ShardExtension;
+import org.mailrewind.shard.proto.AdvanceHorizon;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.ReplyTable;
+import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.kv.StorageException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies one command, wholly or not at all, and a write with a request id at most once. */
+final class CommandApplier {
+    private static final Logger LOG = LoggerFactory.getLogger(CommandApplier.class);
+
+    /** Far longer than any request can be delayed: clients give up after seconds. */
+    private static final Duration CLIENT_TIMEOUT = Duration.ofHours(24);
+
+    private final ShardWriter shard;
+    private final ShardExtension<?> extension;
+    private final ReplyTable replies;
+
+    CommandApplier(ShardWriter shard, ShardExtension<?> extension) {
+        this.shard = shard;
+        this.extension = extension;
+        this.replies = new ReplyTable(shard);
+    }
+
+    /**
+     * Returns the command's result, or the exception that rolled it back. A bug that one command triggers fails on
+     * every replica alike, so it costs that command and not the shard.
+     */
+    Object apply(Command command) {
+        shard.setSavepoint();
+        try {
+            return dispatch(command);
+        } catch (StorageException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            shard.rollBack();
+            boolean invalid = e instanceof IllegalArgumentException && command.hasControl();
+            if (!invalid && !(e instanceof RefusedException)) {
+                LOG.error("A {} command failed and was rolled back", command.getKindCase(), e);
+            }
+            return e;
+        }
+    }
+
+    private Object dispatch(Command command) {
+        return switch (command.getKindCase()) {
+            case MAILBOX -> applyOnce(command.getMailbox());
+            case CONTROL -> new ControlCommands(shard).apply(command.getControl());
+            case EXTENSION -> new ExtensionResult(extension.apply(command.getExtension(), new Transaction(shard)));
+            case PURGE -> new ControlCommands(shard).purge(command.getPurge());
+            case ADVANCE_HORIZON -> advanceHorizon(command.getAdvanceHorizon());
+            case RECLAIM, SETTLE_STAGE -> throw new UnsupportedOperationException("not implemented");
+            case FOLLOW_UP -> FollowUps.deliver(shard, command.getFollowUp());
+            case KIND_NOT_SET -> true;
+        };
+    }
+
+    private boolean advanceHorizon(AdvanceHorizon command) {
+        shard.advanceHorizon(command.getElapsedMs(), command.getWindowMs(), command.getOverBudget());
+        replies.expireClients(shard.getRetentionClockMs() - CLIENT_TIMEOUT.toMillis());
+        return true;
+    }
+
+    private Object applyOnce(MailboxCommand command) {
+        if (!command.getRequest().hasRequestId()) {
+            return applyOrRefuse(command);
+        }
+        RequestId id = command.getRequest().getRequestId();
+        if (replies.isCompleted(id.getClient(), id.getSequence())) {
+            return createFailure(
+                    FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, "the client had stopped waiting for this request");
+        }
+        byte[] reply = replies.findReply(id.getClient(), id.getSequence());
+        if (reply != null) {
+            return parseReply(reply);
+        }
+        Object result = applyOrRefuse(command);
+        if (result instanceof MailboxResponse response) {
+            replies.putReply(
+                    id.getClient(),
+                    id.getSequence(),
+                    response.toByteArray(),
+                    id.getCompletedBelow(),
+                    shard.getTimeMs());
+        }
+        return result;
+    }
+
+    private Object applyOrRefuse(MailboxCommand command) {
+        try {
+            return applyWrite(command);
+        } catch (RefusedException e) {
+            shard.rollBack();
+            return MailboxResponse.newBuilder().setFailure(e.getFailure()).build();
+        } catch (IllegalArgumentException e) {
+            shard.rollBack();
+            return createFailure(FailureCode.FAILURE_CODE_INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private Object applyWrite(MailboxCommand command) {
+        MailboxRequest request = command.getRequest();
+        LiveMailbox mailbox = Refusals.requireMailbox(
+                shard.findLiveMailbox(new MailboxId(command.getMailboxId())), request.getAddress());
+        VerbLog log = new VerbLog(shard, mailbox, ClientAddresses.encode(request.getClientAddress()), 0);
+        MessageCommands messages = new MessageCommands(log, Integer.toUnsignedLong(command.getTruncationUid()));
+        return switch (request.getOperationCase()) {
+            case FETCH_MESSAGES -> messages.fetch(request.getFetchMessages());
+            case STORE_FLAGS -> messages.storeFlags(request.getStoreFlags());
+            case COPY -> messages.copy(request.getCopy());
+            case MOVE -> messages.move(request.getMove());
+            case EXPUNGE -> messages.expunge(request.getExpunge());
+            case UPLOAD_CHUNK -> {
+                UploadChunk chunk = request.getUploadChunk();
+                EmailCommands.putUploadChunk(mailbox, chunk.getUploadId(), chunk.getIndex(), chunk.getData());
+                yield MailboxResponse.getDefaultInstance();
+            }
+            case DELIVER -> new EmailCommands(log).deliver(command);
+            case COMPLETE_DELIVERY -> new EmailCommands(log).completeDelivery(request.getCompleteDelivery());
+            case APPEND -> new EmailCommands(log).append(command);
+            case CREATE_FOLDER -> new FolderCommands(log).create(request.getCreateFolder());
+            case RENAME_FOLDER -> new FolderCommands(log).rename(request.getRenameFolder());
+            case DELETE_FOLDER -> new FolderCommands(log).delete(request.getDeleteFolder());
+            case SUBSCRIBE -> new FolderCommands(log).subscribe(request.getSubscribe());
+            case CLAIM_RECENT -> new FolderCommands(log).claimRecent(request.getClaimRecent());
+            default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a write");
+        };
+    }
+
+    private static MailboxResponse createFailure(FailureCode code, String message) {
+        return MailboxResponse.newBuilder()
+                .setFailure(Failure.newBuilder().setCode(code).setMessage(message))
+                .build();
+    }
+
+    private static MailboxResponse parseReply(byte[] reply) {
+        try {
+            return MailboxResponse.parseFrom(reply);
+        } catch (InvalidProtocolBufferException e) {
+            throw new StorageException(StorageException.Kind.CORRUPT, "a stored reply is unreadable", e);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package org.mailrewind.shard.machine;
+
+import com.google.protobuf.ByteString;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.CreateMailboxes;
+import org.mailrewind.client.proto.DeleteMailboxRequest;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.SetAlias;
+import org.mailrewind.client.proto.UpdateAccount;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.DeleteMailbox;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.shard.proto.PurgeMessages;
+import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredAccount;
+import org.mailrewind.store.StoredMailbox;
+
+/** The operator's and the coordinator's writes. Each is idempotent, so none has a request id. */
+final class ControlCommands {
+    private final ShardWriter shard;
+
+    ControlCommands(ShardWriter shard) {
+        this.shard = shard;
+    }
+
+    ControlResponse apply(ControlRequest request) {
+        ControlResponse.Builder response = ControlResponse.newBuilder();
+        switch (request.getOperationCase()) {
+            case ACTIVATE_FILTER ->
+                shard.activateFilter(
+                        request.getActivateFilter().getVersion(),
+                        request.getActivateFilter().getSource());
+            case CREATE_SNAPSHOT -> shard.createSnapshot(request.getCreateSnapshot());
+            case RESOLVE_POINT -> response.setPosition(Points.resolve(shard, request.getResolvePoint()));
+            case CREATE_MAILBOXES -> response.setCount(createMailboxes(request.getCreateMailboxes()));
+            case UPDATE_ACCOUNT -> updateAccount(request.getUpdateAccount());
+            case SET_ALIAS -> setAlias(request.getSetAlias());
+            case DELETE_MAILBOX -> deleteMailbox(request.getDeleteMailbox());
+            default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a logged operation");
+        }
+        return response.build();
+    }
+
+    ControlResponse purge(PurgeMessages command) {
+        LiveMailbox mailbox = shard.findLiveMailbox(new MailboxId(command.getMailboxId()));
+        if (mailbox == null || mailbox.isDeleted()) {
+            return ControlResponse.getDefaultInstance();
+        }
+        VerbLog log = new VerbLog(shard, mailbox, ByteString.EMPTY, command.getOperationId());
+        return ControlResponse.newBuilder()
+                .setCount(new MessageCommands(log, 0).purge(command))
+                .build();
+    }
+
+    private int createMailboxes(CreateMailboxes request) {
+        int createdCount = 0;
+        for (Account account : request.getAccountsList()) {
+            Address address = new Address(account.getAddress());
+            MailboxId id = MailboxId.of(address);
+            StoredAccount existing = shard.findAccount(id);
+            if (existing == null) {
+                shard.createMailbox(
+                        new StoredAccount(id, address.value(), account.getPasswordHash(), "", request.getBatchId()),
+                        account.getQuotaBytes());
+                createdCount++;
+            } else {
+                checkActiveMailbox(existing, address);
+                createdCount += existing.batchId() != 0 && existing.batchId() == request.getBatchId() ? 1 : 0;
+            }
+        }
+        return createdCount;
+    }
+
+    private void checkActiveMailbox(StoredAccount existing, Address address) {
+        checkNoCollision(existing, address);
+        if (existing.isAlias()) {
+            throw refuseExisting(address + " is an alias of " + existing.aliasOf() + "; remove the alias first");
+        }
+        StoredMailbox mailbox = shard.findMailbox(existing.id());
+        if (mailbox == null || mailbox.isDeleted()) {
+            throw refuseExisting("the mailbox " + address + " is deleted, and its address stays reserved while the"
+                    + " deletion can be undone; undo the deletion, or wait for the retention window to pass");
+        }
+    }
+
+    private void updateAccount(UpdateAccount request) {
+        MailboxId id = MailboxId.of(new Address(request.getAddress()));
+        LiveMailbox mailbox = Refusals.requireMailbox(shard.findLiveMailbox(id), request.getAddress());
+        StoredAccount account = shard.findAccount(id);
+        if (account != null && request.hasPasswordHash()) {
+            shard.putAccount(
+                    new StoredAccount(id, account.address(), request.getPasswordHash(), "", account.batchId()));
+        }
+        if (request.hasQuotaBytes()) {
+            mailbox.setQuotaBytes(request.getQuotaBytes());
+        }
+    }
+
+    private void setAlias(SetAlias request) {
+        Address alias = new Address(request.getAlias());
+        MailboxId id = MailboxId.of(alias);
+        StoredAccount existing = shard.findAccount(id);
+        if (existing != null) {
+            checkNoCollision(existing, alias);
+            if (!existing.isAlias()) {
+                throw refuseExisting(alias + " is the address of a mailbox, so it cannot be an alias");
+            }
+        }
+        if (request.getMailbox().isEmpty()) {
+            shard.deleteAlias(id);
+        } else {
+            shard.putAccount(new StoredAccount(id, alias.value(), "", new Address(request.getMailbox()).value(), 0));
+        }
+    }
+
+    private void deleteMailbox(DeleteMailboxRequest request) {
+        LiveMailbox mailbox = shard.findLiveMailbox(MailboxId.of(new Address(request.getAddress())));
+        if (mailbox != null && mailbox.isDeleted()) {
+            HistoryRecord last = mailbox.getHistory().find(mailbox.getVersion());
+            if (last != null && last.getOperationId() == request.getOperationId()) {
+                return;
+            }
+        }
+        new VerbLog(
+                        shard,
+                        Refusals.requireMailbox(mailbox, request.getAddress()),
+                        ByteString.EMPTY,
+                        request.getOperationId())
+                .apply(Verb.newBuilder().setDeleteMailbox(DeleteMailbox.getDefaultInstance()));
+    }
+
+    private static void checkNoCollision(StoredAccount existing, Address address) {
+        if (!existing.address().equals(address.value())) {
+            throw refuseExisting(
+                    address + " has the same 64-bit id as " + existing.address() + "; use another address");
+        }
+    }
+
+    private static RefusedException refuseExisting(String message) {
+        return new RefusedException(FailureCode.FAILURE_CODE_ALREADY_EXISTS, message);
+    }
+}

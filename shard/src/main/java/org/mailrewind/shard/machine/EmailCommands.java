@@ -1,0 +1,158 @@
+package org.mailrewind.shard.machine;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.EmailUploader;
+import org.mailrewind.client.proto.AppendEmail;
+import org.mailrewind.client.proto.CompleteDelivery;
+import org.mailrewind.client.proto.DeliverEmail;
+import org.mailrewind.client.proto.Delivered;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.Placed;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.Append;
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.shard.proto.EmailSummary;
+import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.StoredMailbox.Duplicate;
+import org.mailrewind.store.StoredMessage;
+
+/** The writes that bring an email: uploads, deliveries and appends. */
+public final class EmailCommands {
+    /** A front-end waits 2 s for a delivery, and 2 s more for its completion. */
+    static final long OPEN_TRANSACTION_TIMEOUT_MS = 4_000;
+
+    /** 1.5 GiB, which holds the notice of a cutover with millions of changes. */
+    private static final int MAX_UPLOAD_CHUNK_COUNT = 8192;
+
+    private final VerbLog log;
+    private final ShardWriter shard;
+    private final LiveMailbox mailbox;
+
+    EmailCommands(VerbLog log) {
+        this.log = log;
+        this.shard = log.shard();
+        this.mailbox = log.mailbox();
+    }
+
+    /** Returns whether an identical anonymous email is in a transaction that may yet be acknowledged. */
+    public static boolean isInProgress(StoredMailbox mailbox, DeliverEmail request, long timeMs) {
+        Duplicate first = request.getAnonymous() ? findDuplicate(mailbox, request.getFingerprint()) : null;
+        return first != null && timeMs - first.timeMs() < OPEN_TRANSACTION_TIMEOUT_MS;
+    }
+
+    static void putUploadChunk(LiveMailbox mailbox, long uploadId, int index, ByteString data) {
+        Refusals.checkLimit(Integer.toUnsignedLong(index) + 1, MAX_UPLOAD_CHUNK_COUNT, "chunks of an upload");
+        Refusals.checkLimit(data.size(), EmailUploader.CHUNK_SIZE_BYTES, "bytes of a chunk");
+        mailbox.putUploadChunk(uploadId, index, data);
+    }
+
+    /** Returns a {@link MailboxResponse} or a {@link Retry}. */
+    Object deliver(MailboxCommand command) {
+        DeliverEmail request = command.getRequest().getDeliver();
+        EmailSummary summary = getSummary(command);
+        if (command.getFilterVersion() != shard.getFilterVersion()) {
+            return Retry.FILTER_SUPERSEDED;
+        }
+        if (isInProgress(mailbox, request, shard.getTimeMs())) {
+            return Retry.DELIVERY_IN_PROGRESS;
+        }
+        Duplicate first = findDuplicate(mailbox, request.getFingerprint());
+        EmailId emailId = first == null ? mailbox.getNextEmailId() : first.emailId();
+        if (first != null && mailbox.getEmails().find(emailId) != null) {
+            mailbox.retainEmail(emailId);
+        } else {
+            // Also for a repeat of an email that was reclaimed: replay must be able to filter every delivery.
+            IncomingEmail.store(mailbox, emailId, request.getContent(), summary, shard.getTimeMs());
+        }
+        if (!request.getFingerprint().isEmpty()) {
+            mailbox.putDuplicate(request.getFingerprint(), emailId);
+        }
+        Deliver.Builder deliver = Deliver.newBuilder()
+                .setEnvelope(request.getEnvelope())
+                .setSizeBytes(IncomingEmail.getSizeBytes(request.getContent()))
+                .setVerdict(command.getVerdict())
+                .setFilterVersion(command.getFilterVersion())
+                .setRepeatOf(first == null ? 0 : emailId.value());
+        boolean duplicate = log.apply(Verb.newBuilder().setDeliver(deliver))
+                .getVerb()
+                .getDeliver()
+                .getDuplicate();
+        if (!duplicate) {
+            shard.countDelivery(command.getFilterVersion(), FilterEvaluator.getFirstFolder(command.getVerdict()));
+        }
+        return MailboxResponse.newBuilder()
+                .setDelivered(Delivered.newBuilder().setEmailId(emailId.value()).setDuplicate(duplicate))
+                .build();
+    }
+
+    /** The sender is about to get its 250, so the same bytes are from now on a new email. */
+    MailboxResponse completeDelivery(CompleteDelivery request) {
+        Duplicate first = findDuplicate(mailbox, request.getFingerprint());
+        if (first != null && first.emailId().value() == request.getEmailId()) {
+            mailbox.deleteDuplicate(request.getFingerprint());
+        }
+        return MailboxResponse.getDefaultInstance();
+    }
+
+    MailboxResponse append(MailboxCommand command) {
+        AppendEmail request = command.getRequest().getAppend();
+        Folder folder = Refusals.requireDestination(mailbox, request.getFolder());
+        Placed.Builder placed = Placed.newBuilder().setUidValidity((int) folder.getUidValidity());
+        Duplicate imported = findDuplicate(mailbox, request.getImportOptions().getFingerprint());
+        if (imported == null) {
+            placed.addUids(
+                    (int) appendEmail(request, getSummary(command), folder).uid());
+        }
+        return MailboxResponse.newBuilder().setPlaced(placed).build();
+    }
+
+    private StoredMessage appendEmail(AppendEmail request, EmailSummary summary, Folder folder) {
+        Refusals.checkQuota(mailbox, IncomingEmail.getSizeBytes(request.getContent()));
+        Refusals.checkLimit(request.getFlags().getKeywordsCount(), Flags.MAX_KEYWORD_COUNT, "keywords of a message");
+        List<Selected> source = findSource(summary.getMessageIdHash());
+        EmailId emailId = mailbox.getNextEmailId();
+        long internalDateMs = request.hasInternalDateMs() ? request.getInternalDateMs() : shard.getTimeMs();
+        IncomingEmail.store(mailbox, emailId, request.getContent(), summary, internalDateMs);
+        if (!request.getImportOptions().getFingerprint().isEmpty()) {
+            mailbox.putDuplicate(request.getImportOptions().getFingerprint(), emailId);
+        }
+        if (request.getImportOptions().getUid() != 0) {
+            mailbox.importCounters(
+                    folder, 0, Integer.toUnsignedLong(request.getImportOptions().getUid()));
+        }
+        Append.Builder append =
+                Append.newBuilder().setFolder(folder.getName()).setFlags(Flags.add(Flags.NONE, request.getFlags()));
+        log.apply(Verb.newBuilder().setAppend(append), source);
+        return Objects.requireNonNull(mailbox.findMessage(MessageId.of(emailId.value(), 0)));
+    }
+
+    /** Rule 5: a client without COPY moves a message by appending it. */
+    private List<Selected> findSource(long messageIdHash) {
+        MessageId id = messageIdHash == 0 ? null : mailbox.getEmails().findSoleMessage(messageIdHash);
+        StoredMessage source = id == null ? null : mailbox.findMessage(id);
+        return source == null
+                ? List.of()
+                : List.of(new Selected(source, null, mailbox.toMessage(source).folder()));
+    }
+
+    private static @Nullable Duplicate findDuplicate(StoredMailbox mailbox, ByteString fingerprint) {
+        return fingerprint.isEmpty() ? null : mailbox.findDuplicate(fingerprint);
+    }
+
+    private static EmailSummary getSummary(MailboxCommand command) {
+        if (!command.hasEmail()) {
+            throw IncomingEmail.createIncompleteRefusal();
+        }
+        return command.getEmail();
+    }
+}

@@ -1,0 +1,152 @@
+package org.mailrewind.shard.machine;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ClaimRecent;
+import org.mailrewind.client.proto.CreateFolderRequest;
+import org.mailrewind.client.proto.DeleteFolderRequest;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.RenameFolderRequest;
+import org.mailrewind.client.proto.SubscribeRequest;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.proto.CreateFolder;
+import org.mailrewind.model.proto.DeleteFolder;
+import org.mailrewind.model.proto.RenameFolder;
+import org.mailrewind.model.proto.Subscribe;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.shard.machine.Selector.Page;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.FolderTable;
+
+/** The writes to folders and subscriptions. A refusal may follow verbs, because it rolls the whole command back. */
+final class FolderCommands {
+    private final VerbLog log;
+    private final FolderTable folders;
+
+    FolderCommands(VerbLog log) {
+        this.log = log;
+        this.folders = log.mailbox().getFolders();
+    }
+
+    MailboxResponse create(CreateFolderRequest request) {
+        String name = FolderNames.validate(request.getName());
+        boolean imported = request.getImportUidValidity() != 0 || request.getImportUidNext() != 0;
+        if (!imported || folders.find(name) == null) {
+            createWithAncestors(name);
+        }
+        Folder folder = folders.get(name);
+        if (imported) {
+            log.mailbox()
+                    .importCounters(
+                            folder,
+                            Integer.toUnsignedLong(request.getImportUidValidity()),
+                            Integer.toUnsignedLong(request.getImportUidNext()));
+        }
+        return MailboxResponse.newBuilder()
+                .setFolder(Responses.toStatus(folder))
+                .build();
+    }
+
+    MailboxResponse rename(RenameFolderRequest request) {
+        String source = FolderNames.normalize(request.getSource());
+        String destination = FolderNames.validate(request.getDestination());
+        if (source.equals(FolderNames.INBOX)) {
+            return renameInbox(destination, Integer.toUnsignedLong(request.getResumeUid()));
+        }
+        checkNotPermanent(source, "renamed");
+        // A parent that was deleted still appears in LIST, and renaming it renames its children.
+        List<String> names = new ArrayList<>(folders.listDescendantNames(source));
+        if (names.isEmpty() || folders.find(source) != null) {
+            names.addFirst(Refusals.requireFolder(folders.find(source)).getName());
+        }
+        checkUnused(destination);
+        if (FolderNames.isDescendant(destination, source)) {
+            throw new RefusedException(FailureCode.FAILURE_CODE_NOT_PERMITTED, "a folder cannot be moved into itself");
+        }
+        createAncestors(destination);
+        for (String name : names) {
+            String newName = FolderNames.validate(destination + name.substring(source.length()));
+            checkUnused(newName);
+            log.apply(Verb.newBuilder()
+                    .setRenameFolder(RenameFolder.newBuilder().setSource(name).setDestination(newName)));
+        }
+        return MailboxResponse.getDefaultInstance();
+    }
+
+    /** RFC 9051 6.3.6: INBOX and its children stay, and its messages move. */
+    private MailboxResponse renameInbox(String destination, long resumeUid) {
+        if (resumeUid == 0) {
+            createWithAncestors(destination);
+        }
+        long inboxId = folders.get(FolderNames.INBOX).getId();
+        Page page = Selector.selectPresent(log.mailbox(), inboxId, UidSet.ALL.startingAt(resumeUid));
+        return new MessageCommands(log, 0)
+                .move(page, Refusals.requireDestination(log.mailbox(), destination)).toBuilder()
+                        .clearResult()
+                        .build();
+    }
+
+    MailboxResponse delete(DeleteFolderRequest request) {
+        Folder folder = Refusals.requireFolder(folders.find(FolderNames.normalize(request.getName())));
+        checkNotPermanent(folder.getName(), "deleted");
+        Page page = Selector.selectPresent(log.mailbox(), folder.getId(), UidSet.ALL);
+        DeleteFolder.Builder delete =
+                DeleteFolder.newBuilder().setName(folder.getName()).setPartial(page.resumeUid() != 0);
+        log.apply(Verb.newBuilder().setDeleteFolder(delete), page.messages());
+        return MailboxResponse.newBuilder().setResumeUid((int) page.resumeUid()).build();
+    }
+
+    MailboxResponse subscribe(SubscribeRequest request) {
+        String name = FolderNames.validate(request.getName());
+        if (request.getSubscribed() && !folders.isSubscribed(name)) {
+            Refusals.checkLimit(folders.getSubscriptionCount() + 1L, FolderNames.MAX_FOLDER_COUNT, "subscriptions");
+        }
+        log.apply(Verb.newBuilder()
+                .setSubscribe(Subscribe.newBuilder().setName(name).setSubscribed(request.getSubscribed())));
+        return MailboxResponse.getDefaultInstance();
+    }
+
+    MailboxResponse claimRecent(ClaimRecent request) {
+        Folder folder = Refusals.requireFolder(folders.find(request.getFolderId()));
+        long firstRecentUid = folder.getFirstRecentUid();
+        log.mailbox().claimRecent(folder, Integer.toUnsignedLong(request.getUidNext()));
+        return MailboxResponse.newBuilder()
+                .setFirstRecentUid((int) firstRecentUid)
+                .build();
+    }
+
+    private void createWithAncestors(String name) {
+        checkUnused(name);
+        createAncestors(name);
+        createFolder(name);
+    }
+
+    private void createAncestors(String name) {
+        for (String ancestor : FolderNames.listAncestors(name)) {
+            if (folders.find(ancestor) == null) {
+                createFolder(ancestor);
+            }
+        }
+    }
+
+    private void createFolder(String name) {
+        Refusals.checkLimit(folders.getCount() + 1L, FolderNames.MAX_FOLDER_COUNT, "folders");
+        log.apply(Verb.newBuilder().setCreateFolder(CreateFolder.newBuilder().setName(name)));
+    }
+
+    private void checkUnused(String name) {
+        if (folders.find(name) != null) {
+            throw new RefusedException(FailureCode.FAILURE_CODE_ALREADY_EXISTS, "a folder with that name exists");
+        }
+    }
+
+    private static void checkNotPermanent(String name, String participle) {
+        if (FolderNames.isPermanent(name)) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NOT_PERMITTED, "the folder " + name + " cannot be " + participle);
+        }
+    }
+}

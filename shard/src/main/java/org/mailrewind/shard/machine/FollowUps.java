@@ -1,0 +1,106 @@
+package org.mailrewind.shard.machine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.FollowUp;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.replay.Diffs;
+import org.mailrewind.replay.Notice;
+import org.mailrewind.shard.proto.DeliverFollowUp;
+import org.mailrewind.store.EmailTable;
+import org.mailrewind.store.FollowUpTable;
+import org.mailrewind.store.Forward;
+import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredMailbox;
+
+/**
+ * Tells a user of the messages that rule 6 kept although a forwarded verb deleted them. A short notice is filed with
+ * the verb. A long one would stall the shard, so the verb leaves a pending task and the leader writes it.
+ */
+public final class FollowUps {
+    private static final int MAX_IMMEDIATE_RECORD_COUNT = 200;
+
+    private FollowUps() {}
+
+    /** @param verb the recorded verb, whose messages correspond to {@code selection} by index */
+    static void reportSkipped(ShardWriter shard, LiveMailbox mailbox, Verb verb, List<Selected> selection) {
+        Set<Long> undos = new TreeSet<>();
+        for (int index = 0; index < selection.size(); index++) {
+            Forward forward = selection.get(index).forward();
+            if (forward != null && verb.getMessages(index).getSkipped()) {
+                Message kept = Objects.requireNonNull(mailbox.getMessage(forward.messageId()));
+                mailbox.getFollowUps(forward.undo()).addRecord(Diffs.describeSkipped(verb, kept), shard.getTimeMs());
+                undos.add(forward.undo());
+            }
+        }
+        for (long undo : undos) {
+            long revision = mailbox.getFollowUps(undo).getStatus().revision();
+            if (revision <= MAX_IMMEDIATE_RECORD_COUNT) {
+                ByteString notice = writeNotice(shard, mailbox, undo);
+                fileNotice(
+                        shard,
+                        mailbox,
+                        undo,
+                        revision,
+                        EmailContent.newBuilder().setData(notice).build());
+            }
+        }
+    }
+
+    public static ByteString writeNotice(ShardReader shard, StoredMailbox mailbox, long undo) {
+        Address recipient = new Address(
+                Objects.requireNonNull(shard.findAccount(mailbox.getId())).address());
+        MailboxDiff diff = MailboxDiff.newBuilder()
+                .addAllChanges(mailbox.getFollowUps(undo).listRecords())
+                .build();
+        Notice notice =
+                new Notice(undo, recipient, shard.getTimeMs(), diff, id -> readSubject(mailbox.getEmails(), id), true);
+        return UnsafeByteOperations.unsafeWrap(notice.toBytes());
+    }
+
+    private static String readSubject(EmailTable emails, EmailId id) {
+        return emails.find(id) == null
+                ? ""
+                : Objects.requireNonNullElse(
+                        HeaderBlock.of(emails.readHeader(id)).findText("Subject"), "");
+    }
+
+    /** Returns whether the notice was newer than the one that the mailbox had. */
+    static boolean deliver(ShardWriter shard, DeliverFollowUp command) {
+        LiveMailbox mailbox = shard.findLiveMailbox(new MailboxId(command.getMailboxId()));
+        if (mailbox == null
+                || command.getRevision()
+                        <= mailbox.getFollowUps(command.getUndo()).getStatus().noticeRevision()) {
+            return false;
+        }
+        fileNotice(shard, mailbox, command.getUndo(), command.getRevision(), command.getNotice());
+        return true;
+    }
+
+    private static void fileNotice(
+            ShardWriter shard, LiveMailbox mailbox, long undo, long revision, EmailContent notice) {
+        FollowUpTable followUps = mailbox.getFollowUps(undo);
+        IncomingEmail.storeNotice(mailbox, notice, shard.getTimeMs());
+        FollowUp.Builder followUp = FollowUp.newBuilder()
+                .setUndo(undo)
+                .setReplacedMessageId(followUps.getStatus().noticeMessageId());
+        long position = VerbLog.ofSystem(shard, mailbox)
+                .apply(Verb.newBuilder().setFollowUp(followUp))
+                .getPosition();
+        followUps.setNotice(revision, MessageId.of(position, 0).value(), shard.getTimeMs());
+    }
+}

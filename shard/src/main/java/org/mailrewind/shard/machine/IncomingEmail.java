@@ -1,0 +1,128 @@
+package org.mailrewind.shard.machine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.mailrewind.client.EmailUploader.CHUNK_SIZE_BYTES;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.shard.proto.EmailSummary;
+import org.mailrewind.store.EmailTable;
+import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.StoredEmail;
+
+/** An email that is not stored yet: inline bytes, or an upload. */
+public final class IncomingEmail {
+    private final EmailContent content;
+    private final Supplier<EmailTable> emails;
+    private final byte[] header;
+    private final int headerSizeBytes;
+
+    /**
+     * Reads the header block.
+     *
+     * @param emails the recipient's table; used only for an upload, which must be complete
+     */
+    public IncomingEmail(EmailContent content, Supplier<EmailTable> emails) {
+        this.content = content;
+        this.emails = emails;
+        int sizeBytes = getSizeBytes(content);
+        int length = Math.min(sizeBytes, CHUNK_SIZE_BYTES);
+        byte[] prefix = read(length).toByteArray();
+        int end = HeaderBlock.findEnd(ByteBuffer.wrap(prefix));
+        while (end == length && length < sizeBytes) {
+            length = (int) Math.min(sizeBytes, 4L * length);
+            prefix = read(length).toByteArray();
+            end = HeaderBlock.findEnd(ByteBuffer.wrap(prefix));
+        }
+        headerSizeBytes = end;
+        header = Arrays.copyOf(prefix, Math.min(end, EmailTable.MAX_STORED_HEADER_BYTES));
+    }
+
+    public static int getSizeBytes(EmailContent content) {
+        return content.hasUploadId()
+                ? content.getSizeBytes()
+                : content.getData().size();
+    }
+
+    /** Returns whether the content is inline, or an upload that has all its bytes and belongs to no email. */
+    public static boolean isComplete(EmailContent content, EmailTable emails) {
+        if (!content.hasUploadId()) {
+            return true;
+        }
+        EmailTable.Upload upload = emails.findUpload(content.getUploadId());
+        return upload != null && !upload.published() && upload.sizeBytes() == content.getSizeBytes();
+    }
+
+    /** Returns the header block as the store will keep it. The caller must not modify it. */
+    public byte[] getHeader() {
+        return header;
+    }
+
+    public ByteString readWhole() {
+        return read(getSizeBytes(content));
+    }
+
+    public EmailSummary summarize() {
+        String messageId = HeaderBlock.of(header).findMessageId();
+        return EmailSummary.newBuilder()
+                .setHeaderSizeBytes(headerSizeBytes)
+                .setMessageIdHash(messageId == null ? 0 : hashText(messageId))
+                .build();
+    }
+
+    /** Stores an email for the mailbox's next verb. */
+    static void store(
+            LiveMailbox mailbox, EmailId id, EmailContent content, EmailSummary summary, long internalDateMs) {
+        if (!isComplete(content, mailbox.getEmails())) {
+            throw createIncompleteRefusal();
+        }
+        StoredEmail email = new StoredEmail(
+                getSizeBytes(content),
+                summary.getHeaderSizeBytes(),
+                internalDateMs,
+                summary.getMessageIdHash(),
+                content.hasUploadId() ? CHUNK_SIZE_BYTES : 0,
+                content.getUploadId(),
+                StoredEmail.Usage.NONE);
+        mailbox.createEmail(id, email, content.getData());
+    }
+
+    /** Stores the notice that the mailbox's next verb files. */
+    static void storeNotice(LiveMailbox mailbox, EmailContent notice, long timeMs) {
+        if (!isComplete(notice, mailbox.getEmails())) {
+            throw createIncompleteRefusal();
+        }
+        EmailSummary summary = new IncomingEmail(notice, mailbox::getEmails).summarize();
+        store(mailbox, mailbox.getNextEmailId(), notice, summary, timeMs);
+    }
+
+    static RefusedException createIncompleteRefusal() {
+        return new RefusedException(
+                FailureCode.FAILURE_CODE_NO_SUCH_EMAIL,
+                "the upload is incomplete, expired or used; send the email again");
+    }
+
+    private ByteString read(int length) {
+        return content.hasUploadId()
+                ? emails.get().readUpload(content.getUploadId(), CHUNK_SIZE_BYTES, 0, length)
+                : content.getData().substring(0, length);
+    }
+
+    private static long hashText(String text) {
+        try {
+            byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
+            return ByteBuffer.wrap(digest).getLong() | 1;
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform must provide SHA-256", e);
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package org.mailrewind.shard.machine;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ExpungeMessages;
+import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.Placed;
+import org.mailrewind.client.proto.StoreFlags;
+import org.mailrewind.client.proto.StoredFlags;
+import org.mailrewind.client.proto.TransferMessages;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.Copy;
+import org.mailrewind.model.proto.Expunge;
+import org.mailrewind.model.proto.Fetch;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.Move;
+import org.mailrewind.model.proto.Purge;
+import org.mailrewind.model.proto.SetFlags;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.shard.machine.Selector.Page;
+import org.mailrewind.shard.proto.PurgeMessages;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.StoredMessage;
+
+/** The writes that name existing messages. A page that names none logs no verb: it has no effect on any timeline. */
+final class MessageCommands {
+    private final VerbLog log;
+    private final LiveMailbox mailbox;
+    private final long truncationUid;
+
+    MessageCommands(VerbLog log, long truncationUid) {
+        this.log = log;
+        this.mailbox = log.mailbox();
+        this.truncationUid = truncationUid;
+    }
+
+    MailboxResponse fetch(FetchMessages request) {
+        Page page = Selector.selectPresent(mailbox, request.getFolderId(), UidSet.fromProto(request.getUids()));
+        List<Selected> unshown = page.messages().stream()
+                .filter(selected -> selected.message().shown().getNumber() < request.getShowValue())
+                .toList();
+        if (!unshown.isEmpty()) {
+            log.apply(Verb.newBuilder().setFetch(Fetch.newBuilder().setLevel(request.getShow())), unshown);
+        }
+        return startResponse(page).build();
+    }
+
+    MailboxResponse storeFlags(StoreFlags request) {
+        Page page = Selector.select(mailbox, request.getSelection(), truncationUid);
+        List<Selected> named = new ArrayList<>();
+        UidSet.Builder modified = new UidSet.Builder();
+        for (Selected selected : page.messages()) {
+            // A cutover has changed the message behind a retired UID, whose MODSEQ belongs to another folder.
+            if (request.hasUnchangedSince()
+                    && Long.compareUnsigned(getModseq(selected), request.getUnchangedSince()) > 0) {
+                modified.add(selected.getUid());
+            } else {
+                checkKeywordCount(selected.message().flags(), request);
+                named.add(selected);
+            }
+        }
+        StoredFlags.Builder result = StoredFlags.newBuilder();
+        if (named.size() < page.messages().size()) {
+            result.setModified(modified.build().toProto());
+        }
+        if (!named.isEmpty()) {
+            boolean split = request.getSelection().getResumed() || page.resumeUid() != 0 || result.hasModified();
+            SetFlags.Builder setFlags = SetFlags.newBuilder()
+                    .setOperation(request.getOperation())
+                    .setFlags(request.getFlags())
+                    .setSplit(split);
+            log.apply(Verb.newBuilder().setSetFlags(setFlags), named);
+        }
+        for (Selected selected : named) {
+            if (selected.forward() == null) {
+                result.addMessages(
+                        Responses.toInfo(getMessage(selected.message().id()))
+                                .setPreviousModseq(selected.message().modseq()));
+            }
+        }
+        return startResponse(page).setStoredFlags(result).build();
+    }
+
+    private static long getModseq(Selected selected) {
+        return selected.forward() != null
+                ? selected.forward().modseq()
+                : selected.message().modseq();
+    }
+
+    private static void checkKeywordCount(FlagSet current, StoreFlags request) {
+        if (current.getKeywordsCount() + request.getFlags().getKeywordsCount() > Flags.MAX_KEYWORD_COUNT) {
+            int count = Flags.apply(current, request.getOperation(), request.getFlags())
+                    .getKeywordsCount();
+            Refusals.checkLimit(
+                    count, Math.max(Flags.MAX_KEYWORD_COUNT, current.getKeywordsCount()), "keywords of a message");
+        }
+    }
+
+    MailboxResponse copy(TransferMessages request) {
+        Folder destination = Refusals.requireDestination(mailbox, request.getDestination());
+        Page page = Selector.select(mailbox, request.getSelection(), truncationUid);
+        Placed.Builder placed = Placed.newBuilder().setUidValidity((int) destination.getUidValidity());
+        if (!page.messages().isEmpty()) {
+            Refusals.checkQuota(
+                    mailbox,
+                    page.messages().stream()
+                            .mapToLong(selected -> selected.message().sizeBytes())
+                            .sum());
+            Verb.Builder verb = Verb.newBuilder().setCopy(Copy.newBuilder().setDestination(destination.getName()));
+            long position = log.apply(verb, page.messages()).getPosition();
+            for (int ordinal = 0; ordinal < page.messages().size(); ordinal++) {
+                placed.addSourceUids((int) page.messages().get(ordinal).getUid());
+                placed.addUids((int) getMessage(MessageId.of(position, ordinal)).uid());
+            }
+        }
+        return startResponse(page).setPlaced(placed).build();
+    }
+
+    MailboxResponse move(TransferMessages request) {
+        Folder destination = Refusals.requireDestination(mailbox, request.getDestination());
+        return move(Selector.select(mailbox, request.getSelection(), truncationUid), destination);
+    }
+
+    MailboxResponse move(Page page, Folder destination) {
+        Placed.Builder placed = Placed.newBuilder().setUidValidity((int) destination.getUidValidity());
+        if (!page.messages().isEmpty()) {
+            log.apply(
+                    Verb.newBuilder().setMove(Move.newBuilder().setDestination(destination.getName())),
+                    page.messages());
+        }
+        for (Selected selected : page.messages()) {
+            StoredMessage moved = getMessage(selected.message().id());
+            if (moved.folderId() == destination.getId()) {
+                placed.addSourceUids((int) selected.getUid()).addUids((int) moved.uid());
+            }
+        }
+        return startResponse(page).setPlaced(placed).build();
+    }
+
+    MailboxResponse expunge(ExpungeMessages request) {
+        Page page = Selector.selectDeleted(
+                mailbox, request.getSelection(), Integer.toUnsignedLong(request.getFirstUid()), truncationUid);
+        if (!page.messages().isEmpty()) {
+            log.apply(Verb.newBuilder().setExpunge(Expunge.getDefaultInstance()), page.messages());
+        }
+        return startResponse(page).build();
+    }
+
+    /** Returns the number of removed messages. */
+    int purge(PurgeMessages command) {
+        Page page = Selector.selectPresent(mailbox, command.getFolderId(), UidSet.fromProto(command.getUids()));
+        if (!page.messages().isEmpty()) {
+            log.apply(Verb.newBuilder().setPurge(Purge.getDefaultInstance()), page.messages());
+        }
+        return page.messages().size();
+    }
+
+    private StoredMessage getMessage(MessageId id) {
+        return Objects.requireNonNull(mailbox.findMessage(id));
+    }
+
+    private static MailboxResponse.Builder startResponse(Page page) {
+        return MailboxResponse.newBuilder().setResumeUid((int) page.resumeUid());
+    }
+}

@@ -1,0 +1,58 @@
+package org.mailrewind.shard.machine;
+
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.StoredMailbox;
+
+/** The checks that reads and writes share. Each throws {@link RefusedException}. */
+public final class Refusals {
+    private Refusals() {}
+
+    /** Returns a mailbox that clients may use. */
+    public static <M extends StoredMailbox> M requireMailbox(@Nullable M mailbox, String address) {
+        if (mailbox == null || mailbox.isDeleted()) {
+            throw createNoSuchMailbox(address);
+        }
+        return mailbox;
+    }
+
+    public static RefusedException createNoSuchMailbox(String address) {
+        return new RefusedException(FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX, "there is no mailbox " + address);
+    }
+
+    public static Folder requireFolder(@Nullable Folder folder) {
+        if (folder == null) {
+            throw new RefusedException(FailureCode.FAILURE_CODE_NO_SUCH_FOLDER, "the folder does not exist");
+        }
+        return folder;
+    }
+
+    static Folder requireDestination(StoredMailbox mailbox, String name) {
+        Folder folder = mailbox.getFolders().find(FolderNames.normalize(name));
+        if (folder == null) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NO_SUCH_DESTINATION,
+                    "the destination folder does not exist; create it first");
+        }
+        return folder;
+    }
+
+    public static void checkQuota(StoredMailbox mailbox, long addedBytes) {
+        if (mailbox.getQuotaBytes() != 0 && addedBytes > mailbox.getQuotaBytes() - mailbox.getUsedBytes()) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_OVER_QUOTA,
+                    "the mailbox uses " + mailbox.getUsedBytes() + " of " + mailbox.getQuotaBytes() + " bytes, so "
+                            + addedBytes + " more do not fit; delete mail or raise the quota");
+        }
+    }
+
+    static void checkLimit(long count, long maxCount, String what) {
+        if (count > maxCount) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_LIMIT_EXCEEDED, "the number of " + what + " must not exceed " + maxCount);
+        }
+    }
+}

@@ -1,0 +1,9 @@
+package org.mailrewind.shard.machine;
+
+/** The result of a delivery that did not apply and did not consume its request id. The leader prepares it again. */
+public enum Retry {
+    /** Another filter became active after the leader had computed the verdict. */
+    FILTER_SUPERSEDED,
+    /** An identical anonymous email is in an open transaction, whose outcome decides whether this one is a repeat. */
+    DELIVERY_IN_PROGRESS
+}

@@ -1,0 +1,18 @@
+package org.mailrewind.shard.machine;
+
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.store.Forward;
+import org.mailrewind.store.StoredMessage;
+
+/**
+ * A message that a request names.
+ *
+ * @param forward the retired UID through which it is named, or null if it is named by its own
+ * @param observedFolder the present name of the folder in which the client used the UID
+ */
+record Selected(StoredMessage message, @Nullable Forward forward, String observedFolder) {
+    /** Returns the UID that the client used. */
+    long getUid() {
+        return forward != null ? forward.uid() : message.uid();
+    }
+}

@@ -1,0 +1,211 @@
+package org.mailrewind.shard.machine;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.client.proto.UidRanges;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.Forward;
+import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.StoredMessage;
+import org.mailrewind.store.UidIndex;
+
+/** Resolves the UIDs of one request, retired ones included, to one page of messages. */
+final class Selector {
+    /** Bounds the time that one verb occupies the apply thread. */
+    static final int PAGE_MESSAGE_COUNT = 500;
+
+    /** Bounds the search for a gap in an unlisted range. A longer range without a gap so far is a compressed list. */
+    private static final int MAX_CHECKED_FORWARD_COUNT = 4 * PAGE_MESSAGE_COUNT;
+
+    /** @param resumeUid the first UID that the page does not cover, or zero */
+    record Page(List<Selected> messages, long resumeUid) {}
+
+    private final StoredMailbox mailbox;
+    private final long folderId;
+    private final @Nullable Folder folder;
+    /** A null value is a retired UID that selects nothing, and counts against the page so that the work is bounded. */
+    private final NavigableMap<Long, @Nullable Selected> candidates = new TreeMap<>();
+
+    private Selector(StoredMailbox mailbox, long folderId) {
+        this.mailbox = mailbox;
+        this.folderId = folderId;
+        this.folder = mailbox.getFolders().find(folderId);
+    }
+
+    /** Selects messages by their own UIDs only. */
+    static Page selectPresent(StoredMailbox mailbox, long folderId, UidSet uids) {
+        Selector selector = new Selector(mailbox, folderId);
+        selector.addPresent(uids);
+        return selector.createPage(0);
+    }
+
+    static Page select(StoredMailbox mailbox, Selection selection, long truncationUid) {
+        Selector selector = new Selector(mailbox, selection.getFolderId());
+        UidSet uids = selector.getNamedUids(selection);
+        selector.addPresent(uids);
+        selector.addForwarded(uids, 0);
+        selector.checkFolderKnown();
+        return selector.createPage(truncationUid);
+    }
+
+    /** Selects the messages with \Deleted among the selection and, if {@code firstUid} is nonzero, from it on. */
+    static Page selectDeleted(StoredMailbox mailbox, Selection selection, long firstUid, long truncationUid) {
+        Selector selector = new Selector(mailbox, selection.getFolderId());
+        UidSet uids = selector.getNamedUids(selection);
+        selector.addDeleted(firstUid == 0 ? uids : uids.union(UidSet.ALL.startingAt(firstUid)));
+        selector.addForwarded(uids, Flags.DELETED);
+        selector.checkFolderKnown();
+        boolean coversTruncatedUids = firstUid != 0 && firstUid <= truncationUid && !selector.mayHaveForwards();
+        return selector.createPage(coversTruncatedUids ? 0 : truncationUid);
+    }
+
+    /** A folder that a cutover removed still forwards its UIDs. */
+    private boolean mayHaveForwards() {
+        return folder == null || folder.hasForwards();
+    }
+
+    private void checkFolderKnown() {
+        if (candidates.isEmpty()) {
+            Refusals.requireFolder(folder);
+        }
+    }
+
+    private UidSet getNamedUids(Selection selection) {
+        UidSet uids = UidSet.fromProto(selection.getUids());
+        if (!mayHaveForwards()) {
+            return uids;
+        }
+        // Read bound by bound: a UidSet would merge adjacent ranges, which the rule judges separately.
+        UidRanges ranges = selection.getUnlistedRanges();
+        UidSet.Builder compressedLists = new UidSet.Builder();
+        for (int i = 0; i + 1 < ranges.getBoundsCount(); i += 2) {
+            long first = Integer.toUnsignedLong(ranges.getBounds(i));
+            long last = Integer.toUnsignedLong(ranges.getBounds(i + 1));
+            if (isCompressedList(first, last, selection.getListedModseq())) {
+                compressedLists.addRange(first, last);
+            }
+        }
+        return uids.union(compressedLists.build());
+    }
+
+    /** Returns whether every UID is present, or was forwarded after the session had listed the folder. */
+    private boolean isCompressedList(long first, long last, long listedModseq) {
+        if (folder != null && last >= folder.getUidNext()) {
+            return false;
+        }
+        List<Forward> forwards = new ArrayList<>();
+        boolean complete = mailbox.getMessages()
+                .visitForwards(
+                        folderId,
+                        first,
+                        last,
+                        forward -> forwards.add(forward) && forwards.size() < MAX_CHECKED_FORWARD_COUNT);
+        if (forwards.isEmpty()) {
+            return false;
+        }
+        long checkedLast = complete ? last : forwards.getLast().uid();
+        return forwards.size() + countPresent(first, checkedLast) == checkedLast - first + 1
+                && forwards.stream().allMatch(forward -> forward.modseq() > listedModseq && follow(forward) != null);
+    }
+
+    private long countPresent(long first, long last) {
+        long[] count = {0};
+        if (folder != null) {
+            mailbox.getFolders().visitUids(folder, UidIndex.PRESENT, first, (rangeFirst, rangeLast) -> {
+                count[0] += Math.max(0, Math.min(last, rangeLast) - rangeFirst + 1);
+                return rangeLast < last;
+            });
+        }
+        return count[0];
+    }
+
+    private void addPresent(UidSet uids) {
+        if (folder == null) {
+            return;
+        }
+        String name = folder.getName();
+        for (int i = 0; i < uids.getRangeCount() && candidates.size() <= PAGE_MESSAGE_COUNT; i++) {
+            mailbox.getMessages().visit(folderId, uids.getFirst(i), uids.getLast(i), message -> {
+                candidates.put(message.uid(), new Selected(message, null, name));
+                return candidates.size() <= PAGE_MESSAGE_COUNT;
+            });
+        }
+    }
+
+    private void addDeleted(UidSet uids) {
+        if (folder == null || folder.getDeletedCount() == 0 || uids.isEmpty()) {
+            return;
+        }
+        long lastUid = uids.getLast(uids.getRangeCount() - 1);
+        UidSet.Builder deleted = new UidSet.Builder();
+        int[] remainingCount = {Math.min(folder.getDeletedCount(), PAGE_MESSAGE_COUNT + 1)};
+        mailbox.getFolders().visitUids(folder, UidIndex.DELETED, uids.getFirst(0), (first, last) -> {
+            for (long uid = first; uid <= last && remainingCount[0] > 0; uid++) {
+                if (uids.contains(uid)) {
+                    deleted.add(uid);
+                    remainingCount[0]--;
+                }
+            }
+            return remainingCount[0] > 0 && last < lastUid;
+        });
+        addPresent(deleted.build());
+    }
+
+    private void addForwarded(UidSet uids, int requiredFlags) {
+        if (!mayHaveForwards()) {
+            return;
+        }
+        int maxCount = candidates.size() + PAGE_MESSAGE_COUNT + 1;
+        BooleanSupplier hasCapacity = () -> candidates.size() < maxCount;
+        for (int i = 0; i < uids.getRangeCount() && hasCapacity.getAsBoolean(); i++) {
+            if (uids.getFirst(i) == uids.getLast(i) && candidates.containsKey(uids.getFirst(i))) {
+                continue;
+            }
+            mailbox.getMessages().visitForwards(folderId, uids.getFirst(i), uids.getLast(i), forward -> {
+                StoredMessage message = follow(forward);
+                String observedFolder = folder != null ? folder.getName() : forward.folder();
+                candidates.put(
+                        forward.uid(),
+                        message != null && (message.flags().getSystem() & requiredFlags) == requiredFlags
+                                ? new Selected(message, forward, observedFolder)
+                                : null);
+                return hasCapacity.getAsBoolean();
+            });
+        }
+    }
+
+    private @Nullable StoredMessage follow(Forward forward) {
+        StoredMessage message = mailbox.getMessages().find(forward.messageId());
+        return message != null && forward.leadsTo(message) ? message : null;
+    }
+
+    private Page createPage(long truncationUid) {
+        List<Selected> messages = new ArrayList<>();
+        Set<MessageId> ids = new HashSet<>();
+        int count = 0;
+        for (Map.Entry<Long, @Nullable Selected> candidate : candidates.entrySet()) {
+            if (truncationUid != 0 && candidate.getKey() >= truncationUid) {
+                break;
+            }
+            if (count++ == PAGE_MESSAGE_COUNT) {
+                return new Page(messages, candidate.getKey());
+            }
+            Selected selected = candidate.getValue();
+            if (selected != null && ids.add(selected.message().id())) {
+                messages.add(selected);
+            }
+        }
+        return new Page(messages, truncationUid);
+    }
+}

@@ -1,0 +1,129 @@
+package org.mailrewind.shard.machine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.StateMachine;
+import org.mailrewind.shard.extension.ShardExtension;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.Entry;
+import org.mailrewind.store.ChangeListener;
+import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.kv.Database;
+
+/** Applies a shard's log to its database. An entry's result has one element per command. */
+public final class ShardStateMachine implements StateMachine<Entry, List<Object>>, AutoCloseable {
+    /** Bounds the heap that a long batch uses while a replica catches up. */
+    private static final long MAX_UNCOMMITTED_BYTES = 4 << 20;
+
+    /** Observes the state machine, on the apply thread. */
+    public interface Listener extends ChangeListener {
+        /** The changes reported so far are visible to new views. */
+        void onCommit(ShardWriter shard);
+
+        void onLeaderStart(ShardWriter shard);
+
+        void onLeaderStop();
+    }
+
+    private final Database database;
+    private final ShardExtension<?> extension;
+    private final Listener listener;
+    private final Executor checkpointExecutor;
+    private ShardWriter shard;
+    private CommandApplier applier;
+
+    public ShardStateMachine(
+            Database database, ShardExtension<?> extension, Listener listener, Executor checkpointExecutor) {
+        this.database = database;
+        this.extension = extension;
+        this.listener = listener;
+        this.checkpointExecutor = checkpointExecutor;
+        shard = new ShardWriter(database.openWriteBuffer(), listener);
+        applier = new CommandApplier(shard, extension);
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return shard.getAppliedIndex();
+    }
+
+    @Override
+    public List<Object> apply(long index, ByteString bytes, @Nullable Entry attachment) {
+        Entry entry = attachment != null ? attachment : parseEntry(bytes);
+        shard.advanceTime(entry.getTimeMs());
+        List<Object> results = new ArrayList<>(entry.getCommandsCount());
+        for (Command command : entry.getCommandsList()) {
+            results.add(applier.apply(command));
+        }
+        if (shard.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
+            shard.commit(index);
+        }
+        return results;
+    }
+
+    private static Entry parseEntry(ByteString bytes) {
+        try {
+            CodedInputStream input = bytes.newCodedInput();
+            input.enableAliasing(true);
+            return Entry.parseFrom(input);
+        } catch (IOException e) {
+            throw new UncheckedIOException("a log entry is unreadable", e);
+        }
+    }
+
+    @Override
+    public void endBatch(long lastIndex) {
+        shard.commit(lastIndex);
+        listener.onCommit(shard);
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        listener.onLeaderStart(shard);
+        extension.onLeaderStart(term);
+    }
+
+    @Override
+    public void onLeaderStop() {
+        listener.onLeaderStop();
+        extension.onLeaderStop();
+    }
+
+    @Override
+    public CompletableFuture<Void> writeCheckpoint(Path directory) {
+        return CompletableFuture.runAsync(() -> database.writeCheckpoint(directory), checkpointExecutor);
+    }
+
+    @Override
+    public void installCheckpoint(Path directory) throws IOException {
+        shard.close();
+        database.install(directory);
+        reopen();
+    }
+
+    @Override
+    public void reset() throws IOException {
+        shard.close();
+        database.clear();
+        reopen();
+    }
+
+    private void reopen() {
+        shard = new ShardWriter(database.openWriteBuffer(), listener);
+        applier = new CommandApplier(shard, extension);
+    }
+
+    /** Call it after the Raft group has stopped, and before closing the database. */
+    @Override
+    public void close() {
+        shard.close();
+    }
+}

@@ -1,0 +1,51 @@
+package org.mailrewind.shard.machine;
+
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.ShardWriter;
+
+/** Logs the verbs of one command in one mailbox, with their origin. */
+record VerbLog(ShardWriter shard, LiveMailbox mailbox, ByteString clientAddress, long operationId) {
+    /** Returns the log for verbs that the system itself issues. */
+    static VerbLog ofSystem(ShardWriter shard, LiveMailbox mailbox) {
+        return new VerbLog(shard, mailbox, ByteString.EMPTY, 0);
+    }
+
+    HistoryRecord apply(Verb.Builder verb) {
+        return mailbox.applyVerb(startRecord(verb), Set.of());
+    }
+
+    /** Applies a verb to selected messages, and tells the user of the forwarded ones that rule 6 skipped. */
+    HistoryRecord apply(Verb.Builder verb, List<Selected> selection) {
+        Set<MessageId> forwardedIds = new HashSet<>();
+        for (Selected selected : selection) {
+            NamedMessage named = mailbox.nameMessage(selected.message());
+            if (selected.forward() != null) {
+                forwardedIds.add(selected.message().id());
+                named = named.toBuilder()
+                        .setObservedFolder(selected.observedFolder())
+                        .build();
+            }
+            verb.addMessages(named);
+        }
+        HistoryRecord record = mailbox.applyVerb(startRecord(verb), forwardedIds);
+        if (!forwardedIds.isEmpty()) {
+            FollowUps.reportSkipped(shard, mailbox, record.getVerb(), selection);
+        }
+        return record;
+    }
+
+    private HistoryRecord.Builder startRecord(Verb.Builder verb) {
+        return HistoryRecord.newBuilder()
+                .setVerb(verb)
+                .setClientAddress(clientAddress)
+                .setOperationId(operationId);
+    }
+}

@@ -1,0 +1,86 @@
+package org.mailrewind.shard.query;
+
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.FolderChanges;
+import org.mailrewind.client.proto.FolderSync;
+import org.mailrewind.shard.machine.Responses;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.StoredMailbox;
+
+/**
+ * Reads a folder's changes after a MODSEQ. One pass visits the changed UIDs in order, or all UIDs if the history cannot
+ * tell. A pass that needs several pages sees several states, so another pass follows for what changed meanwhile; the
+ * pages therefore add up to exactly the state of the last one.
+ */
+public final class ChangeQuery {
+    private static final int PAGE_MESSAGE_COUNT = 4096;
+
+    private ChangeQuery() {}
+
+    public static FolderChanges read(@Nullable StoredMailbox mailbox, FolderSync sync) {
+        Folder folder = mailbox == null || mailbox.isDeleted()
+                ? null
+                : mailbox.getFolders().find(sync.getFolderId());
+        if (mailbox == null || folder == null) {
+            return FolderChanges.getDefaultInstance();
+        }
+        FolderChanges.Builder changes = FolderChanges.newBuilder().setStatus(Responses.toStatus(folder));
+        long modseq = Math.max(1, sync.getModseq());
+        if (modseq >= folder.getHighestModseq() && !sync.getListExisting()) {
+            return changes.build();
+        }
+        UidSet changedUids = findChangedUids(mailbox, folder, modseq);
+        long resumeUid = readPage(mailbox, folder, modseq, Integer.toUnsignedLong(sync.getUid()), changedUids, changes);
+        long passModseq = sync.getUid() == 0 ? folder.getHighestModseq() : sync.getPassModseq();
+        FolderSync.Builder nextPage = FolderSync.newBuilder()
+                .setFolderId(folder.getId())
+                .setListExisting(sync.getListExisting() || changedUids == null);
+        if (resumeUid != 0) {
+            changes.setNextPage(
+                    nextPage.setModseq(modseq).setUid((int) resumeUid).setPassModseq(passModseq));
+        } else if (passModseq < folder.getHighestModseq()) {
+            changes.setNextPage(nextPage.setModseq(passModseq));
+        } else if (nextPage.getListExisting()) {
+            changes.clearVanished()
+                    .setExisting(MailboxQueries.listUids(mailbox.getFolders(), folder)
+                            .toProto());
+        }
+        return changes.build();
+    }
+
+    /** Returns null if the folder must be scanned instead. */
+    static @Nullable UidSet findChangedUids(StoredMailbox mailbox, Folder folder, long modseq) {
+        long[] uids = mailbox.getHistory().findChangedUids(folder, modseq);
+        return uids == null ? null : UidSet.of(uids);
+    }
+
+    private static long readPage(
+            StoredMailbox mailbox,
+            Folder folder,
+            long modseq,
+            long firstUid,
+            @Nullable UidSet changedUids,
+            FolderChanges.Builder changes) {
+        UidSet candidates = (changedUids == null ? UidSet.ALL : changedUids).startingAt(firstUid);
+        UidSet.Builder present = new UidSet.Builder();
+        long resumeUid = MessageScan.run(mailbox, folder.getId(), candidates, message -> {
+            if (changes.getMessagesCount() == PAGE_MESSAGE_COUNT) {
+                return false;
+            }
+            present.add(message.uid());
+            if (message.modseq() > modseq) {
+                changes.addMessages(Responses.toInfo(message));
+            }
+            return true;
+        });
+        if (changedUids != null) {
+            UidSet visited = resumeUid == 0 ? candidates : candidates.intersect(UidSet.ofRange(1, resumeUid - 1));
+            UidSet vanished = visited.subtract(present.build());
+            if (!vanished.isEmpty()) {
+                changes.setVanished(vanished.toProto());
+            }
+        }
+        return resumeUid;
+    }
+}

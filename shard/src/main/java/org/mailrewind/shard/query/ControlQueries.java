@@ -1,0 +1,209 @@
+package org.mailrewind.shard.query;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.DeliveryCount;
+import org.mailrewind.client.proto.GetDeliveryCounts;
+import org.mailrewind.client.proto.ListAccounts;
+import org.mailrewind.client.proto.PurgeRequest;
+import org.mailrewind.client.proto.Retention;
+import org.mailrewind.client.proto.TestFilter;
+import org.mailrewind.client.proto.VerdictChange;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.shard.machine.Points;
+import org.mailrewind.shard.machine.Refusals;
+import org.mailrewind.shard.proto.PurgeMessages;
+import org.mailrewind.sieve.SieveScript;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.HeaderCursor;
+import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.StoredAccount;
+import org.mailrewind.store.StoredMailbox;
+
+/** The reads of the control API. Each page takes a bounded time. */
+public final class ControlQueries {
+    private static final int ACCOUNT_PAGE_SIZE = 2000;
+    private static final int PURGE_COMMAND_MESSAGE_COUNT = 500;
+
+    /** The commands of one page of a purge. */
+    public record PurgePage(List<PurgeMessages> commands, ByteString nextPage) {}
+
+    private record CountKey(long bucketStartMs, long filterVersion, String folder) {}
+
+    private record VerdictKey(String oldFolder, String newFolder) {}
+
+    private ControlQueries() {}
+
+    public static ControlResponse answer(ShardReader shard, ControlRequest request) {
+        return switch (request.getOperationCase()) {
+            case GET_RETENTION -> getRetention(shard);
+            case LIST_ACCOUNTS -> listAccounts(shard, request.getListAccounts(), request.getPage());
+            case GET_HISTORY -> getHistory(shard, request.getGetHistory().getAddress(), request.getPage());
+            case TRACE_MESSAGES -> TraceQuery.run(shard, request.getTraceMessages(), request.getPage());
+            case GET_DELIVERY_COUNTS -> getDeliveryCounts(shard, request.getGetDeliveryCounts());
+            case TEST_FILTER -> testFilter(shard, request.getTestFilter(), request.getPage());
+            default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a known read");
+        };
+    }
+
+    private static ControlResponse getRetention(ShardReader shard) {
+        return ControlResponse.newBuilder()
+                .setRetention(Retention.newBuilder()
+                        .setHorizonMs(shard.getHorizonMs())
+                        .setHistoryBytes(shard.getRetainedBytes())
+                        .setOverBudget(shard.isOverBudget())
+                        .setMailboxCount(shard.getMailboxCount())
+                        .setPosition(shard.getPosition()))
+                .build();
+    }
+
+    private static ControlResponse listAccounts(ShardReader shard, ListAccounts request, ByteString page) {
+        ControlResponse.Builder response = ControlResponse.newBuilder();
+        List<StoredAccount> accounts;
+        if (request.getAddress().isEmpty()) {
+            PageToken start = PageToken.parse(page);
+            accounts = shard.listAccounts(start == null ? null : start.mailbox(), ACCOUNT_PAGE_SIZE);
+        } else {
+            StoredAccount account = shard.findAccount(MailboxId.of(new Address(request.getAddress())));
+            accounts = account == null ? List.of() : List.of(account);
+        }
+        String domainSuffix = "@" + request.getDomain().toLowerCase(Locale.ROOT);
+        for (StoredAccount account : accounts) {
+            if (!request.getDomain().isEmpty() && !account.address().endsWith(domainSuffix)) {
+                continue;
+            }
+            StoredMailbox mailbox = shard.findMailbox(account.id());
+            if (mailbox != null) {
+                response.addAccounts(MailboxQueries.describe(account, mailbox));
+            } else if (account.isAlias()) {
+                response.addAccounts(
+                        Account.newBuilder().setAddress(account.address()).setAliasOf(account.aliasOf()));
+            }
+        }
+        if (accounts.size() == ACCOUNT_PAGE_SIZE) {
+            response.setNextPage(new PageToken(accounts.getLast().id(), PageToken.MAILBOX_END).toBytes());
+        }
+        return response.build();
+    }
+
+    private static ControlResponse getHistory(ShardReader shard, String address, ByteString page) {
+        if (shard.findMailbox(MailboxId.of(new Address(address))) == null) {
+            throw Refusals.createNoSuchMailbox(address);
+        }
+        ControlResponse.Builder response = ControlResponse.newBuilder();
+        MailboxScan scan = new MailboxScan(shard);
+        ByteString nextPage = scan.run(
+                address,
+                page,
+                (_, mailbox, offset) -> scan.visitHistory(mailbox, offset, record -> {
+                    response.addHistory(HistoryEntries.toEntry(record));
+                    scan.charge(100L + record.getImagesCount());
+                }));
+        return response.setNextPage(nextPage).build();
+    }
+
+    private static ControlResponse getDeliveryCounts(ShardReader shard, GetDeliveryCounts request) {
+        Map<CountKey, Long> counts = new LinkedHashMap<>();
+        long untilMs = request.getUntilMs() == 0 ? Long.MAX_VALUE : request.getUntilMs();
+        shard.visitDeliveryBuckets(Math.max(0, request.getSinceMs()), untilMs, bucket -> {
+            long startMs = request.getBucketMs() <= 0
+                    ? request.getSinceMs()
+                    : bucket.startMs() - bucket.startMs() % request.getBucketMs();
+            counts.merge(new CountKey(startMs, bucket.filterVersion(), bucket.folder()), bucket.count(), Long::sum);
+        });
+        ControlResponse.Builder response = ControlResponse.newBuilder();
+        counts.forEach((key, count) -> response.addDeliveryCounts(DeliveryCount.newBuilder()
+                .setBucketStartMs(key.bucketStartMs())
+                .setFilterVersion(key.filterVersion())
+                .setFolder(key.folder())
+                .setCount(count)));
+        return response.build();
+    }
+
+    private static ControlResponse testFilter(ShardReader shard, TestFilter request, ByteString page) {
+        SieveScript script = FilterEvaluator.compile(request.getSource());
+        long since = request.hasSince() ? Points.resolve(shard, request.getSince()) : shard.getHorizonPosition();
+        Map<VerdictKey, Long> counts = new LinkedHashMap<>();
+        MailboxScan scan = new MailboxScan(shard);
+        ByteString nextPage = scan.run("", page, (_, mailbox, offset) -> {
+            long position = Math.max(offset, since);
+            try (HeaderCursor headers = mailbox.getEmails().openHeaders(position)) {
+                return scan.visitHistory(mailbox, position, record -> {
+                    Deliver deliver = record.getVerb().getDeliver();
+                    if (record.getVerb().hasDeliver() && !deliver.getDuplicate()) {
+                        EmailId id = Verbs.getEmailId(record.getPosition(), deliver);
+                        Verdict verdict = FilterEvaluator.evaluate(
+                                script,
+                                deliver.getEnvelope(),
+                                deliver.getSizeBytes(),
+                                headers.read(id),
+                                () -> mailbox.getEmails().readWhole(id),
+                                name -> mailbox.getFolders().find(FolderNames.normalize(name)) != null);
+                        scan.charge(10 + (script.readsBody() ? deliver.getSizeBytes() / 512 : 0));
+                        VerdictKey key = new VerdictKey(
+                                FilterEvaluator.getFirstFolder(deliver.getVerdict()),
+                                FilterEvaluator.getFirstFolder(verdict));
+                        counts.merge(key, 1L, Long::sum);
+                    }
+                });
+            }
+        });
+        ControlResponse.Builder response = ControlResponse.newBuilder().setNextPage(nextPage);
+        counts.forEach((key, count) -> response.addVerdictChanges(VerdictChange.newBuilder()
+                .setOldFolder(key.oldFolder())
+                .setNewFolder(key.newFolder())
+                .setCount(count)));
+        return response.build();
+    }
+
+    /** Selects the messages of one page of a purge. The apply thread then only removes them. */
+    public static PurgePage selectPurge(ShardReader shard, PurgeRequest request, ByteString page) {
+        if (!request.getAddress().isEmpty()) {
+            Refusals.requireMailbox(
+                    shard.findMailbox(MailboxId.of(new Address(request.getAddress()))), request.getAddress());
+        }
+        List<PurgeMessages> commands = new ArrayList<>();
+        MailboxScan scan = new MailboxScan(shard);
+        ByteString nextPage = scan.run(request.getAddress(), page, (_, mailbox, offset) -> {
+            Folder folder = mailbox.getFolders().find(FolderNames.normalize(request.getFolder()));
+            if (mailbox.isDeleted() || folder == null || folder.getMessageCount() == 0) {
+                return PageToken.MAILBOX_END;
+            }
+            List<Long> uids = new ArrayList<>();
+            long resumeUid = MessageScan.run(mailbox, folder.getId(), UidSet.ALL.startingAt(offset), message -> {
+                scan.charge(1);
+                return message.internalDateMs() > request.getReceivedBeforeMs()
+                        || (uids.size() < PURGE_COMMAND_MESSAGE_COUNT && uids.add(message.uid()));
+            });
+            if (!uids.isEmpty()) {
+                // A page's commands apply together, so it holds no more than about two full ones.
+                scan.charge(200L * uids.size());
+                commands.add(PurgeMessages.newBuilder()
+                        .setMailboxId(mailbox.getId().value())
+                        .setOperationId(request.getOperationId())
+                        .setFolderId(folder.getId())
+                        .setUids(UidSet.of(
+                                        uids.stream().mapToLong(Long::longValue).toArray())
+                                .toProto())
+                        .build());
+            }
+            return resumeUid == 0 ? PageToken.MAILBOX_END : resumeUid;
+        });
+        return new PurgePage(commands, nextPage);
+    }
+}

@@ -1,0 +1,108 @@
+package org.mailrewind.shard.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.client.proto.MessageList;
+import org.mailrewind.shard.machine.Refusals;
+import org.mailrewind.shard.machine.Responses;
+import org.mailrewind.store.EmailTable;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.StoredMessage;
+
+/**
+ * One page of a FetchMessages request. If it has unshown messages, the caller logs a Fetch for them and answers from
+ * {@link #reread}: a UID never reappears, so whatever is still there was there when the Fetch applied.
+ */
+public final class FetchPage {
+    private static final int MAX_MESSAGE_COUNT = 4096;
+    /** A Fetch verb names no more messages than any other verb. */
+    private static final int MAX_UNSHOWN_COUNT = 500;
+
+    private final FetchMessages request;
+    private final List<StoredMessage> messages = new ArrayList<>();
+    private final UidSet.Builder unshownUids = new UidSet.Builder();
+    private int unshownCount;
+    private long contentBytes;
+    private long resumeUid;
+
+    private FetchPage(FetchMessages request) {
+        this.request = request;
+    }
+
+    /** Selects the page without reading any content. */
+    public static FetchPage select(StoredMailbox mailbox, FetchMessages request) {
+        Folder folder = Refusals.requireFolder(mailbox.getFolders().find(request.getFolderId()));
+        UidSet uids = UidSet.fromProto(request.getUids());
+        UidSet changedUids = request.getChangedSince() > 0 && uids.size() > 1
+                ? ChangeQuery.findChangedUids(mailbox, folder, request.getChangedSince())
+                : null;
+        FetchPage page = new FetchPage(request);
+        page.resumeUid = MessageScan.run(
+                mailbox, folder.getId(), changedUids == null ? uids : uids.intersect(changedUids), page::add);
+        return page;
+    }
+
+    private boolean add(StoredMessage message) {
+        if (message.modseq() <= request.getChangedSince()) {
+            return true;
+        }
+        contentBytes += getContentLength(message);
+        if (messages.size() == MAX_MESSAGE_COUNT
+                || unshownCount == MAX_UNSHOWN_COUNT
+                || contentBytes > MailboxQueries.MAX_CONTENT_BYTES) {
+            return false;
+        }
+        if (message.shown().getNumber() < request.getShowValue()) {
+            unshownUids.add(message.uid());
+            unshownCount++;
+        }
+        return messages.add(message);
+    }
+
+    /** Returns the UIDs whose shown level the response would raise. */
+    public UidSet getUnshownUids() {
+        return unshownUids.build();
+    }
+
+    /** Returns the same page in a later state, without the messages that are gone. */
+    public FetchPage reread(StoredMailbox mailbox) {
+        UidSet.Builder uids = new UidSet.Builder();
+        messages.forEach(message -> uids.add(message.uid()));
+        FetchPage page = new FetchPage(request);
+        MessageScan.run(mailbox, request.getFolderId(), uids.build(), page.messages::add);
+        page.resumeUid = resumeUid;
+        return page;
+    }
+
+    public MailboxResponse.Builder toResponse(StoredMailbox mailbox) {
+        EmailTable emails = mailbox.getEmails();
+        MessageList.Builder list = MessageList.newBuilder();
+        for (StoredMessage message : messages) {
+            MessageInfo.Builder info = Responses.toInfo(message)
+                    .setEmailId(message.emailId().value())
+                    .setInternalDateMs(message.internalDateMs())
+                    .setSizeBytes(message.sizeBytes())
+                    .setHeaderSizeBytes(message.headerSizeBytes());
+            int length = getContentLength(message);
+            if (length > 0) {
+                info.setContent(emails.readPrefix(message, length));
+            }
+            list.addMessages(info);
+        }
+        return MailboxResponse.newBuilder().setMessages(list).setResumeUid((int) resumeUid);
+    }
+
+    private int getContentLength(StoredMessage message) {
+        int sizeBytes = switch (request.getContent()) {
+            case CONTENT_SCOPE_HEADER -> message.headerSizeBytes();
+            case CONTENT_SCOPE_WHOLE -> message.sizeBytes();
+            case CONTENT_SCOPE_NONE, UNRECOGNIZED -> 0;
+        };
+        return Math.min(sizeBytes, MailboxQueries.MAX_CONTENT_BYTES / 2);
+    }
+}

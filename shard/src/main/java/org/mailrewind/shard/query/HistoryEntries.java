@@ -1,0 +1,111 @@
+package org.mailrewind.shard.query;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.mailrewind.client.proto.HistoryEntry;
+import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.SetFlags;
+import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.replay.Diffs;
+
+/** Describes history records for an operator. */
+final class HistoryEntries {
+    private static final int MAX_LISTED_EMAIL_COUNT = 1000;
+
+    private HistoryEntries() {}
+
+    static HistoryEntry toEntry(HistoryRecord record) {
+        return HistoryEntry.newBuilder()
+                .setPosition(record.getPosition())
+                .setTimeMs(record.getTimeMs())
+                .setVerb(Verbs.getName(record.getVerb()))
+                .setClientAddress(ClientAddresses.format(record.getClientAddress()))
+                .setOperationId(record.getOperationId())
+                .addAllEmailIds(listEmailIds(record).stream()
+                        .limit(MAX_LISTED_EMAIL_COUNT)
+                        .toList())
+                .setDescription(describe(record.getVerb()))
+                .build();
+    }
+
+    /** Returns the emails that the verb named, created or changed. */
+    static Set<Long> listEmailIds(HistoryRecord record) {
+        Verb verb = record.getVerb();
+        Set<Long> ids = new LinkedHashSet<>();
+        if (verb.hasDeliver()) {
+            ids.add(Verbs.getEmailId(record.getPosition(), verb.getDeliver()).value());
+        }
+        record.getImagesList().forEach(images -> ids.add(images.getEmailId()));
+        verb.getCutover().getDiff().getChangesList().forEach(change -> ids.add(change.getEmailId()));
+        return ids;
+    }
+
+    private static String describe(Verb verb) {
+        return switch (verb.getActionCase()) {
+            case DELIVER -> describeDelivery(verb.getDeliver());
+            case APPEND -> "to " + verb.getAppend().getFolder();
+            case FETCH ->
+                (verb.getFetch().getLevel() == ShownLevel.SHOWN_LEVEL_BODY ? "body of " : "metadata of ")
+                        + describeMessages(verb);
+            case SET_FLAGS -> describeFlags(verb.getSetFlags()) + " on " + describeMessages(verb);
+            case COPY -> describeMessages(verb) + " to " + verb.getCopy().getDestination();
+            case MOVE -> describeMessages(verb) + " to " + verb.getMove().getDestination();
+            case EXPUNGE, PURGE -> describeMessages(verb);
+            case CREATE_FOLDER -> verb.getCreateFolder().getName();
+            case RENAME_FOLDER ->
+                verb.getRenameFolder().getSource() + " to "
+                        + verb.getRenameFolder().getDestination();
+            case DELETE_FOLDER ->
+                verb.getDeleteFolder().getName() + " with " + formatCount(verb.getMessagesCount(), "message");
+            case SUBSCRIBE ->
+                (verb.getSubscribe().getSubscribed() ? "subscribe to " : "unsubscribe from ")
+                        + verb.getSubscribe().getName();
+            case CUTOVER ->
+                "undo " + Diffs.formatUndoId(verb.getCutover().getUndo()) + ": "
+                        + formatCount(verb.getCutover().getDiff().getChangesCount(), "changed message");
+            case FOLLOW_UP ->
+                "notice for undo " + Diffs.formatUndoId(verb.getFollowUp().getUndo());
+            case DELETE_MAILBOX, ACTION_NOT_SET -> "";
+        };
+    }
+
+    private static String describeDelivery(Deliver deliver) {
+        String outcome = deliver.getDuplicate()
+                ? "a duplicate, not stored"
+                : deliver.getFoldersCount() == 0 ? "discarded" : "to " + String.join(", ", deliver.getFoldersList());
+        return "from <" + deliver.getEnvelope().getSender() + ">: " + outcome + " (filter version "
+                + deliver.getFilterVersion() + ")";
+    }
+
+    private static String describeFlags(SetFlags setFlags) {
+        String sign = switch (setFlags.getOperation()) {
+            case FLAG_OPERATION_ADD -> "+";
+            case FLAG_OPERATION_REMOVE -> "-";
+            case FLAG_OPERATION_REPLACE, UNRECOGNIZED -> "";
+        };
+        return sign + "FLAGS (" + String.join(" ", Flags.toNames(setFlags.getFlags())) + ")";
+    }
+
+    private static String describeMessages(Verb verb) {
+        List<NamedMessage> messages = verb.getMessagesList();
+        long skippedCount = messages.stream().filter(NamedMessage::getSkipped).count();
+        return formatCount(messages.size(), "message") + " in "
+                + messages.stream()
+                        .map(NamedMessage::getObservedFolder)
+                        .distinct()
+                        .collect(Collectors.joining(", "))
+                + (skippedCount == 0 ? "" : " (" + skippedCount + " protected and skipped)");
+    }
+
+    private static String formatCount(int count, String noun) {
+        return count + " " + noun + (count == 1 ? "" : "s");
+    }
+}
