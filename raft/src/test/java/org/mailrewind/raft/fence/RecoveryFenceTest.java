@@ -1,0 +1,83 @@
+package org.mailrewind.raft.fence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.mailrewind.raft.fence.RaftModel.Rule;
+import org.mailrewind.raft.fence.RaftModel.State;
+import org.mailrewind.rpc.NodeAddress;
+
+class RecoveryFenceTest {
+    private static final int MAX_TERM = Integer.getInteger("model.terms", 3);
+    private static final int MAX_RESTART_COUNT = Integer.getInteger("model.restarts", 1);
+    private static final List<NodeAddress> NODES = IntStream.rangeClosed(1, 5)
+            .mapToObj(port -> new NodeAddress("node", port))
+            .toList();
+
+    private record Exploration(int stateCount, String violation) {}
+
+    /** Visits every reachable state, breadth first, until one violates an invariant. */
+    private static Exploration explore(RaftModel model) {
+        Set<State> visited = new HashSet<>(Set.of(model.createInitialState()));
+        Queue<State> frontier = new ArrayDeque<>(visited);
+        while (!frontier.isEmpty()) {
+            for (State next : model.listSuccessors(frontier.remove())) {
+                if (!next.violation().isEmpty()) {
+                    return new Exploration(visited.size(), next.violation());
+                }
+                if (visited.add(next)) {
+                    frontier.add(next);
+                }
+            }
+        }
+        return new Exploration(visited.size(), "");
+    }
+
+    @Test
+    void noInterleavingViolatesSafety() {
+        Exploration exploration = explore(new RaftModel(Rule.COMPLETE, MAX_TERM, MAX_RESTART_COUNT));
+        System.out.println(exploration);
+        assertThat(exploration.violation()).isEmpty();
+        assertThat(exploration.stateCount()).isGreaterThan(10_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "COMPLETE")
+    void everyPartOfTheRuleIsNecessary(Rule weakenedRule) {
+        Exploration exploration = explore(new RaftModel(weakenedRule, 3, 1));
+        System.out.println(weakenedRule + " " + exploration);
+        assertThat(exploration.violation()).isNotEmpty();
+    }
+
+    @Test
+    void followsTheConfigurationOfTheMostUpToDateLog() {
+        ReplicaReport own = new ReplicaReport(0, LogPosition.EMPTY, NODES.subList(0, 3));
+        List<NodeAddress> newVoters = List.of(NODES.get(0), NODES.get(1), NODES.get(4));
+        ReplicaReport current = new ReplicaReport(7, new LogPosition(7, 40), newVoters);
+
+        RecoveryFence fence = RecoveryFence.raise(NODES.get(0)).withReport(NODES.get(1), current, own);
+        assertThat(fence.listAwaitedVoters(own)).containsExactly(NODES.get(4));
+        assertThat(fence.allowsAcknowledgement(7)).isFalse();
+
+        fence = fence.withReport(NODES.get(4), current, own);
+        assertThat(fence.allowsAcknowledgement(6)).isFalse();
+        assertThat(fence.allowsAcknowledgement(7)).isTrue();
+        assertThat(fence.allowsCampaign(8)).isFalse();
+        assertThat(fence.withOwnState(current).allowsCampaign(8)).isTrue();
+    }
+
+    @Test
+    void replicaThatKnowsNoVotersStaysFenced() {
+        ReplicaReport empty = new ReplicaReport(0, LogPosition.EMPTY, List.of());
+        RecoveryFence fence = RecoveryFence.raise(NODES.get(0)).withReport(NODES.get(1), empty, empty);
+        assertThat(fence.allowsVote(1, LogPosition.EMPTY)).isFalse();
+    }
+}

@@ -1,0 +1,236 @@
+package org.mailrewind.raft.jraft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.raft.jraft.TestCluster.NO_DEMOTION;
+import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.raft.GroupStatus;
+import org.mailrewind.raft.jraft.TestCluster.Node;
+
+/** Disks that are lost, outdated or damaged. */
+class RecoveryTest {
+    /** Several election timeouts, in which an unsafe replica would act. */
+    private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(2);
+
+    @TempDir
+    Path root;
+
+    private TestCluster startCluster(Duration demotionTimeout) throws IOException {
+        TestCluster cluster = new TestCluster(root, 3, demotionTimeout);
+        cluster.append("a");
+        cluster.waitForValues("a");
+        return cluster;
+    }
+
+    private static void assertNoLeader(List<Node> nodes) {
+        assertThat(LeaderHandOver.waitUntil(() -> nodes.stream().anyMatch(Node::passesReadBarrier), OBSERVATION_PERIOD))
+                .as("a leader exists")
+                .isFalse();
+    }
+
+    private static void damageFile(Path file, String content) throws IOException {
+        int offset = Files.readString(file, StandardCharsets.ISO_8859_1).indexOf(content);
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.write(ByteBuffer.allocate(1), offset);
+        }
+    }
+
+    @ParameterizedTest(name = "restored from a backup: {0}")
+    @ValueSource(booleans = {false, true})
+    void replicaWithALostDiskCannotElectAStalePeer(boolean restoredFromBackup) throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node holder = cluster.nodes.get(0);
+            Node forgetful = cluster.nodes.get(1);
+            Node stale = cluster.nodes.get(2);
+            Path backup = root.resolve("backup");
+            FileUtils.copyDirectory(forgetful.directory.toFile(), backup.toFile());
+            cluster.network.isolate(stale.address);
+            cluster.append("acknowledged");
+
+            holder.kill();
+            forgetful.kill();
+            forgetful.wipeDisk();
+            if (restoredFromBackup) {
+                Files.move(backup, forgetful.directory);
+            }
+            forgetful.start();
+            cluster.network.heal();
+            assertNoLeader(List.of(forgetful, stale));
+            waitUntil(
+                    "the awaited voter",
+                    () -> forgetful.group.getStatus().awaitedVoters().equals(List.of(holder.address)));
+
+            holder.start();
+            cluster.append("b");
+            cluster.waitForValues("a", "acknowledged", "b");
+        }
+    }
+
+    @Test
+    void demotesASilentVoterSoThatAnotherCanRestart() throws IOException {
+        try (TestCluster cluster = startCluster(Duration.ofSeconds(1))) {
+            Node dead = cluster.nodes.get(0);
+            dead.kill();
+            waitUntil(
+                    "the demotion",
+                    () -> cluster.listOthers(dead).stream()
+                            .allMatch(node -> node.group.getStatus().learners().equals(List.of(dead.address))));
+            cluster.append("b");
+            Node restarted = cluster.nodes.get(1);
+            restarted.kill();
+            restarted.wipeDisk();
+            restarted.start();
+            cluster.append("c");
+
+            dead.start();
+            waitUntil("the promotion", () -> {
+                GroupStatus status = cluster.waitForLeader().group.getStatus();
+                return status.learners().isEmpty() && status.voters().size() == 3;
+            });
+            cluster.waitForValues("a", "b", "c");
+            restarted.kill();
+            cluster.append("d");
+            cluster.waitForValues("a", "b", "c", "d");
+        }
+    }
+
+    @Test
+    void forcedRecoveryDiscardsTheDivergedHistoryOfAReturningReplica() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node survivor = cluster.nodes.get(2);
+            cluster.network.isolate(survivor.address);
+            cluster.append("lost");
+            Node returning = cluster.waitForLeader();
+            cluster.nodes.forEach(Node::kill);
+            cluster.network.heal();
+            survivor.start();
+            assertNoLeader(List.of(survivor));
+
+            survivor.group.forceRecover().join();
+            cluster.append("b");
+            returning.startWith(returning.state);
+            survivor.group
+                    .changeReplicas(List.of(survivor.address, returning.address))
+                    .join();
+            cluster.append("c");
+            cluster.waitForValues("a", "b", "c");
+        }
+    }
+
+    @Test
+    void damagedLogIsRebuiltFromPeers() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            cluster.append("damaged", "b");
+            cluster.waitForValues("a", "damaged", "b");
+            Node node = cluster.nodes.get(1);
+            node.kill();
+            damageFile(node.findFile("0000000000000001.wal"), "damaged");
+            node.start();
+            cluster.append("c");
+            cluster.waitForValues("a", "damaged", "b", "c");
+        }
+    }
+
+    @Test
+    void damagedLogOfASoleVoterWaitsForTheOperator() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1, NO_DEMOTION)) {
+            cluster.append("a", "damaged", "b");
+            Node node = cluster.waitForLeader();
+            node.kill();
+            damageFile(node.findFile("0000000000000001.wal"), "damaged");
+            node.start();
+            node.kill();
+            node.start();
+            assertNoLeader(cluster.nodes);
+            assertThat(node.group.getStatus().fenced()).isTrue();
+            node.group.forceRecover().join();
+            cluster.waitForValues("a");
+        }
+    }
+
+    @Test
+    void entryDamagedWhileRunningIsNeverApplied() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            cluster.append("damaged", "b");
+            cluster.waitForValues("a", "damaged", "b");
+            Node node = cluster.nodes.get(1);
+            damageFile(node.findFile("0000000000000001.wal"), "damaged");
+            node.group.reportCorruption(new IOException("forces a replay of the log"));
+            waitUntil("the reset", () -> node.state.resetCount.get() > 0);
+            cluster.waitForValues("a", "damaged", "b");
+        }
+    }
+
+    @Test
+    void failedStateMachineIsRebuilt() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node node = cluster.waitForLeader();
+            node.group.checkpoint().join();
+            node.state.failNextApply = true;
+            cluster.append("b");
+            cluster.waitForValues("a", "b");
+            assertThat(node.state.resetCount).hasValue(1);
+        }
+    }
+
+    @Test
+    void damagedCheckpointIsKeptUntilAPeerCanReplaceIt() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node node = cluster.nodes.get(1);
+            node.group.checkpoint().join();
+            cluster.nodes.forEach(Node::kill);
+            Path file = node.findFile("state.values");
+            damageFile(file, "a");
+            node.start();
+            assertNoLeader(List.of(node));
+            assertThat(node.group.getStatus().role()).isEqualTo(GroupStatus.Role.RECOVERING);
+            assertThat(file).exists();
+            for (Node other : cluster.listOthers(node)) {
+                other.start();
+            }
+            cluster.waitForValues("a");
+        }
+    }
+
+    @Test
+    void leaderWithADamagedCheckpointRebuildsItself() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node leader = cluster.waitForLeader();
+            leader.group.checkpoint().join();
+            cluster.append("b");
+            cluster.waitForValues("a", "b");
+            leader.group.checkpoint().join();
+            damageFile(leader.findFile("state.values"), "b");
+            Node wiped = cluster.listOthers(leader).getFirst();
+            wiped.kill();
+            wiped.wipeDisk();
+            wiped.start();
+            cluster.waitForValues("a", "b");
+        }
+    }
+
+    @Test
+    void followerWithAFullDiskCatchesUpLater() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node full = cluster.listOthers(cluster.waitForLeader()).getLast();
+            full.freeBytes = 0;
+            cluster.append("b", "c");
+            full.freeBytes = Long.MAX_VALUE;
+            cluster.waitForValues("a", "b", "c");
+        }
+    }
+}
