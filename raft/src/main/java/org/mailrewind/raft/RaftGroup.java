@@ -69,7 +69,9 @@ public interface RaftGroup<A, R> {
     /**
      * Overrides the recovery fence and makes this replica the only voter, for a group whose other voters are lost for
      * good. <b>Acknowledged entries that this replica lacks are lost.</b> Call it on the survivor with the highest
-     * (lastLogTerm, lastLogIndex), then {@link #changeReplicas}. Completes when this replica leads.
+     * (lastLogTerm, lastLogIndex), then {@link #changeReplicas}. Completes when this replica leads. The
+     * other replicas discard their data when they return. If the group has a leader, nothing changes, and the call
+     * acts as a {@link #readBarrier}.
      */
     CompletableFuture<Void> forceRecover();
 

@@ -19,7 +19,8 @@ public interface RaftNode extends AutoCloseable {
      * @param groupId a letter followed by up to 63 letters, digits, hyphens or underscores
      * @param initialVoters the voters with which the group was first created, the same list on each of them; the first
      *     is the preferred first leader. Ignored if the replica has data. Empty for a replica that joins an existing
-     *     group through {@link RaftGroup#changeReplicas}. Passing the original list on an emptied disk is safe.
+     *     group through {@link RaftGroup#changeReplicas}. Passing the original list on an emptied disk is safe,
+     *     unless this node is its only element: it then has nobody to ask, and founds the group again.
      * @throws IllegalStateException if the group is already running on this node
      */
     <A, R> RaftGroup<A, R> startGroup(String groupId, List<NodeAddress> initialVoters, StateMachine<A, R> stateMachine)

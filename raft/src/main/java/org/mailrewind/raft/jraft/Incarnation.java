@@ -26,13 +26,14 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
 
     final LibraryNode node;
     final Elector elector;
+    final WalLogStorage logStorage;
 
     private final NodeContext context;
     private final GroupLog log;
     private final GroupDirectory directory;
     private final Repair.Trigger supervisor;
     private final StateMachineDriver<A, R> driver;
-    private final WalLogStorage logStorage;
+
     private final WalVoteStorage voteStorage;
     private final OutboundMessages outbound;
     private final Proposals<A, R> proposals;
@@ -60,7 +61,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
         this.directory = directory;
         this.supervisor = supervisor;
         this.rolledBack = directory.isRolledBack();
-        this.driver = new StateMachineDriver<>(stateMachine, directory, this);
+        this.driver = new StateMachineDriver<>(stateMachine, log, directory, this);
         this.node = new LibraryNode(groupId, context.address());
         this.elector = new Elector(context, node, this::isStorageComplete);
         this.logStorage = new WalLogStorage(log, this);
@@ -73,9 +74,11 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
 
     /** Loads the checkpoint and the log; on failure the replica is out of service. Blocks. */
     void start(List<NodeAddress> initialVoters) {
+        // A replica that is known to have lost data must not found the group again.
+        List<NodeAddress> voters = rolledBack ? List.of() : initialVoters;
         try {
             if (node.init(new LibraryOptions(
-                    initialVoters, driver, logStorage, voteStorage, outbound, directory.getCheckpointRoot()))) {
+                    voters, driver, logStorage, voteStorage, outbound, directory.getCheckpointRoot()))) {
                 node.getFsmCaller().addLastAppliedLogIndexListener(_ -> releaseReadBarriers());
             } else if (inService) {
                 fail(
@@ -115,10 +118,6 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     @Override
     public boolean isInService() {
         return inService;
-    }
-
-    long getFirstDamagedIndex() {
-        return logStorage.getFirstDamagedIndex();
     }
 
     /** A log that ends before the state machine's last command would reuse the indexes of applied entries. */
@@ -286,7 +285,9 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
         Leadership current = leadership;
         boolean leading = node.getLeaderTerm() != 0;
         boolean campaigning = node.getNodeState() == State.STATE_CANDIDATE;
-        Membership membership = node.getMembership();
+        // A replica counts as a voter only once the group could do without one of the others.
+        Membership membership = leading ? node.getCommittedMembership() : node.getMembership();
+        List<NodeAddress> voters = membership.isJoint() ? membership.oldVoters() : membership.voters();
         LogPosition lastEntry = node.getLastEntry();
         return new GroupStatus(
                 node.getGroupId(),
@@ -297,9 +298,9 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
                 findLeader(),
                 isFenced(),
                 elector.listAwaitedVoters(),
-                membership.listAllVoters(),
-                membership.learners().stream()
-                        .filter(learner -> !membership.oldVoters().contains(learner))
+                voters,
+                membership.listReplicas().stream()
+                        .filter(replica -> !voters.contains(replica))
                         .toList(),
                 lastEntry.term(),
                 lastEntry.index(),

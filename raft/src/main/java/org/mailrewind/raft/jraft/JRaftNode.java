@@ -23,6 +23,7 @@ import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.RaftSettings;
 import org.mailrewind.raft.StateMachine;
+import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.DurableFiles;
 import org.mailrewind.raft.wal.WriteAheadLog;
 import org.mailrewind.rpc.NodeAddress;
@@ -38,7 +39,7 @@ public final class JRaftNode implements RaftNode {
     private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
 
     static {
-        Workers.configureLibrary();
+        LibrarySetup.initialize();
     }
 
     private final NodeContext context;
@@ -126,6 +127,11 @@ public final class JRaftNode implements RaftNode {
             log.reclaimSegments();
             maintenanceFailing = false;
         } catch (IOException | RuntimeException e) {
+            if (e instanceof DamagedLogException damage) {
+                Optional.ofNullable(replicas.get(damage.getGroupId()))
+                        .map(ReplicaSupervisor::getRunning)
+                        .ifPresent(replica -> replica.logStorage.reportReadFailure(damage));
+            }
             if (!maintenanceFailing) {
                 LOG.error("Failed to recycle or allocate a log segment; trying again periodically", e);
             }

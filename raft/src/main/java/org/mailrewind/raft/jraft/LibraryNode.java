@@ -109,6 +109,12 @@ final class LibraryNode extends NodeImpl {
         return cached.membership();
     }
 
+    /** Returns the configuration at the commit index. Only a leader's commit index is current. */
+    Membership getCommittedMembership() {
+        ConfigurationEntry entry = getLogManager().getConfiguration(getCommitIndex());
+        return entry.isEmpty() ? getMembership() : Membership.from(entry);
+    }
+
     /** Becomes a follower in {@code term}, unless the current term is higher. */
     void stepDownTo(long term, String reason) {
         try {

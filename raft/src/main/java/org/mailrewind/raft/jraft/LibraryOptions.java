@@ -12,12 +12,14 @@ import org.mailrewind.rpc.NodeAddress;
 
 /** The library's settings for one replica, and its link to the adapter's storage and transport. */
 final class LibraryOptions extends NodeOptions {
+    /** Per replica; at this bound the 24 replicas of a typical node take at most 3/8 of the heap. */
+    static final long MAX_UNAPPLIED_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 32L << 20);
+
     /** Above {@link Proposals#MAX_PENDING_COUNT}, so that publishing to the library's queues never blocks. */
     private static final int QUEUE_CAPACITY = 2048;
     /** The library's heartbeats (every 312 ms) only carry the commit index to idle followers and pace its retries. */
     private static final int HEARTBEATS_PER_TIMEOUT = 16;
 
-    private static final long MAX_UNAPPLIED_BYTES = 32L << 20;
     private static final int MAX_APPENDS_IN_FLIGHT = 4;
     private static final Duration CHECKPOINT_TRANSFER_TIMEOUT = Duration.ofHours(24);
 
@@ -57,7 +59,7 @@ final class LibraryOptions extends NodeOptions {
         options.setMaxAppendBufferSize(4 << 20);
         options.setMaxLogsInMemoryBytes(MAX_UNAPPLIED_BYTES);
         options.setMaxReplicatorInflightMsgs(MAX_APPENDS_IN_FLIGHT);
-        options.setMaxByteCountPerRpc(Workers.TRANSFER_CHUNK_BYTES);
+        options.setMaxByteCountPerRpc(LibrarySetup.TRANSFER_CHUNK_BYTES);
     }
 
     /** Overridden because the setter needs the library's default transport on the class path. */

@@ -17,7 +17,8 @@ import org.mailrewind.raft.StateMachine;
 /** The commands that one replica has proposed and not yet answered. Every one of them is answered in the end. */
 final class Proposals<A, R> {
     static final int MAX_PENDING_COUNT = 1024;
-    private static final long MAX_PENDING_BYTES = 16L << 20;
+    /** Half of the followers' bound, which also has to hold the entries that they do not yet know to be committed. */
+    private static final long MAX_PENDING_BYTES = LibraryOptions.MAX_UNAPPLIED_BYTES / 2;
 
     private final LibraryNode node;
     private final Set<Proposal> pending = ConcurrentHashMap.newKeySet();
@@ -31,7 +32,7 @@ final class Proposals<A, R> {
     CompletableFuture<R> submit(ByteString command, @Nullable A attachment, long term) {
         Proposal proposal = new Proposal(command, attachment);
         pending.add(proposal);
-        if (pendingBytes.addAndGet(command.size()) > MAX_PENDING_BYTES || pending.size() > MAX_PENDING_COUNT) {
+        if (pendingBytes.getAndAdd(command.size()) > MAX_PENDING_BYTES || pending.size() > MAX_PENDING_COUNT) {
             proposal.fail(
                     Reason.OVERLOADED,
                     "more than " + MAX_PENDING_COUNT + " proposals or " + MAX_PENDING_BYTES + " bytes are pending");

@@ -122,6 +122,9 @@ final class Replica<A, R> implements RaftGroup<A, R> {
 
     @Override
     public CompletableFuture<Void> forceRecover() {
+        if (getLeader().isPresent()) {
+            return readBarrier();
+        }
         return CompletableFuture.runAsync(
                 () -> {
                     if (supervisor.forceElection() == null) {

@@ -130,9 +130,10 @@ final class ReplicaSupervisor<A, R> {
         Incarnation<A, R> current = incarnation;
         if (current != null) {
             current.stop();
-            if (current.getFirstDamagedIndex() <= log.getLastIndex()) {
+            long damagedIndex = current.logStorage.getFirstDamagedIndex();
+            if (damagedIndex <= log.getLastIndex()) {
                 directory.markRolledBack();
-                log.truncateSuffix(current.getFirstDamagedIndex() - 1);
+                log.truncateSuffix(damagedIndex - 1);
             }
             incarnation = null;
         }

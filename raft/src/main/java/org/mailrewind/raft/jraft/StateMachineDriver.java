@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.proto.CheckpointManifest;
+import org.mailrewind.raft.wal.GroupLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,7 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
     }
 
     private final StateMachine<A, R> stateMachine;
+    private final GroupLog log;
     private final GroupDirectory directory;
     private final Listener listener;
     private final List<Proposals<A, R>.Proposal> appliedProposals = new ArrayList<>();
@@ -49,8 +51,9 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
     private volatile long commandIndex;
     private boolean leading;
 
-    StateMachineDriver(StateMachine<A, R> stateMachine, GroupDirectory directory, Listener listener) {
+    StateMachineDriver(StateMachine<A, R> stateMachine, GroupLog log, GroupDirectory directory, Listener listener) {
         this.stateMachine = stateMachine;
+        this.log = log;
         this.directory = directory;
         this.listener = listener;
         this.commandIndex = stateMachine.getAppliedIndex();
@@ -153,6 +156,9 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
             CheckpointManifest manifest = checkpoint.readManifest();
             if (!manifest.getRaftMetadata().equals(reader.load().toByteString())) {
                 throw new Checkpoint.DamagedException("the metadata of " + checkpoint + " is damaged", null);
+            }
+            if (reader.load().getLastIncludedIndex() + 1 < log.getFirstIndex()) {
+                throw new Checkpoint.DamagedException(checkpoint + " is older than the start of the log", null);
             }
             if (manifest.getCommandIndex() > commandIndex) {
                 checkpoint.verify();

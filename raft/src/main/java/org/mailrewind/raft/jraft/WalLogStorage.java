@@ -84,13 +84,17 @@ final class WalLogStorage implements LogStorage {
             WalEntry stored = log.read(index);
             return stored == null ? null : decode(stored);
         } catch (IOException e) {
-            if (e instanceof DamagedLogException) {
-                firstDamagedIndex.accumulateAndGet(index, Math::min);
-            }
-            trigger.fail(Repair.RESTART, e);
+            reportReadFailure(e);
             // Null would pass for "no such entry", which the library would act on.
             throw new UncheckedIOException(e);
         }
+    }
+
+    void reportReadFailure(IOException failure) {
+        if (failure instanceof DamagedLogException damage) {
+            firstDamagedIndex.accumulateAndGet(damage.getIndex(), Math::min);
+        }
+        trigger.fail(Repair.RESTART, failure);
     }
 
     private synchronized @Nullable LogEntry findCached(long index) {

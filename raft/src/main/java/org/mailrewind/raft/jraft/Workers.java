@@ -17,9 +17,6 @@ import org.slf4j.LoggerFactory;
 
 /** The threads that all replicas of the process share, besides the four that the library starts per group. */
 final class Workers {
-    /** The payload of one checkpoint transfer RPC. */
-    static final int TRANSFER_CHUNK_BYTES = 1 << 20;
-
     private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
     private static final ExecutorService BLOCKING_POOL = Executors.newCachedThreadPool(BlockingThread::new);
     private static final List<ThreadPoolExecutor> REPLICATION_THREADS = Stream.<ThreadPoolExecutor>generate(
@@ -29,16 +26,6 @@ final class Workers {
     private static final Map<String, ThreadPoolExecutor> THREADS_BY_GROUP = new ConcurrentHashMap<>();
 
     private Workers() {}
-
-    /** Sets the library's process-wide options, which it reads when its classes load. */
-    static void configureLibrary() {
-        // Sizes the library's own pools, which carry only timer events here.
-        System.setProperty("jraft.available_processors", "2");
-        System.setProperty("jraft.byte_buf.size", Integer.toString(TRANSFER_CHUNK_BYTES));
-        // The library's message classes predate protobuf 21.7, so crafted input can make their parsing slow
-        // (CVE-2022-3171). They parse only local files and the messages of authenticated nodes.
-        System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
-    }
 
     /** Runs a task that may wait for the disk or for a library lock. */
     static void runBlocking(Runnable task) {

@@ -18,7 +18,7 @@ final class GroupIndex {
         }
     }
 
-    private final String groupId;
+    final String groupId;
     /** Null elements occur only during recovery, for entries that a later segment holds. */
     private final List<@Nullable Location> locations = new ArrayList<>();
 

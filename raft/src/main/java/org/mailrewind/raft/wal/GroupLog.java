@@ -77,8 +77,7 @@ public final class GroupLog {
                     return new WalEntry(
                             entryIndex, record.term(), record.type() == LogRecord.Type.COMMAND, record.payload());
                 }
-                failure = new DamagedLogException("entry " + entryIndex + " of group " + groupId + " in log segment "
-                        + location.segment().sequence + " fails its checksum");
+                failure = new DamagedLogException(groupId, entryIndex, location.segment());
             } catch (IOException e) {
                 failure = e;
             }

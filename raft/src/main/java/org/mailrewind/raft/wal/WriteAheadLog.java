@@ -276,22 +276,21 @@ public final class WriteAheadLog implements Closeable {
             for (long entryIndex : index.listIndexes(entry -> entry.segment().sequence == source.sequence)) {
                 Location location = index.find(entryIndex);
                 if (location != null && location.segment().sequence == source.sequence) {
-                    relocateEntry(index, location);
+                    relocateEntry(index, entryIndex, location);
                 }
             }
         }
     }
 
-    private void relocateEntry(GroupIndex index, Location location) throws IOException {
+    private void relocateEntry(GroupIndex index, long entryIndex, Location location) throws IOException {
         LogRecord record = location.segment().read(location.offset(), location.size());
         if (record == null) {
-            throw new DamagedLogException(
-                    "log segment " + location.segment().sequence + " is damaged at offset " + location.offset());
+            throw new DamagedLogException(index.groupId, entryIndex, location.segment());
         }
         lock.lock();
         try {
             ensureSpace(record.size());
-            if (location.equals(index.find(record.index()))) {
+            if (location.equals(index.find(entryIndex))) {
                 Location copy = append(record);
                 flushBuffer();
                 index.apply(record, copy);

@@ -57,7 +57,7 @@ final class BenchmarkNode {
         for (int number = 0; number < GROUP_COUNT; number++) {
             List<NodeAddress> voters = new ArrayList<>(nodes);
             Collections.rotate(voters, number);
-            node.groups.add(raft.startGroup("group" + number, voters, node.new EmptyStateMachine(number)));
+            node.groups.add(raft.startGroup("group" + number, voters, new EmptyStateMachine(number)));
         }
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String line; (line = input.readLine()) != null; ) {
@@ -110,7 +110,7 @@ final class BenchmarkNode {
         return failureCount + "/" + latencies[latencies.length / 2] + "/" + latencies[latencies.length / 100 * 99];
     }
 
-    private final class EmptyStateMachine implements StateMachine<Void, Void> {
+    private static final class EmptyStateMachine implements StateMachine<Void, Void> {
         private final int number;
 
         EmptyStateMachine(int number) {

@@ -176,6 +176,28 @@ class RecoveryTest {
     }
 
     @Test
+    void checkpointOlderThanTheLogIsReplacedFromPeers() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node node = cluster.nodes.get(1);
+            node.group.checkpoint().join();
+            Path checkpoints = node.findFile("checkpoints");
+            Path backup = root.resolve("backup");
+            FileUtils.copyDirectory(checkpoints.toFile(), backup.toFile());
+            cluster.append("b");
+            cluster.waitForValues("a", "b");
+            node.group.checkpoint().join();
+            cluster.append("c");
+            cluster.waitForValues("a", "b", "c");
+            node.group.checkpoint().join();
+            node.kill();
+            FileUtils.deleteDirectory(checkpoints.toFile());
+            Files.move(backup, checkpoints);
+            node.start();
+            cluster.waitForValues("a", "b", "c");
+        }
+    }
+
+    @Test
     void failedStateMachineIsRebuilt() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
             Node node = cluster.waitForLeader();
