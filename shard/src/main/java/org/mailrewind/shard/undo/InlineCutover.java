@@ -1,0 +1,82 @@
+package org.mailrewind.shard.undo;
+
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.replay.Diffs;
+import org.mailrewind.replay.Notice;
+import org.mailrewind.shard.proto.MailboxCutover;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
+
+/** A cutover whose diff and notice fit into one command. */
+final class InlineCutover {
+    /** Applying this many changes takes a few milliseconds. */
+    private static final int MAX_CHANGE_COUNT = 256;
+
+    private static final int MAX_SIZE_BYTES = 128 * 1024;
+
+    private InlineCutover() {}
+
+    /** Returns the cutover of a replayer that has caught up with {@code mailbox}, or null if it must be staged. */
+    static @Nullable MailboxCutover prepare(StepContext step, MailboxReplayer replayer, StoredMailbox mailbox) {
+        MailboxDiff diff = replayer.computeDiff(mailbox);
+        if (diff.getChangesCount() + diff.getHiddenChangesCount() > MAX_CHANGE_COUNT
+                || diff.getDiscardedEmailsCount() + diff.getUndiscardedEmailsCount() > MAX_CHANGE_COUNT) {
+            return null;
+        }
+        MailboxCutover.Builder cutover = MailboxCutover.newBuilder()
+                .setMailbox(mailbox.getId().value())
+                .setVersion(replayer.getVersion())
+                .setDiff(diff)
+                .setTotals(replayer.getTotals(diff));
+        if (Diffs.needsNotice(diff)) {
+            byte[] notice = new Notice(
+                            step.plan.getUndo(),
+                            replayer.getAddress(),
+                            step.shard.getTimeMs(),
+                            diff,
+                            replayer.getSubjects(mailbox),
+                            false)
+                    .toBytes();
+            cutover.setNotice(
+                    EmailContent.newBuilder().setData(UnsafeByteOperations.unsafeWrap(notice)).setSizeBytes(notice.length));
+        }
+        MailboxCutover built = cutover.build();
+        return built.getSerializedSize() <= MAX_SIZE_BYTES ? built : null;
+    }
+
+    /**
+     * Cuts one mailbox over while its writes are held. Only a first fetch of a changed message or the hold's timeout
+     * can then conflict, so the repetition ends.
+     */
+    static CompletableFuture<Void> runHeld(StepContext step, MailboxReplayer replayer) {
+        step.resources.cutoverConflicts().increment();
+        return step.runWithWritesHeld(replayer.getId(), () -> attempt(step, replayer))
+                .thenComposeAsync(
+                        outcome -> switch (outcome) {
+                            case APPLIED -> CompletableFuture.completedFuture(null);
+                            case CONFLICT, BUSY -> runHeld(step, replayer);
+                            case STAGE_LOST -> new StagedCutover(step, replayer).run();
+                        },
+                        step.resources.background());
+    }
+
+    /** Returns {@code STAGE_LOST} if the cutover has become too large, since it then needs a new stage. */
+    private static CompletableFuture<CutoverOutcome> attempt(StepContext step, MailboxReplayer replayer) {
+        try (ShardView view = step.shard.openView()) {
+            StoredMailbox mailbox = step.findUncutMailbox(view, replayer.getId());
+            if (mailbox == null) {
+                return CompletableFuture.completedFuture(CutoverOutcome.APPLIED);
+            }
+            step.catchUp(replayer, mailbox);
+            MailboxCutover cutover = prepare(step, replayer, mailbox);
+            return cutover == null
+                    ? CompletableFuture.completedFuture(CutoverOutcome.STAGE_LOST)
+                    : step.proposeCutovers(List.of(cutover)).thenApply(List::getFirst);
+        }
+    }
+}

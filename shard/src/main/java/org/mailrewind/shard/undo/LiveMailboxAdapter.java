@@ -1,0 +1,31 @@
+package org.mailrewind.shard.undo;
+
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.mailrewind.model.Message;
+import org.mailrewind.replay.LiveMailbox;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.StoredMailbox;
+
+/** Shows a stored mailbox to the replay module, which knows nothing of the store. */
+record LiveMailboxAdapter(StoredMailbox mailbox) implements LiveMailbox {
+    @Override
+    public Collection<String> getFolderNames() {
+        return mailbox.getFolders().listAll().stream().map(Folder::getName).toList();
+    }
+
+    @Override
+    public Collection<String> getSubscriptions() {
+        return mailbox.getFolders().listSubscriptions();
+    }
+
+    @Override
+    public boolean isDeleted() {
+        return mailbox.isDeleted();
+    }
+
+    @Override
+    public void forEachMessage(String folder, Consumer<Message> visitor) {
+        mailbox.listMessages(folder).forEach(visitor);
+    }
+}

@@ -1,0 +1,191 @@
+package org.mailrewind.shard.undo;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.MailboxTotal;
+import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.replay.DiffUpdate;
+import org.mailrewind.replay.MailboxReplay;
+import org.mailrewind.store.EmailTable;
+import org.mailrewind.store.HeaderCursor;
+import org.mailrewind.store.HistoryCursor;
+import org.mailrewind.store.StoredMailbox;
+
+/**
+ * Feeds one mailbox's stored history to its {@link MailboxReplay}, and evaluates the repair filters on its stored emails.
+ *
+ * <p>It holds no view between calls, so it can wait in the cache for the commit and then replay only the newer verbs.
+ * One thread uses it at a time. Discard it after an exception.
+ */
+final class MailboxReplayer {
+    private static final int BASE_SIZE_BYTES = 3000;
+    private static final int TRACKED_MESSAGE_SIZE_BYTES = 400;
+    private static final int SUBJECT_OVERHEAD_BYTES = 64;
+    private static final int VERBS_PER_CANCELLATION_CHECK = 1024;
+
+    private final ShardPlan plan;
+    private final MailboxId id;
+    private final Address address;
+    private final MailboxReplay replay;
+    private final VerdictTally verdicts = new VerdictTally();
+
+    /** Taken while the filter has the header in hand, which saves the notice a random read per change. */
+    private final Long2ObjectMap<String> subjects = new Long2ObjectOpenHashMap<>(4);
+
+    private long subjectBytes;
+    private long verbCount;
+    private long version;
+
+    // Set only during catchUp.
+    private @Nullable EmailTable emails;
+    private @Nullable HeaderCursor headers;
+
+    MailboxReplayer(ShardPlan plan, Address address, StoredMailbox mailbox) {
+        this.plan = plan;
+        this.id = mailbox.getId();
+        this.address = address;
+        this.replay = new MailboxReplay(
+                plan.getReplayPlan(),
+                this::evaluateFilter,
+                new LiveMailboxAdapter(mailbox),
+                mailbox.getHistory().listLayoutEntries(plan.getStartPosition()));
+    }
+
+    /**
+     * Replays the verbs that {@code mailbox} has beyond those replayed so far, and returns their number.
+     *
+     * @param observer sees each of those verbs
+     * @throws CancellationException once {@code isCancelled} returns true
+     */
+    long catchUp(StoredMailbox mailbox, BooleanSupplier isCancelled, Consumer<HistoryRecord> observer) {
+        version = mailbox.getVersion();
+        if (version <= replay.getLastPosition()) {
+            return 0;
+        }
+        long previousVerbCount = verbCount;
+        emails = mailbox.getEmails();
+        try (HistoryCursor history = mailbox.getHistory().open(replay.getLastPosition())) {
+            while (history.hasNext()) {
+                if (++verbCount % VERBS_PER_CANCELLATION_CHECK == 0 && isCancelled.getAsBoolean()) {
+                    throw new CancellationException("the step has stopped");
+                }
+                HistoryRecord record = history.next();
+                observer.accept(record);
+                replay.accept(record);
+            }
+        } finally {
+            if (headers != null) {
+                headers.close();
+            }
+            headers = null;
+            emails = null;
+        }
+        return verbCount - previousVerbCount;
+    }
+
+    /** Returns the whole diff. {@code mailbox} must be that of the last {@link #catchUp}. */
+    MailboxDiff computeDiff(StoredMailbox mailbox) {
+        return replay.computeDiff(new LiveMailboxAdapter(mailbox));
+    }
+
+    /** Returns how the diff has changed. {@code mailbox} must be that of the last {@link #catchUp}. */
+    DiffUpdate computeUpdate(StoredMailbox mailbox) {
+        return replay.computeUpdate(new LiveMailboxAdapter(mailbox));
+    }
+
+    MailboxId getId() {
+        return id;
+    }
+
+    Address getAddress() {
+        return address;
+    }
+
+    /** Returns the mailbox's version at the last {@link #catchUp}. */
+    long getVersion() {
+        return version;
+    }
+
+    Function<EmailId, String> getSubjects(StoredMailbox mailbox) {
+        return emailId -> {
+            String subject = subjects.get(emailId.value());
+            return subject != null ? subject : readSubject(mailbox, emailId);
+        };
+    }
+
+    /** Returns this mailbox's share of the report, given the tally of its diff. */
+    UndoTotals getTotals(ChangeTally changes, int folderChangeCount) {
+        UndoTotals.Builder totals = UndoTotals.newBuilder().setVerbsReplayed(verbCount).setFolderChanges(folderChangeCount);
+        verdicts.addTo(totals);
+        changes.addTo(totals);
+        if (totals.getChanges() + folderChangeCount > 0) {
+            totals.setMailboxesChanged(1)
+                    .addMostChanged(MailboxTotal.newBuilder()
+                            .setAddress(address.value())
+                            .setChanges(totals.getChanges())
+                            .setCompensations(totals.getCompensations()));
+        }
+        return totals.build();
+    }
+
+    UndoTotals getTotals(MailboxDiff diff) {
+        ChangeTally changes = new ChangeTally();
+        diff.getChangesList().forEach(changes::add);
+        return getTotals(changes, diff.getFoldersCount());
+    }
+
+    long estimateSizeBytes() {
+        return BASE_SIZE_BYTES + subjectBytes + (long) TRACKED_MESSAGE_SIZE_BYTES * replay.getTrackedMessageCount();
+    }
+
+    static String readSubject(StoredMailbox mailbox, EmailId emailId) {
+        return parseSubject(mailbox.getEmails().readHeader(emailId));
+    }
+
+    private Verdict evaluateFilter(long undo, EmailId emailId, Deliver deliver, Predicate<String> folderExists) {
+        if (plan.isSuperseded(undo, deliver)) {
+            return deliver.getVerdict();
+        }
+        EmailTable table = Objects.requireNonNull(emails);
+        if (headers == null) {
+            // The record being replayed is the first that needs a header. A repeat's earlier email is a point read.
+            headers = table.openHeaders(replay.getLastPosition() - 1);
+        }
+        byte[] header = headers.read(emailId);
+        Verdict verdict = FilterEvaluator.evaluate(
+                plan.getFilter(undo),
+                deliver.getEnvelope(),
+                deliver.getSizeBytes(),
+                header,
+                () -> table.readWhole(emailId),
+                folderExists);
+        if (undo == plan.getUndo()) {
+            verdicts.add(deliver.getVerdict(), verdict);
+            if (!verdict.equals(deliver.getVerdict())) {
+                String subject = parseSubject(header);
+                subjects.put(emailId.value(), subject);
+                subjectBytes += SUBJECT_OVERHEAD_BYTES + subject.length();
+            }
+        }
+        return verdict;
+    }
+
+    private static String parseSubject(byte[] header) {
+        return Objects.requireNonNullElse(HeaderBlock.of(header).findText("Subject"), "");
+    }
+}

@@ -1,0 +1,169 @@
+package org.mailrewind.shard.undo;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.InspectUndo;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.shard.extension.ShardContext;
+import org.mailrewind.shard.extension.ShardExtension;
+import org.mailrewind.shard.extension.ShardTransaction;
+import org.mailrewind.shard.proto.StepResults;
+import org.mailrewind.shard.proto.UndoCommand;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.ShardView;
+
+/** One replica's undo engine. It applies undo commands and, while it leads, keeps a job running for the logged step. */
+final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
+    private final ShardContext<List<CutoverOutcome>> shard;
+    private final UndoResources resources;
+
+    // The leader's state, guarded by this.
+    private boolean leading;
+    private @Nullable StepJob job;
+    private @Nullable ReplayCache cache;
+    private CompletableFuture<Void> jobEnd = CompletableFuture.completedFuture(null);
+
+    ShardUndo(ShardContext<List<CutoverOutcome>> shard, UndoResources resources) {
+        this.shard = shard;
+        this.resources = resources;
+    }
+
+    @Override
+    public List<CutoverOutcome> apply(ByteString bytes, ShardTransaction transaction) {
+        UndoCommand command = UndoRows.parse(UndoCommand.parser(), bytes);
+        return switch (command.getKindCase()) {
+            case CUTOVERS -> CutoverApplier.applyBatch(command.getCutovers(), transaction);
+            case STAGE -> List.of(CutoverApplier.applyStage(command.getStage(), transaction));
+            case DIRECTIVE -> {
+                DirectiveApplier.applyDirective(command.getDirective(), transaction);
+                yield List.of();
+            }
+            case FINISH -> {
+                DirectiveApplier.applyFinish(command.getFinish(), transaction);
+                yield List.of();
+            }
+            case KIND_NOT_SET -> throw new IllegalArgumentException("the undo command has an unknown kind");
+        };
+    }
+
+    @Override
+    public CompletableFuture<ControlResponse> handle(ControlRequest request) {
+        if (request.hasInspectUndo()) {
+            return shard.readBarrier().thenApplyAsync(_ -> inspect(request.getInspectUndo()), resources.background());
+        }
+        UndoDirective directive = request.getDirectUndo();
+        return CompletableFuture.supplyAsync(this::readState, resources.urgent())
+                .thenCompose(state -> logIfNewer(directive, state))
+                .thenComposeAsync(_ -> waitForJob(directive.getWaitMs()), resources.urgent())
+                .thenApplyAsync(_ -> ControlResponse.newBuilder().setUndoProgress(getProgress()).build(), resources.urgent());
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        synchronized (this) {
+            leading = true;
+        }
+        resources.urgent().execute(this::reconcileJob);
+    }
+
+    @Override
+    public synchronized void onLeaderStop() {
+        leading = false;
+        stopJob();
+        closeCache();
+    }
+
+    private CompletableFuture<?> logIfNewer(UndoDirective directive, UndoState state) {
+        if (directive.getSequence() <= state.getSequence()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return shard.propose(UndoCommand.newBuilder().setDirective(directive).build().toByteString());
+    }
+
+    private synchronized CompletableFuture<Void> waitForJob(int waitMs) {
+        reconcileJob();
+        return waitMs == 0
+                ? CompletableFuture.completedFuture(null)
+                : jobEnd.copy().completeOnTimeout(null, waitMs, TimeUnit.MILLISECONDS);
+    }
+
+    /** Makes the job and the cache match the logged state. */
+    private synchronized void reconcileJob() {
+        if (!leading) {
+            return;
+        }
+        UndoState state = readState();
+        boolean hasWork = state.getSequence() != 0 && !state.getDone();
+        if (job != null && (!hasWork || job.isStopped() || job.getStepId() != state.getStepId())) {
+            stopJob();
+        }
+        boolean needsCache = hasWork || state.getStep() == UndoStep.UNDO_STEP_REPLAY;
+        if (cache != null && (!needsCache || !cache.isFor(state.getRepair()))) {
+            closeCache();
+        }
+        if (job != null) {
+            job.update(state);
+        } else if (hasWork) {
+            if (cache == null) {
+                cache = new ReplayCache(state.getRepair(), resources);
+            }
+            jobEnd = new CompletableFuture<>();
+            job = new StepJob(shard, resources, cache, state, () -> resources.urgent().execute(this::reconcileJob));
+            job.start();
+        }
+    }
+
+    private synchronized void stopJob() {
+        if (job != null) {
+            job.stop();
+            job = null;
+        }
+        jobEnd.complete(null);
+    }
+
+    private synchronized void closeCache() {
+        if (cache != null) {
+            cache.close();
+            cache = null;
+        }
+    }
+
+    private synchronized UndoProgress getProgress() {
+        try (ShardView view = shard.openView()) {
+            UndoState state = UndoRows.readState(view);
+            StepResults results = UndoRows.readResults(view);
+            boolean hasResults = state.getDone() && state.getStep() != UndoStep.UNDO_STEP_REWIND;
+            UndoProgress.Builder progress = UndoProgress.newBuilder()
+                    .setSequence(state.getSequence())
+                    .setDone(state.getDone())
+                    .setMailboxesTotal(hasResults ? results.getMailboxCount() : view.getMailboxCount())
+                    .setMailboxesDone(results.getMailboxCount())
+                    .setVerbsTotal(view.getPosition() - state.getRepair().getRewindPosition())
+                    .setTotals(results.getTotals())
+                    .setNode(shard.getNodeAddress().toString());
+            if (job != null && !state.getDone() && job.getSequence() == state.getSequence()) {
+                job.describe(progress);
+            }
+            return progress.build();
+        }
+    }
+
+    private UndoState readState() {
+        try (ShardView view = shard.openView()) {
+            return UndoRows.readState(view);
+        }
+    }
+
+    private ControlResponse inspect(InspectUndo request) {
+        try (ShardView view = shard.openView()) {
+            return ControlResponse.newBuilder().setUndoMailbox(UndoInspector.inspect(view, request)).build();
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package org.mailrewind.shard.undo;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.raft.RaftException;
+import org.mailrewind.replay.Diffs;
+import org.mailrewind.shard.extension.ShardContext;
+import org.mailrewind.shard.proto.CutoverBatch;
+import org.mailrewind.shard.proto.MailboxCutover;
+import org.mailrewind.shard.proto.UndoCommand;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the tasks of one step on one leader share. Thread-safe. */
+final class StepContext {
+    private static final Logger LOG = LoggerFactory.getLogger(StepContext.class);
+    private static final long RETRY_DELAY_MS = 50;
+    private static final Duration MAX_HOLD_DURATION = Duration.ofMillis(500);
+
+    final ShardContext<List<CutoverOutcome>> shard;
+    final UndoResources resources;
+    final ShardPlan plan;
+    final MailboxQueue queue;
+    private final BooleanSupplier isStopped;
+
+    StepContext(
+            ShardContext<List<CutoverOutcome>> shard,
+            UndoResources resources,
+            ShardPlan plan,
+            MailboxQueue queue,
+            BooleanSupplier isStopped) {
+        this.shard = shard;
+        this.resources = resources;
+        this.plan = plan;
+        this.queue = queue;
+        this.isStopped = isStopped;
+    }
+
+    /** Returns the next mailbox, or null if there is none or the step is paused or stopped. */
+    MailboxQueue.@Nullable Entry pollMailbox() {
+        return isStopped.getAsBoolean() ? null : queue.poll();
+    }
+
+    MailboxReplayer createReplayer(MailboxQueue.Entry entry, StoredMailbox mailbox) {
+        return new MailboxReplayer(plan, new Address(entry.address()), mailbox);
+    }
+
+    /** Replays the mailbox's newer verbs, and returns their number. */
+    long catchUp(MailboxReplayer replayer, StoredMailbox mailbox) {
+        return catchUp(replayer, mailbox, _ -> {});
+    }
+
+    long catchUp(MailboxReplayer replayer, StoredMailbox mailbox, Consumer<HistoryRecord> observer) {
+        long verbCount = replayer.catchUp(mailbox, isStopped, observer);
+        resources.replayedVerbs().increment((double) verbCount);
+        return verbCount;
+    }
+
+    /** Logs a command, waiting out overload and a full disk for as long as the step runs. Commands are idempotent. */
+    CompletableFuture<List<CutoverOutcome>> propose(UndoCommand.Builder command) {
+        return propose(command.build().toByteString());
+    }
+
+    CompletableFuture<List<CutoverOutcome>> proposeCutovers(List<MailboxCutover> cutovers) {
+        return propose(UndoCommand.newBuilder()
+                .setCutovers(CutoverBatch.newBuilder().setUndo(plan.getUndo()).addAllCutovers(cutovers)));
+    }
+
+    /** Runs {@code task} on an urgent thread. The mailbox's writes wait until it completes, for at most 500 ms. */
+    <T> CompletableFuture<T> runWithWritesHeld(MailboxId id, Supplier<CompletableFuture<T>> task) {
+        return shard.holdWrites(id, MAX_HOLD_DURATION)
+                .thenComposeAsync(_ -> task.get(), resources.urgent())
+                .whenComplete((_, _) -> shard.releaseWrites(id));
+    }
+
+    @Nullable
+    StoredMailbox findUncutMailbox(ShardView view, MailboxId id) {
+        return CutoverApplier.findUncutMailbox(view, id, plan.getUndo());
+    }
+
+    /** Completes on a background thread after a short delay. */
+    CompletableFuture<Void> delayRetry() {
+        return CompletableFuture.runAsync(
+                () -> {}, CompletableFuture.delayedExecutor(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, resources.background()));
+    }
+
+    /** Leaves the mailbox on its old timeline until the operator retries or skips it. */
+    void recordFailure(MailboxQueue.Entry entry, Throwable failure) {
+        if (isStopped.getAsBoolean()) {
+            return;
+        }
+        Throwable cause = unwrap(failure);
+        LOG.error("Undo {} failed for mailbox {}", Diffs.formatUndoId(plan.getUndo()), entry.address(), cause);
+        shard.reportIfCorrupt(cause);
+        queue.markFailed(entry, Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+    }
+
+    private CompletableFuture<List<CutoverOutcome>> propose(ByteString command) {
+        if (isStopped.getAsBoolean()) {
+            return CompletableFuture.failedFuture(new CancellationException("the step has stopped"));
+        }
+        return shard.propose(command)
+                .exceptionallyCompose(failure -> isTransient(unwrap(failure))
+                        ? delayRetry().thenCompose(_ -> propose(command))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean isTransient(Throwable failure) {
+        return failure instanceof RaftException
+                || (failure instanceof RefusedException refusal
+                        && (refusal.getCode() == FailureCode.FAILURE_CODE_OVERLOADED
+                                || refusal.getCode() == FailureCode.FAILURE_CODE_DISK_FULL));
+    }
+
+    private static Throwable unwrap(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+}

@@ -1,0 +1,176 @@
+package org.mailrewind.shard.undo;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.shard.extension.ShardContext;
+import org.mailrewind.shard.proto.FinishStep;
+import org.mailrewind.shard.proto.StepResults;
+import org.mailrewind.shard.proto.UndoCommand;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.ShardView;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one step on one shard's leader, from listing its mailboxes to logging that it is done. Thread-safe. */
+final class StepJob {
+    private static final Logger LOG = LoggerFactory.getLogger(StepJob.class);
+
+    /** Exists once the mailboxes have been listed. */
+    private record Work(StepContext step, StepProcessor processor) {}
+
+    private final ShardContext<List<CutoverOutcome>> shard;
+    private final UndoResources resources;
+    private final ReplayCache cache;
+    private final Runnable onFinished;
+    private volatile boolean stopped;
+    private volatile UndoState state;
+    private @Nullable Work work;
+    private int runningBatchCount;
+    private boolean finishing;
+
+    /** @param onFinished runs after the step's end has been logged */
+    StepJob(
+            ShardContext<List<CutoverOutcome>> shard,
+            UndoResources resources,
+            ReplayCache cache,
+            UndoState state,
+            Runnable onFinished) {
+        this.shard = shard;
+        this.resources = resources;
+        this.cache = cache;
+        this.state = state;
+        this.onFinished = onFinished;
+    }
+
+    void start() {
+        CompletableFuture.runAsync(this::listMailboxes, resources.background()).exceptionally(this::abandon);
+    }
+
+    long getStepId() {
+        return state.getStepId();
+    }
+
+    long getSequence() {
+        return state.getSequence();
+    }
+
+    /** A stopped job can only be replaced. */
+    boolean isStopped() {
+        return stopped;
+    }
+
+    /** Makes the tasks return soon, without waiting for them. */
+    void stop() {
+        stopped = true;
+    }
+
+    /** Adopts a newer directive of the same step: pauses, resumes, skips mailboxes and retries the failed ones. */
+    void update(UndoState newState) {
+        synchronized (this) {
+            if (newState.getSequence() <= state.getSequence()) {
+                return;
+            }
+            state = newState;
+            if (work != null) {
+                work.step().queue.update(newState);
+            }
+        }
+        advance();
+    }
+
+    /** Adds what only the leader knows to {@code progress}. */
+    synchronized void describe(UndoProgress.Builder progress) {
+        if (work == null) {
+            return;
+        }
+        MailboxQueue queue = work.step().queue;
+        progress.setMailboxesTotal(queue.getTotalCount()).addAllErrors(queue.listErrors());
+        progress.setBlocked(progress.getErrorsCount() > 0 && runningBatchCount == 0 && !queue.hasWaitingEntries());
+        StepResults results = work.processor().getUnloggedResults();
+        if (results != null) {
+            progress.setMailboxesDone(results.getMailboxCount()).setTotals(results.getTotals());
+        }
+    }
+
+    private void listMailboxes() {
+        StepContext step;
+        try (ShardView view = shard.openView()) {
+            // A view newer than the step could list this undo as committed.
+            if (stopped || UndoRows.readState(view).getStepId() != getStepId() || UndoRows.readState(view).getDone()) {
+                stop();
+                return;
+            }
+            MailboxQueue queue = MailboxQueue.list(view, state.getRepair().getScope());
+            step = new StepContext(shard, resources, ShardPlan.create(view, state), queue, this::isStopped);
+        }
+        StepProcessor processor = switch (state.getStep()) {
+            case UNDO_STEP_REPLAY -> new ReplayProcessor(step, cache);
+            case UNDO_STEP_VERIFY -> new ReplayProcessor(step, null);
+            case UNDO_STEP_COMMIT -> new CutoverProcessor(step, cache);
+            case UNDO_STEP_REWIND, UNDO_STEP_ABORT, UNRECOGNIZED ->
+                throw new IllegalStateException(state.getStep() + " has no work on mailboxes");
+        };
+        synchronized (this) {
+            step.queue.update(state);
+            work = new Work(step, processor);
+        }
+        advance();
+    }
+
+    /** Starts batches up to the limit. Each goes to the end of the executor's queue, so the node's shards take turns. */
+    private void advance() {
+        Work current;
+        int newBatchCount = 0;
+        boolean finish;
+        synchronized (this) {
+            current = work;
+            if (current == null || stopped || finishing) {
+                return;
+            }
+            MailboxQueue queue = current.step().queue;
+            if (queue.hasRunnableEntries()) {
+                newBatchCount = current.processor().getMaxConcurrentBatchCount() - runningBatchCount;
+                runningBatchCount += newBatchCount;
+            }
+            finish = runningBatchCount == 0 && !queue.hasWaitingEntries() && queue.listErrors().isEmpty();
+            finishing = finish;
+        }
+        for (int i = 0; i < newBatchCount; i++) {
+            CompletableFuture.supplyAsync(current.processor()::processBatch, resources.background())
+                    .thenCompose(batch -> batch)
+                    .thenRun(this::endBatch)
+                    .exceptionally(this::abandon);
+        }
+        if (finish) {
+            logFinish(current);
+        }
+    }
+
+    private void endBatch() {
+        synchronized (this) {
+            runningBatchCount--;
+        }
+        advance();
+    }
+
+    private void logFinish(Work current) {
+        FinishStep.Builder finish = FinishStep.newBuilder().setStepId(getStepId());
+        StepResults results = current.processor().getUnloggedResults();
+        if (results != null) {
+            finish.setResults(results);
+        }
+        current.step().propose(UndoCommand.newBuilder().setFinish(finish)).thenRun(onFinished).exceptionally(this::abandon);
+    }
+
+    /** A failure outside any one mailbox may have lost track of some. The coordinator's next poll starts a new job. */
+    private @Nullable Void abandon(Throwable failure) {
+        if (!stopped) {
+            LOG.error("Shard {} restarts its undo step {}", shard.getShard(), state.getStep(), failure);
+            shard.reportIfCorrupt(failure);
+            stop();
+        }
+        return null;
+    }
+}

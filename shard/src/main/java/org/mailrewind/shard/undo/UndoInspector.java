@@ -1,0 +1,172 @@
+package org.mailrewind.shard.undo;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.InspectUndo;
+import org.mailrewind.client.proto.TimelineFolder;
+import org.mailrewind.client.proto.TimelineMessage;
+import org.mailrewind.client.proto.UndoMailboxView;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.DiffApplier;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.InMemoryMailbox;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.replay.ChangesJson;
+import org.mailrewind.replay.Diffs;
+import org.mailrewind.replay.LiveMailbox;
+import org.mailrewind.replay.MailboxTimelines;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.HistoryCursor;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
+
+/** Shows an operator what an undo will do to one mailbox, or did. It holds the whole mailbox in memory. */
+final class UndoInspector {
+    private static final int MAX_LISTED_MESSAGE_COUNT = 500;
+
+    private final ShardView view;
+    private final InspectUndo request;
+    private final StoredMailbox mailbox;
+    private final LiveMailbox live;
+    private final Map<EmailId, String> subjects = new HashMap<>();
+
+    private UndoInspector(ShardView view, InspectUndo request, StoredMailbox mailbox) {
+        this.view = view;
+        this.request = request;
+        this.mailbox = mailbox;
+        this.live = new LiveMailboxAdapter(mailbox);
+    }
+
+    static UndoMailboxView inspect(ShardView view, InspectUndo request) {
+        StoredMailbox mailbox = view.findMailbox(MailboxId.of(new Address(request.getAddress())));
+        if (mailbox == null) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX, "mailbox " + request.getAddress() + " does not exist");
+        }
+        return new UndoInspector(view, request, mailbox).describe();
+    }
+
+    private UndoMailboxView describe() {
+        UndoState state = UndoRows.readState(view);
+        ResolvedRepair committed = UndoRows.findCommitted(view, request.getUndo());
+        boolean isOpen = committed == null
+                && state.getRepair().getUndo() == request.getUndo()
+                && state.getStep() != UndoStep.UNDO_STEP_ABORT;
+        ResolvedRepair repair = committed != null ? committed : state.getRepair();
+        if ((committed == null && !isOpen) || repair.getRewindPosition() < view.getHorizonPosition()) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
+                    "undo " + Diffs.formatUndoId(request.getUndo()) + " was aborted, or its history has been reclaimed");
+        }
+
+        HistoryRecord cutover = findCutover(repair);
+        MailboxDiff diff = MailboxDiff.getDefaultInstance();
+        if (cutover != null) {
+            diff = cutover.getVerb().getCutover().getDiff();
+        } else if (isOpen
+                && MailboxQueue.isInScope(repair.getScope(), request.getAddress())
+                && !state.getSkippedAddressesList().contains(request.getAddress())) {
+            MailboxReplayer replayer =
+                    new MailboxReplayer(ShardPlan.create(view, state), new Address(request.getAddress()), mailbox);
+            replayer.catchUp(mailbox, () -> false, _ -> {});
+            diff = replayer.computeDiff(mailbox);
+        }
+
+        UndoMailboxView.Builder result = UndoMailboxView.newBuilder().setChangesJson(formatChanges(diff));
+        if (request.getIncludeTimelines()) {
+            // Once the mailbox is cut over, its live timeline is the one that the cutover ended.
+            long livePosition = cutover != null ? cutover.getPosition() - 1 : mailbox.getVersion();
+            Set<EmailId> changed = diff.getChangesList().stream()
+                    .map(change -> new EmailId(change.getEmailId()))
+                    .collect(Collectors.toSet());
+            InMemoryMailbox timeline = rewindTo(livePosition);
+            result.addAllSnapshot(listFolders(rewindTo(repair.getRewindPosition()), changed))
+                    .addAllLive(listFolders(timeline, changed));
+            DiffApplier.apply(timeline, diff);
+            result.addAllRepaired(listFolders(timeline, changed));
+        }
+        return result.build();
+    }
+
+    private @Nullable HistoryRecord findCutover(ResolvedRepair repair) {
+        for (HistoryRecord entry : mailbox.getHistory().listLayoutEntries(repair.getRewindPosition())) {
+            if (entry.getVerb().getCutover().getUndo() == repair.getUndo()) {
+                return mailbox.getHistory().find(entry.getPosition());
+            }
+        }
+        return null;
+    }
+
+    private InMemoryMailbox rewindTo(long position) {
+        List<HistoryRecord> laterRecords = new ArrayList<>();
+        try (HistoryCursor history = mailbox.getHistory().open(position)) {
+            history.forEachRemaining(laterRecords::add);
+        }
+        return MailboxTimelines.rewind(live, laterRecords);
+    }
+
+    private List<TimelineFolder> listFolders(InMemoryMailbox timeline, Set<EmailId> changed) {
+        if (timeline.isDeleted()) {
+            return List.of();
+        }
+        Map<String, List<Message>> messagesByFolder = new TreeMap<>();
+        timeline.getFolderNames().forEach(name -> messagesByFolder.put(name, List.of()));
+        messagesByFolder.putAll(timeline.listMessages().stream().collect(Collectors.groupingBy(Message::folder)));
+        Comparator<Message> changedThenNewest = Comparator.comparing((Message message) -> changed.contains(message.emailId()))
+                .thenComparing(Message::emailId)
+                .reversed();
+        List<TimelineFolder> folders = new ArrayList<>();
+        messagesByFolder.forEach((name, messages) -> folders.add(TimelineFolder.newBuilder()
+                .setName(name)
+                .setMessageCount(messages.size())
+                .addAllMessages(messages.stream()
+                        .sorted(changedThenNewest)
+                        .limit(MAX_LISTED_MESSAGE_COUNT)
+                        .map(this::describeMessage)
+                        .toList())
+                .build()));
+        return folders;
+    }
+
+    private TimelineMessage describeMessage(Message message) {
+        return TimelineMessage.newBuilder()
+                .setEmailId(message.emailId().value())
+                .setSubject(getSubject(message.emailId()))
+                .addAllFlags(Flags.toNames(message.flags()))
+                .build();
+    }
+
+    private String formatChanges(MailboxDiff diff) {
+        ByteArrayOutputStream json = new ByteArrayOutputStream();
+        try {
+            ChangesJson.write(request.getUndo(), diff, this::getSubject, json);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return json.toString(UTF_8);
+    }
+
+    private String getSubject(EmailId emailId) {
+        return subjects.computeIfAbsent(emailId, id -> MailboxReplayer.readSubject(mailbox, id));
+    }
+}

@@ -1,0 +1,73 @@
+package org.mailrewind.shard.undo;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.shard.extension.ShardTransaction;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.proto.StepResults;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.ShardReader;
+
+/** The replicated rows of the undo engine. */
+final class UndoRows {
+    private static final ByteString STATE_KEY = ByteString.copyFromUtf8("s");
+    private static final ByteString RESULTS_KEY = ByteString.copyFromUtf8("r");
+    private static final ByteString COMMITTED_PREFIX = ByteString.copyFromUtf8("c");
+
+    private UndoRows() {}
+
+    static UndoState readState(ShardReader reader) {
+        return parse(UndoState.parser(), reader.findExtensionRow(STATE_KEY));
+    }
+
+    static void writeState(ShardTransaction transaction, UndoState state) {
+        transaction.putRow(STATE_KEY, state.toByteString());
+    }
+
+    static StepResults readResults(ShardReader reader) {
+        return parse(StepResults.parser(), reader.findExtensionRow(RESULTS_KEY));
+    }
+
+    static void writeResults(ShardTransaction transaction, StepResults results) {
+        transaction.putRow(RESULTS_KEY, results.toByteString());
+    }
+
+    static @Nullable ResolvedRepair findCommitted(ShardReader reader, long undo) {
+        ByteString row = reader.findExtensionRow(getCommittedKey(undo));
+        return row == null ? null : parse(ResolvedRepair.parser(), row);
+    }
+
+    /** Returns the repairs of the committed undos, oldest first. */
+    static List<ResolvedRepair> listCommitted(ShardReader reader) {
+        List<ResolvedRepair> repairs = new ArrayList<>();
+        reader.visitExtensionRows(COMMITTED_PREFIX, (_, row) -> repairs.add(parse(ResolvedRepair.parser(), row)));
+        return repairs;
+    }
+
+    static void writeCommitted(ShardTransaction transaction, ResolvedRepair repair) {
+        transaction.putRow(getCommittedKey(repair.getUndo()), repair.toByteString());
+    }
+
+    static void deleteCommitted(ShardTransaction transaction, long undo) {
+        transaction.deleteRow(getCommittedKey(undo));
+    }
+
+    /** Parses a row or a command. A missing row gives the default instance. */
+    static <M> M parse(Parser<M> parser, @Nullable ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes == null ? ByteString.EMPTY : bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("an undo record is unreadable", e);
+        }
+    }
+
+    private static ByteString getCommittedKey(long undo) {
+        return COMMITTED_PREFIX.concat(
+                ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(undo).flip()));
+    }
+}

@@ -1,0 +1,43 @@
+package org.mailrewind.shard.undo;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.mailrewind.shard.extension.ShardContext;
+import org.mailrewind.shard.extension.ShardExtension;
+
+/** Gives each replica of a node its undo engine, and owns the threads and the cache budget that they share. */
+public final class UndoService implements ShardExtension.Factory<List<CutoverOutcome>>, AutoCloseable {
+    private static final int URGENT_THREAD_COUNT = 2;
+
+    private final List<ExecutorService> ownedExecutors;
+    private final UndoResources resources;
+
+    public UndoService(UndoOptions options, MeterRegistry registry) {
+        ExecutorService background =
+                Executors.newFixedThreadPool(options.workerCount(), BackgroundThreads.createFactory("undo-worker-"));
+        ExecutorService urgent = Executors.newFixedThreadPool(
+                URGENT_THREAD_COUNT, Thread.ofPlatform().name("undo-urgent-", 0).daemon().factory());
+        ownedExecutors = List.of(background, urgent);
+        resources = UndoResources.create(options, background, urgent, registry);
+    }
+
+    /** Runs all work on {@code executor}, so that a simulation can decide the order. */
+    public UndoService(UndoOptions options, Executor executor, MeterRegistry registry) {
+        ownedExecutors = List.of();
+        resources = UndoResources.create(options, executor, executor, registry);
+    }
+
+    @Override
+    public ShardExtension<List<CutoverOutcome>> create(ShardContext<List<CutoverOutcome>> context) {
+        return new ShardUndo(context, resources);
+    }
+
+    /** Waits for the running tasks. Stop the replicas first, which makes their tasks return. */
+    @Override
+    public void close() {
+        ownedExecutors.forEach(ExecutorService::close);
+    }
+}

@@ -1,0 +1,48 @@
+package org.mailrewind.shard.undo;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.client.proto.VerdictChange;
+import org.mailrewind.model.proto.Verdict;
+
+/** Counts one mailbox's deliveries by old and new verdict. A mailbox has few pairs, so a list is the smallest form. */
+final class VerdictTally {
+    private static final class Row {
+        final String oldFolder;
+        final String newFolder;
+        long count;
+
+        Row(String oldFolder, String newFolder) {
+            this.oldFolder = oldFolder;
+            this.newFolder = newFolder;
+        }
+    }
+
+    private final List<Row> rows = new ArrayList<>();
+
+    void add(Verdict oldVerdict, Verdict newVerdict) {
+        findRow(getFirstFolder(oldVerdict), getFirstFolder(newVerdict)).count++;
+    }
+
+    void addTo(UndoTotals.Builder totals) {
+        for (Row row : rows) {
+            totals.addVerdictChanges(
+                    VerdictChange.newBuilder().setOldFolder(row.oldFolder).setNewFolder(row.newFolder).setCount(row.count));
+        }
+    }
+
+    private Row findRow(String oldFolder, String newFolder) {
+        for (Row row : rows) {
+            if (row.oldFolder.equals(oldFolder) && row.newFolder.equals(newFolder)) {
+                return row;
+            }
+        }
+        rows.add(new Row(oldFolder, newFolder));
+        return rows.getLast();
+    }
+
+    private static String getFirstFolder(Verdict verdict) {
+        return verdict.getTargetsCount() == 0 ? "" : verdict.getTargets(0).getFolder();
+    }
+}
