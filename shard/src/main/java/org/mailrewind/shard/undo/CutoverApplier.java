@@ -39,9 +39,11 @@ final class CutoverApplier {
         long mailboxCount = results.getMailboxCount();
         List<CutoverOutcome> outcomes = new ArrayList<>();
         for (MailboxCutover cutover : batch.getCutoversList()) {
-            StoredMailbox mailbox = findUncutMailbox(transaction.getReader(), new MailboxId(cutover.getMailbox()), batch.getUndo());
-            CutoverOutcome outcome =
-                    mailbox == null ? CutoverOutcome.APPLIED : applyCutover(cutover, batch.getUndo(), mailbox, transaction);
+            StoredMailbox mailbox =
+                    findUncutMailbox(transaction.getReader(), new MailboxId(cutover.getMailbox()), batch.getUndo());
+            CutoverOutcome outcome = mailbox == null
+                    ? CutoverOutcome.APPLIED
+                    : applyCutover(cutover, batch.getUndo(), mailbox, transaction);
             if (mailbox != null && outcome == CutoverOutcome.APPLIED) {
                 totals.add(cutover.getTotals());
                 mailboxCount++;
@@ -50,13 +52,17 @@ final class CutoverApplier {
         }
         UndoRows.writeResults(
                 transaction,
-                StepResults.newBuilder().setMailboxCount(mailboxCount).setTotals(totals.build()).build());
+                StepResults.newBuilder()
+                        .setMailboxCount(mailboxCount)
+                        .setTotals(totals.build())
+                        .build());
         return outcomes;
     }
 
     static CutoverOutcome applyStage(StageCutover stage, ShardTransaction transaction) {
         requireCommitting(stage.getUndo(), transaction);
-        StoredMailbox mailbox = findUncutMailbox(transaction.getReader(), new MailboxId(stage.getMailbox()), stage.getUndo());
+        StoredMailbox mailbox =
+                findUncutMailbox(transaction.getReader(), new MailboxId(stage.getMailbox()), stage.getUndo());
         if (mailbox == null) {
             return CutoverOutcome.STAGE_LOST;
         }
@@ -66,7 +72,11 @@ final class CutoverApplier {
             return CutoverOutcome.APPLIED;
         }
         boolean staged = transaction.stageChanges(
-                mailbox.getId(), stage.getUndo(), stage.getStageId(), stage.getPart(), stage.getWithdrawnMessageIdsList());
+                mailbox.getId(),
+                stage.getUndo(),
+                stage.getStageId(),
+                stage.getPart(),
+                stage.getWithdrawnMessageIdsList());
         return staged ? CutoverOutcome.APPLIED : CutoverOutcome.BUSY;
     }
 

@@ -91,7 +91,8 @@ final class CutoverProcessor implements StepProcessor {
                 .thenCompose(outcomes -> CompletableFuture.allOf(IntStream.range(0, batch.size())
                         .filter(index -> outcomes.get(index) != CutoverOutcome.APPLIED)
                         .mapToObj(batch::get)
-                        .map(prepared -> recordFailure(prepared.entry(), InlineCutover.runHeld(step, prepared.replayer())))
+                        .map(prepared ->
+                                recordFailure(prepared.entry(), InlineCutover.runHeld(step, prepared.replayer())))
                         .toArray(CompletableFuture[]::new)));
     }
 

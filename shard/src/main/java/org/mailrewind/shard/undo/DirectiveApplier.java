@@ -41,7 +41,8 @@ final class DirectiveApplier {
         ResolvedRepair repair = switch (directive.getStep()) {
             case UNDO_STEP_REWIND, UNDO_STEP_REPLAY -> resolveRepair(directive, current, transaction);
             case UNDO_STEP_COMMIT -> sameStep ? current.getRepair() : getReplayedRepair(directive, current);
-            case UNDO_STEP_ABORT -> ResolvedRepair.newBuilder().setUndo(directive.getUndo()).build();
+            case UNDO_STEP_ABORT ->
+                ResolvedRepair.newBuilder().setUndo(directive.getUndo()).build();
             case UNDO_STEP_VERIFY -> getCommittedRepair(directive.getUndo(), transaction.getReader());
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown undo step " + directive.getStepValue());
         };
@@ -65,8 +66,13 @@ final class DirectiveApplier {
         }
         if (state.getStep() == UNDO_STEP_COMMIT) {
             long endPosition = reader.getPosition();
-            transaction.pinHistory(state.getRepair().getUndo(), ShardPlan.create(reader, state).getStartPosition(), endPosition);
-            UndoRows.writeCommitted(transaction, state.getRepair().toBuilder().setCutoverEndPosition(endPosition).build());
+            transaction.pinHistory(
+                    state.getRepair().getUndo(), ShardPlan.create(reader, state).getStartPosition(), endPosition);
+            UndoRows.writeCommitted(
+                    transaction,
+                    state.getRepair().toBuilder()
+                            .setCutoverEndPosition(endPosition)
+                            .build());
             deleteExpiredRepairs(transaction);
         } else {
             UndoRows.writeResults(transaction, finish.getResults());
@@ -98,12 +104,15 @@ final class DirectiveApplier {
     }
 
     /** Resolves each point once, so that a repeated directive cannot move it. */
-    private static ResolvedRepair resolveRepair(UndoDirective directive, UndoState current, ShardTransaction transaction) {
+    private static ResolvedRepair resolveRepair(
+            UndoDirective directive, UndoState current, ShardTransaction transaction) {
         ShardReader reader = transaction.getReader();
         if (UndoRows.findCommitted(reader, directive.getUndo()) != null) {
             throw refuse(directive.getUndo(), "is already committed; start a new one with `undo rewind`");
         }
-        Repair repair = directive.getRepair().toBuilder().clearSupersedingFilterVersion().build();
+        Repair repair = directive.getRepair().toBuilder()
+                .clearSupersedingFilterVersion()
+                .build();
         boolean isOpen = current.getRepair().getUndo() == directive.getUndo() && current.getStep() != UNDO_STEP_ABORT;
         ResolvedRepair.Builder resolved = current.getRepair().toBuilder();
         if (!isOpen) {
@@ -123,7 +132,9 @@ final class DirectiveApplier {
         long supersedingVersion = directive.getRepair().getSupersedingFilterVersion();
         return resolved.setScope(directive.getScope())
                 .setLastFilterVersion(
-                        supersedingVersion != 0 ? supersedingVersion - 1 : directive.getActiveFilter().getVersion())
+                        supersedingVersion != 0
+                                ? supersedingVersion - 1
+                                : directive.getActiveFilter().getVersion())
                 .build();
     }
 
@@ -156,11 +167,13 @@ final class DirectiveApplier {
     private static RefusedException createExpiredRefusal(long undo, ShardReader reader) {
         return new RefusedException(
                 FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
-                "the history of undo " + Diffs.formatUndoId(undo) + " has been reclaimed; the oldest possible rewind point is "
+                "the history of undo " + Diffs.formatUndoId(undo)
+                        + " has been reclaimed; the oldest possible rewind point is "
                         + Instant.ofEpochMilli(reader.getHorizonMs()));
     }
 
     private static RefusedException refuse(long undo, String reason) {
-        return new RefusedException(FailureCode.FAILURE_CODE_NOT_PERMITTED, "undo " + Diffs.formatUndoId(undo) + " " + reason);
+        return new RefusedException(
+                FailureCode.FAILURE_CODE_NOT_PERMITTED, "undo " + Diffs.formatUndoId(undo) + " " + reason);
     }
 }

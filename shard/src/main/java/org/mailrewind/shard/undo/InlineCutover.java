@@ -42,8 +42,9 @@ final class InlineCutover {
                             replayer.getSubjects(mailbox),
                             false)
                     .toBytes();
-            cutover.setNotice(
-                    EmailContent.newBuilder().setData(UnsafeByteOperations.unsafeWrap(notice)).setSizeBytes(notice.length));
+            cutover.setNotice(EmailContent.newBuilder()
+                    .setData(UnsafeByteOperations.unsafeWrap(notice))
+                    .setSizeBytes(notice.length));
         }
         MailboxCutover built = cutover.build();
         return built.getSerializedSize() <= MAX_SIZE_BYTES ? built : null;

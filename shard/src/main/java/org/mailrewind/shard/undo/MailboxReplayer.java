@@ -21,6 +21,7 @@ import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DiffUpdate;
 import org.mailrewind.replay.MailboxReplay;
+import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.HeaderCursor;
 import org.mailrewind.store.HistoryCursor;
@@ -130,7 +131,8 @@ final class MailboxReplayer {
 
     /** Returns this mailbox's share of the report, given the tally of its diff. */
     UndoTotals getTotals(ChangeTally changes, int folderChangeCount) {
-        UndoTotals.Builder totals = UndoTotals.newBuilder().setVerbsReplayed(verbCount).setFolderChanges(folderChangeCount);
+        UndoTotals.Builder totals =
+                UndoTotals.newBuilder().setVerbsReplayed(verbCount).setFolderChanges(folderChangeCount);
         verdicts.addTo(totals);
         changes.addTo(totals);
         if (totals.getChanges() + folderChangeCount > 0) {

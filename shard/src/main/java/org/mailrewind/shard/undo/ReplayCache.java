@@ -30,7 +30,8 @@ final class ReplayCache {
     synchronized void offer(MailboxReplayer replayer) {
         long sizeBytes = replayer.estimateSizeBytes();
         if (!closed
-                && resources.cachedBytes().get() + sizeBytes <= resources.options().cacheBytes()
+                && resources.cachedBytes().get() + sizeBytes
+                        <= resources.options().cacheBytes()
                 && replayers.putIfAbsent(replayer.getId(), replayer) == null) {
             resources.cachedBytes().addAndGet(sizeBytes);
         }

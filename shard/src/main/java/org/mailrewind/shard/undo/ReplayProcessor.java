@@ -53,7 +53,10 @@ final class ReplayProcessor implements StepProcessor {
 
     @Override
     public synchronized StepResults getUnloggedResults() {
-        return StepResults.newBuilder().setMailboxCount(mailboxCount).setTotals(totals.build()).build();
+        return StepResults.newBuilder()
+                .setMailboxCount(mailboxCount)
+                .setTotals(totals.build())
+                .build();
     }
 
     private long replayMailbox(MailboxQueue.Entry entry, ShardView view) {

@@ -13,6 +13,7 @@ import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.replay.PositionRange;
 import org.mailrewind.replay.Repair;
 import org.mailrewind.replay.ReplayPlan;
+import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.sieve.SieveScript;
@@ -73,14 +74,17 @@ final class ShardPlan {
     private static Repair toRepair(ResolvedRepair resolved) {
         var requested = resolved.getRepair();
         PositionRange range = new PositionRange(
-                resolved.getSincePosition(), resolved.hasUntilPosition() ? resolved.getUntilPosition() : Long.MAX_VALUE);
+                resolved.getSincePosition(),
+                resolved.hasUntilPosition() ? resolved.getUntilPosition() : Long.MAX_VALUE);
         return new Repair(
                 resolved.getUndo(),
                 resolved.getRewindPosition(),
                 resolved.hasCutoverEndPosition() ? resolved.getCutoverEndPosition() : Repair.OPEN,
                 requested.hasFilterSource() ? range : null,
                 Set.copyOf(requested.getCancelledOperationsList()),
-                requested.getCancelledClientsList().stream().map(ClientAddresses::encode).collect(Collectors.toSet()),
+                requested.getCancelledClientsList().stream()
+                        .map(ClientAddresses::encode)
+                        .collect(Collectors.toSet()),
                 range,
                 Set.copyOf(requested.getRevertedUndosList()));
     }

@@ -62,7 +62,11 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
         return CompletableFuture.supplyAsync(this::readState, resources.urgent())
                 .thenCompose(state -> logIfNewer(directive, state))
                 .thenComposeAsync(_ -> waitForJob(directive.getWaitMs()), resources.urgent())
-                .thenApplyAsync(_ -> ControlResponse.newBuilder().setUndoProgress(getProgress()).build(), resources.urgent());
+                .thenApplyAsync(
+                        _ -> ControlResponse.newBuilder()
+                                .setUndoProgress(getProgress())
+                                .build(),
+                        resources.urgent());
     }
 
     @Override
@@ -84,7 +88,8 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
         if (directive.getSequence() <= state.getSequence()) {
             return CompletableFuture.completedFuture(null);
         }
-        return shard.propose(UndoCommand.newBuilder().setDirective(directive).build().toByteString());
+        return shard.propose(
+                UndoCommand.newBuilder().setDirective(directive).build().toByteString());
     }
 
     private synchronized CompletableFuture<Void> waitForJob(int waitMs) {
@@ -115,7 +120,8 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
                 cache = new ReplayCache(state.getRepair(), resources);
             }
             jobEnd = new CompletableFuture<>();
-            job = new StepJob(shard, resources, cache, state, () -> resources.urgent().execute(this::reconcileJob));
+            job = new StepJob(
+                    shard, resources, cache, state, () -> resources.urgent().execute(this::reconcileJob));
             job.start();
         }
     }
@@ -163,7 +169,9 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
 
     private ControlResponse inspect(InspectUndo request) {
         try (ShardView view = shard.openView()) {
-            return ControlResponse.newBuilder().setUndoMailbox(UndoInspector.inspect(view, request)).build();
+            return ControlResponse.newBuilder()
+                    .setUndoMailbox(UndoInspector.inspect(view, request))
+                    .build();
         }
     }
 }

@@ -18,6 +18,7 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.replay.DiffUpdate;
 import org.mailrewind.replay.Diffs;
+import org.mailrewind.replay.PagedNotice;
 import org.mailrewind.shard.proto.MailboxCutover;
 import org.mailrewind.shard.proto.NoticePage;
 import org.mailrewind.shard.proto.StageCutover;
@@ -52,7 +53,9 @@ final class StageBuilder {
         notice = new PagedNotice(undo, replayer.getAddress(), timeMs, EmailUploader.CHUNK_SIZE_BYTES);
         MailboxDiff diff = replayer.computeDiff(mailbox);
         queueUpdate(new DiffUpdate(diff, List.of()), mailbox);
-        diff.getHiddenChangesList().forEach(change -> getPart(change.getSerializedSize()).getPartBuilder().addHiddenChanges(change));
+        diff.getHiddenChangesList()
+                .forEach(change ->
+                        getPart(change.getSerializedSize()).getPartBuilder().addHiddenChanges(change));
         // An empty diff still needs a stage to publish.
         getPart(0);
     }
@@ -92,9 +95,12 @@ final class StageBuilder {
             return unsentParts.removeFirst().build();
         }
         int index = unsentPages.removeFirst();
-        ByteString data =
-                index < notice.getPageCount() ? notice.renderPage(index, replayer.getSubjects(mailbox)) : ByteString.EMPTY;
-        return createCommand().setNoticePage(NoticePage.newBuilder().setIndex(index).setData(data)).build();
+        ByteString data = index < notice.getPageCount()
+                ? notice.renderPage(index, replayer.getSubjects(mailbox))
+                : ByteString.EMPTY;
+        return createCommand()
+                .setNoticePage(NoticePage.newBuilder().setIndex(index).setData(data))
+                .build();
     }
 
     /** Returns the cutover that publishes the stage, once every command has applied. */
@@ -113,7 +119,12 @@ final class StageBuilder {
 
     private void queueUpdate(DiffUpdate update, StoredMailbox mailbox) {
         MailboxDiff diff = update.diff();
-        rest = diff.toBuilder().clearChanges().clearHiddenChanges().clearDiscardedEmails().clearUndiscardedEmails().build();
+        rest = diff.toBuilder()
+                .clearChanges()
+                .clearHiddenChanges()
+                .clearDiscardedEmails()
+                .clearUndiscardedEmails()
+                .build();
         for (long messageId : update.withdrawnMessageIds()) {
             tally.remove(changes.remove(messageId));
             getPart(Long.BYTES).addWithdrawnMessageIds(messageId);
@@ -161,6 +172,9 @@ final class StageBuilder {
     }
 
     private StageCutover.Builder createCommand() {
-        return StageCutover.newBuilder().setUndo(undo).setMailbox(replayer.getId().value()).setStageId(stageId);
+        return StageCutover.newBuilder()
+                .setUndo(undo)
+                .setMailbox(replayer.getId().value())
+                .setStageId(stageId);
     }
 }

@@ -94,7 +94,9 @@ final class StagedCutover {
         }
         return sendCommand(command)
                 .thenComposeAsync(
-                        outcome -> outcome == CutoverOutcome.APPLIED ? sendCommands(current, publish) : completedFuture(outcome),
+                        outcome -> outcome == CutoverOutcome.APPLIED
+                                ? sendCommands(current, publish)
+                                : completedFuture(outcome),
                         publish ? step.resources.urgent() : step.resources.background());
     }
 

@@ -98,7 +98,8 @@ final class StepContext {
     /** Completes on a background thread after a short delay. */
     CompletableFuture<Void> delayRetry() {
         return CompletableFuture.runAsync(
-                () -> {}, CompletableFuture.delayedExecutor(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, resources.background()));
+                () -> {},
+                CompletableFuture.delayedExecutor(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, resources.background()));
     }
 
     /** Leaves the mailbox on its old timeline until the operator retries or skips it. */

@@ -98,7 +98,9 @@ final class StepJob {
         StepContext step;
         try (ShardView view = shard.openView()) {
             // A view newer than the step could list this undo as committed.
-            if (stopped || UndoRows.readState(view).getStepId() != getStepId() || UndoRows.readState(view).getDone()) {
+            if (stopped
+                    || UndoRows.readState(view).getStepId() != getStepId()
+                    || UndoRows.readState(view).getDone()) {
                 stop();
                 return;
             }
@@ -134,7 +136,9 @@ final class StepJob {
                 newBatchCount = current.processor().getMaxConcurrentBatchCount() - runningBatchCount;
                 runningBatchCount += newBatchCount;
             }
-            finish = runningBatchCount == 0 && !queue.hasWaitingEntries() && queue.listErrors().isEmpty();
+            finish = runningBatchCount == 0
+                    && !queue.hasWaitingEntries()
+                    && queue.listErrors().isEmpty();
             finishing = finish;
         }
         for (int i = 0; i < newBatchCount; i++) {
@@ -161,7 +165,10 @@ final class StepJob {
         if (results != null) {
             finish.setResults(results);
         }
-        current.step().propose(UndoCommand.newBuilder().setFinish(finish)).thenRun(onFinished).exceptionally(this::abandon);
+        current.step()
+                .propose(UndoCommand.newBuilder().setFinish(finish))
+                .thenRun(onFinished)
+                .exceptionally(this::abandon);
     }
 
     /** A failure outside any one mailbox may have lost track of some. The coordinator's next poll starts a new job. */

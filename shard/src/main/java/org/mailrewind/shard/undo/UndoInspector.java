@@ -76,7 +76,8 @@ final class UndoInspector {
         if ((committed == null && !isOpen) || repair.getRewindPosition() < view.getHorizonPosition()) {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
-                    "undo " + Diffs.formatUndoId(request.getUndo()) + " was aborted, or its history has been reclaimed");
+                    "undo " + Diffs.formatUndoId(request.getUndo())
+                            + " was aborted, or its history has been reclaimed");
         }
 
         HistoryRecord cutover = findCutover(repair);
@@ -132,7 +133,8 @@ final class UndoInspector {
         Map<String, List<Message>> messagesByFolder = new TreeMap<>();
         timeline.getFolderNames().forEach(name -> messagesByFolder.put(name, List.of()));
         messagesByFolder.putAll(timeline.listMessages().stream().collect(Collectors.groupingBy(Message::folder)));
-        Comparator<Message> changedThenNewest = Comparator.comparing((Message message) -> changed.contains(message.emailId()))
+        Comparator<Message> changedThenNewest = Comparator.comparing(
+                        (Message message) -> changed.contains(message.emailId()))
                 .thenComparing(Message::emailId)
                 .reversed();
         List<TimelineFolder> folders = new ArrayList<>();

@@ -67,7 +67,7 @@ final class UndoRows {
     }
 
     private static ByteString getCommittedKey(long undo) {
-        return COMMITTED_PREFIX.concat(
-                ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(undo).flip()));
+        return COMMITTED_PREFIX.concat(ByteString.copyFrom(
+                ByteBuffer.allocate(Long.BYTES).putLong(undo).flip()));
     }
 }

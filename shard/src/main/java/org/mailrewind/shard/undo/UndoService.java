@@ -19,7 +19,8 @@ public final class UndoService implements ShardExtension.Factory<List<CutoverOut
         ExecutorService background =
                 Executors.newFixedThreadPool(options.workerCount(), BackgroundThreads.createFactory("undo-worker-"));
         ExecutorService urgent = Executors.newFixedThreadPool(
-                URGENT_THREAD_COUNT, Thread.ofPlatform().name("undo-urgent-", 0).daemon().factory());
+                URGENT_THREAD_COUNT,
+                Thread.ofPlatform().name("undo-urgent-", 0).daemon().factory());
         ownedExecutors = List.of(background, urgent);
         resources = UndoResources.create(options, background, urgent, registry);
     }

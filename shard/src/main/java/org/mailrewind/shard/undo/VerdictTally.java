@@ -5,6 +5,7 @@ import java.util.List;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.shard.machine.FilterEvaluator;
 
 /** Counts one mailbox's deliveries by old and new verdict. A mailbox has few pairs, so a list is the smallest form. */
 final class VerdictTally {
@@ -22,13 +23,15 @@ final class VerdictTally {
     private final List<Row> rows = new ArrayList<>();
 
     void add(Verdict oldVerdict, Verdict newVerdict) {
-        findRow(getFirstFolder(oldVerdict), getFirstFolder(newVerdict)).count++;
+        findRow(FilterEvaluator.getFirstFolder(oldVerdict), FilterEvaluator.getFirstFolder(newVerdict)).count++;
     }
 
     void addTo(UndoTotals.Builder totals) {
         for (Row row : rows) {
-            totals.addVerdictChanges(
-                    VerdictChange.newBuilder().setOldFolder(row.oldFolder).setNewFolder(row.newFolder).setCount(row.count));
+            totals.addVerdictChanges(VerdictChange.newBuilder()
+                    .setOldFolder(row.oldFolder)
+                    .setNewFolder(row.newFolder)
+                    .setCount(row.count));
         }
     }
 
@@ -40,9 +43,5 @@ final class VerdictTally {
         }
         rows.add(new Row(oldFolder, newFolder));
         return rows.getLast();
-    }
-
-    private static String getFirstFolder(Verdict verdict) {
-        return verdict.getTargetsCount() == 0 ? "" : verdict.getTargets(0).getFolder();
     }
 }
