@@ -19,11 +19,7 @@ final class BackgroundThreads {
     private BackgroundThreads() {}
 
     static ThreadFactory createFactory(String namePrefix) {
-        ThreadFactory threads = Thread.ofPlatform()
-                .name(namePrefix, 0)
-                .priority(Thread.MIN_PRIORITY)
-                .daemon()
-                .factory();
+        ThreadFactory threads = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
         return task -> threads.newThread(() -> {
             if (HAS_PER_THREAD_NICE) {
                 lowerCurrentPriority();

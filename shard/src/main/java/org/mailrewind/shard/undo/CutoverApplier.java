@@ -76,7 +76,8 @@ final class CutoverApplier {
                 stage.getUndo(),
                 stage.getStageId(),
                 stage.getPart(),
-                stage.getWithdrawnMessageIdsList());
+                stage.getWithdrawnMessageIdsList(),
+                stage.getWithdrawnEmailIdsList());
         return staged ? CutoverOutcome.APPLIED : CutoverOutcome.BUSY;
     }
 

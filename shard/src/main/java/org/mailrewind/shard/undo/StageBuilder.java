@@ -29,18 +29,22 @@ final class StageBuilder {
     private static final int PART_RECORD_COUNT = 200;
     private static final int PART_SIZE_BYTES = 96 * 1024;
 
+    private enum DiscardMark {
+        DISCARDED,
+        UNDISCARDED
+    }
+
     private final long undo;
     private final MailboxReplayer replayer;
     private final long stageId = ThreadLocalRandom.current().nextLong();
     private final PagedNotice notice;
     private final ChangeTally tally = new ChangeTally();
     private final Long2ObjectMap<ChangeRecord> changes = new Long2ObjectOpenHashMap<>();
-    private final LongSet discardedEmails = new LongOpenHashSet();
-    private final LongSet undiscardedEmails = new LongOpenHashSet();
     private final LongSet touchedMessageIds = new LongOpenHashSet();
     private final Deque<StageCutover.Builder> unsentParts = new ArrayDeque<>();
     private final Deque<Integer> unsentPages = new ArrayDeque<>();
     private MailboxDiff rest = MailboxDiff.getDefaultInstance();
+    private Long2ObjectMap<DiscardMark> discardMarks = new Long2ObjectOpenHashMap<>();
     private int sentPageCount;
     private int lastPartRecordCount;
     private int lastPartSizeBytes;
@@ -71,8 +75,7 @@ final class StageBuilder {
         if (layoutChanged) {
             return false;
         }
-        DiffUpdate update = replayer.computeUpdate(mailbox);
-        queueUpdate(update, mailbox);
+        queueUpdate(replayer.computeUpdate(mailbox), mailbox);
         // A message can get a new UID or shown level and keep its change record. Its staged rows are stale then too.
         for (long messageId : touchedMessageIds.toLongArray()) {
             ChangeRecord change = changes.get(messageId);
@@ -81,8 +84,7 @@ final class StageBuilder {
             }
         }
         touchedMessageIds.clear();
-        return discardedEmails.size() == update.diff().getDiscardedEmailsCount()
-                && undiscardedEmails.size() == update.diff().getUndiscardedEmailsCount();
+        return true;
     }
 
     int getUnsentCommandCount() {
@@ -138,21 +140,35 @@ final class StageBuilder {
             touchedMessageIds.remove(change.getMessageId());
             queueChange(change);
         }
-        for (long emailId : diff.getDiscardedEmailsList()) {
-            if (discardedEmails.add(emailId)) {
-                getPart(Long.BYTES).getPartBuilder().addDiscardedEmails(emailId);
-            }
-        }
-        for (long emailId : diff.getUndiscardedEmailsList()) {
-            if (undiscardedEmails.add(emailId)) {
-                getPart(Long.BYTES).getPartBuilder().addUndiscardedEmails(emailId);
-            }
-        }
+        queueDiscardMarks(diff);
 
         notice.apply(update, replayer.getSubjects(mailbox));
         Arrays.stream(notice.takeDirtyPages()).forEach(unsentPages::add);
         IntStream.range(notice.getPageCount(), sentPageCount).forEach(unsentPages::add);
         sentPageCount = notice.getPageCount();
+    }
+
+    /** A diff always lists all of its marks, so this queues the difference from the previous one. */
+    private void queueDiscardMarks(MailboxDiff diff) {
+        Long2ObjectMap<DiscardMark> staged = discardMarks;
+        discardMarks = new Long2ObjectOpenHashMap<>(staged.size());
+        for (long emailId : diff.getDiscardedEmailsList()) {
+            discardMarks.put(emailId, DiscardMark.DISCARDED);
+            if (!staged.remove(emailId, DiscardMark.DISCARDED)) {
+                getPart(Long.BYTES).getPartBuilder().addDiscardedEmails(emailId);
+            }
+        }
+        for (long emailId : diff.getUndiscardedEmailsList()) {
+            discardMarks.put(emailId, DiscardMark.UNDISCARDED);
+            if (!staged.remove(emailId, DiscardMark.UNDISCARDED)) {
+                getPart(Long.BYTES).getPartBuilder().addUndiscardedEmails(emailId);
+            }
+        }
+        for (long emailId : staged.keySet().toLongArray()) {
+            if (!discardMarks.containsKey(emailId)) {
+                getPart(Long.BYTES).addWithdrawnEmailIds(emailId);
+            }
+        }
     }
 
     private void queueChange(ChangeRecord change) {
