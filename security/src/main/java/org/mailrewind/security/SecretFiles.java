@@ -7,9 +7,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
-/** Creates files that only their owner can read. */
+/** Creates and reads the files that hold tokens and keys. */
 public final class SecretFiles {
     private static final int TOKEN_BYTES = 32;
+    private static final int MIN_TOKEN_CHARS = 16;
 
     private SecretFiles() {}
 
@@ -24,5 +25,15 @@ public final class SecretFiles {
         byte[] token = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(token);
         create(file, HexFormat.of().formatHex(token) + "\n");
+    }
+
+    /** Reads a token without its byte order mark and surrounding white space. */
+    public static String readToken(Path file) throws IOException {
+        String token = Files.readString(file).replace("\uFEFF", "").strip();
+        if (token.length() < MIN_TOKEN_CHARS || !token.matches("\\p{Graph}+")) {
+            throw new IOException(file + " must hold one word of at least " + MIN_TOKEN_CHARS
+                    + " ASCII characters; create it with `mailrewind token create`");
+        }
+        return token;
     }
 }

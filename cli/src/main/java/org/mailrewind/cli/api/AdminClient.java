@@ -1,0 +1,201 @@
+package org.mailrewind.cli.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.security.Identity;
+import org.mailrewind.security.SecretFiles;
+import org.mailrewind.server.config.ClientConfiguration;
+
+/**
+ * Calls the admin API on whichever storage node answers. Thread-safe.
+ *
+ * <p>A request that meets a 503, a lost connection or a frozen node is repeated on the next node with the same
+ * idempotency key, so it takes effect once. A request has no time limit while its node passes health checks.
+ */
+public final class AdminClient {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+    private final HttpClient http;
+    private final List<URI> endpoints;
+    private final String authorization;
+    private final Duration retryTimeout;
+    private volatile int endpointIndex;
+    private volatile boolean contacted;
+
+    /** Creates a client that retries each request for up to {@code retryTimeout}. */
+    public AdminClient(ClientConfiguration configuration, Duration retryTimeout) throws IOException {
+        this.retryTimeout = retryTimeout;
+        endpoints = configuration.adminUrls().stream().map(URI::create).toList();
+        authorization = "Bearer " + SecretFiles.readToken(configuration.tokenFile());
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(PROBE_TIMEOUT);
+        if (configuration.authorityFile() != null) {
+            builder.sslContext(createTlsContext(configuration.authorityFile()));
+        }
+        http = builder.build();
+    }
+
+    public ObjectNode get(Resource resource) throws IOException, InterruptedException {
+        return Json.parseObject(download(resource));
+    }
+
+    /** Follows {@code next_page} and returns the first page with the arrays named {@code field} concatenated. */
+    public ObjectNode getAllPages(Resource resource, String field) throws IOException, InterruptedException {
+        ObjectNode result = get(resource);
+        ArrayNode items = result.withArrayProperty(field);
+        for (ObjectNode page = result; page.hasNonNull("next_page"); ) {
+            page = get(resource.with("page", page.get("next_page").asText()));
+            items.addAll(page.withArrayProperty(field));
+        }
+        return result.without("next_page");
+    }
+
+    public ObjectNode post(Resource resource, ObjectNode body) throws IOException, InterruptedException {
+        return send("POST", resource, body);
+    }
+
+    public ObjectNode delete(Resource resource) throws IOException, InterruptedException {
+        return send("DELETE", resource, Json.createObject());
+    }
+
+    /** Sends {@code body} without its null fields. */
+    public ObjectNode send(String method, Resource resource, ObjectNode body) throws IOException, InterruptedException {
+        BodyPublisher publisher = BodyPublishers.ofString(Json.removeNulls(body).toString());
+        return Json.parseObject(exchange(method, resource, "application/json", publisher));
+    }
+
+    public ObjectNode uploadEmail(Resource resource, byte[] email) throws IOException, InterruptedException {
+        return Json.parseObject(exchange("POST", resource, "message/rfc822", BodyPublishers.ofByteArray(email)));
+    }
+
+    public byte[] download(Resource resource) throws IOException, InterruptedException {
+        return exchange("GET", resource, null, BodyPublishers.noBody());
+    }
+
+    /** Completes with whether {@code url}, a health or readiness endpoint, answers 200 in time. */
+    public CompletableFuture<Boolean> probeEndpoint(URI url) {
+        return http.sendAsync(HttpRequest.newBuilder(url).timeout(PROBE_TIMEOUT).build(), BodyHandlers.discarding())
+                .handle((response, failure) -> failure == null && response.statusCode() == 200);
+    }
+
+    private byte[] exchange(String method, Resource resource, @Nullable String contentType, BodyPublisher body)
+            throws IOException, InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder()
+                .method(method, body)
+                .header("Authorization", authorization)
+                .header("Idempotency-Key", UUID.randomUUID().toString());
+        if (contentType != null) {
+            request.header("Content-Type", contentType);
+        }
+        long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+        int firstIndex = endpointIndex;
+        IOException lastFailure = null;
+        for (int attempt = 0; ; attempt++) {
+            int index = (firstIndex + attempt) % endpoints.size();
+            URI endpoint = endpoints.get(index);
+            try {
+                HttpResponse<byte[]> response = awaitResponse(request.uri(endpoint.resolve(resource.target())).build());
+                contacted = true;
+                if (response.statusCode() == 200) {
+                    endpointIndex = index;
+                    return response.body();
+                }
+                lastFailure = parseError(response);
+                if (response.statusCode() != 503) {
+                    throw lastFailure;
+                }
+            } catch (ExecutionException e) {
+                // An explanation from the cluster is more useful than another node's connection error.
+                lastFailure = lastFailure instanceof ApiException ? lastFailure : describeFailure(endpoint, e);
+                contacted |= !(e.getCause() instanceof ConnectException || e.getCause() instanceof SSLHandshakeException);
+            }
+            if (attempt + 1 >= endpoints.size()) {
+                // If every node refuses the very first connection, the cluster is stopped and waiting is useless.
+                if (!contacted || System.nanoTime() - deadlineNanos >= 0) {
+                    throw lastFailure;
+                }
+                Thread.sleep(RETRY_INTERVAL);
+            }
+        }
+    }
+
+    private HttpResponse<byte[]> awaitResponse(HttpRequest request) throws ExecutionException, InterruptedException {
+        CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(request, BodyHandlers.ofByteArray());
+        while (true) {
+            try {
+                return response.get(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            } catch (TimeoutException e) {
+                CompletableFuture<Boolean> alive = probeEndpoint(request.uri().resolve("/healthz"));
+                CompletableFuture.anyOf(alive, response).get();
+                if (!response.isDone() && !alive.get()) {
+                    response.cancel(true);
+                    throw new ExecutionException("no response", e);
+                }
+            }
+        }
+    }
+
+    private static IOException describeFailure(URI endpoint, ExecutionException failure) {
+        String cause = switch (failure.getCause()) {
+            case ConnectException _ -> "cannot connect";
+            case IOException e -> e.toString();
+            case null, default -> "no response";
+        };
+        return new IOException("no storage node answers (" + endpoint + ": " + cause
+                + "). Check `mailrewind cluster status`; `mailrewind cluster up` starts a local cluster.", failure);
+    }
+
+    private static ApiException parseError(HttpResponse<byte[]> response) {
+        try {
+            return new ApiException(Json.parseObject(response.body()));
+        } catch (IOException e) {
+            return new ApiException(Json.createObject().put("error", response.uri() + " answered with HTTP status "
+                    + response.statusCode() + "; check that admin_urls names storage nodes"));
+        }
+    }
+
+    private static SSLContext createTlsContext(Path authorityFile) throws IOException {
+        try {
+            KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+            trusted.load(null, null);
+            for (X509Certificate certificate : Identity.readCertificates(authorityFile)) {
+                trusted.setCertificateEntry("authority" + trusted.size(), certificate);
+            }
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(trusted);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, factory.getTrustManagers(), null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot use the certificates in " + authorityFile + ": " + e.getMessage(), e);
+        }
+    }
+}

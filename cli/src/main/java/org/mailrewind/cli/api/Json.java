@@ -1,0 +1,42 @@
+package org.mailrewind.cli.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+
+/** Creates and parses JSON trees. */
+public final class Json {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    private Json() {}
+
+    public static ObjectNode createObject() {
+        return MAPPER.createObjectNode();
+    }
+
+    public static ArrayNode createArray(List<String> items) {
+        ArrayNode array = MAPPER.createArrayNode();
+        items.forEach(array::add);
+        return array;
+    }
+
+    public static ObjectNode parseObject(byte[] text) throws IOException {
+        if (MAPPER.readTree(text) instanceof ObjectNode object) {
+            return object;
+        }
+        throw new IOException("expected a JSON object");
+    }
+
+    /** Removes the fields whose value is null, which stand for options that were not given. */
+    static ObjectNode removeNulls(ObjectNode object) {
+        object.properties().removeIf(property -> property.getValue().isNull());
+        return object;
+    }
+
+    public static List<String> listStrings(JsonNode array) {
+        return array.valueStream().map(JsonNode::asText).toList();
+    }
+}

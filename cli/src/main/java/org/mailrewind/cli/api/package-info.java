@@ -1,0 +1,2 @@
+/** The client of the admin HTTP API. */
+package org.mailrewind.cli.api;

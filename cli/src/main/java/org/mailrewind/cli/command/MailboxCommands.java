@@ -1,0 +1,170 @@
+package org.mailrewind.cli.command;
+
+import static org.mailrewind.cli.output.Text.escapeLines;
+import static org.mailrewind.cli.output.Text.escapeText;
+import static org.mailrewind.cli.output.Text.formatCount;
+import static org.mailrewind.cli.output.Text.formatFields;
+import static org.mailrewind.cli.output.Text.formatSeconds;
+import static org.mailrewind.cli.output.Text.formatSection;
+import static org.mailrewind.cli.output.Text.formatTable;
+import static org.mailrewind.cli.output.Text.formatValue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.BufferedReader;
+import java.io.Console;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.cli.api.AdminClient;
+import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.Resource;
+import org.mailrewind.cli.local.ClusterDirectory;
+import org.mailrewind.cli.local.ClusterOptions;
+import org.mailrewind.cli.local.LocalCluster;
+import org.mailrewind.cli.output.ProgressBar;
+import org.mailrewind.model.Address;
+import org.mailrewind.security.CertificateAuthority;
+import org.mailrewind.security.Identity;
+import org.mailrewind.security.PasswdFile;
+import org.mailrewind.security.PasswordHashes;
+import org.mailrewind.security.SecretFiles;
+import org.mailrewind.server.Node;
+import org.mailrewind.server.config.ByteSize;
+import org.mailrewind.server.config.ConfigurationReader;
+import org.mailrewind.server.config.NodeConfiguration;
+import picocli.AutoComplete;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "mailbox", description = "Create, inspect and migrate mailboxes.")
+final class MailboxCommands extends BaseCommand {
+    private static final int CREATE_BATCH_MAILBOXES = 5000;
+    private static final int POLL_WAIT_MS = 5000;
+
+    @Command(name = "create", description = "Create mailboxes from a Dovecot passwd-file. Existing mailboxes stay as they are.")
+    void createMailboxes(
+            @Option(names = "--passwd-file", required = true, paramLabel = "FILE", description = "Lines of address:{SCHEME}password. {PLAIN} is hashed first.") Path file,
+            @Option(names = "--quota", paramLabel = "SIZE", description = "The quota of each new mailbox, such as 10GiB. Default: none.") @Nullable ByteSize quota)
+            throws IOException, InterruptedException {
+        List<PasswdFile.Entry> entries = PasswdFile.readEntries(requireFile(file), address -> Address.parse(address).toString());
+        AdminClient client = getClient();
+        AtomicLong hashedCount = new AtomicLong();
+        long createdCount = 0;
+        try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
+            for (int start = 0; start < entries.size(); start += CREATE_BATCH_MAILBOXES) {
+                List<ObjectNode> batch = entries.subList(start, Math.min(entries.size(), start + CREATE_BATCH_MAILBOXES))
+                        .parallelStream()
+                        .map(entry -> {
+                            ObjectNode mailbox = Json.createObject()
+                                    .put("address", entry.address())
+                                    .put("password", PasswordHashes.toStoredHash(entry.passwordField()));
+                            if (hashedCount.incrementAndGet() % 100 == 0) {
+                                progress.updateCount("creating", hashedCount.get(), entries.size());
+                            }
+                            return quota == null ? mailbox : mailbox.put("quota_bytes", quota.bytes());
+                        })
+                        .toList();
+                ObjectNode body = Json.createObject();
+                body.putArray("mailboxes").addAll(batch);
+                createdCount += client.post(Resource.of("mailboxes"), body).path("created").asLong();
+            }
+        }
+        long existingCount = entries.size() - createdCount;
+        printResult(Json.createObject().put("created", createdCount).put("existing", existingCount),
+                "Created " + formatCount(createdCount, "mailbox") + (existingCount == 0 ? "." : "; " + formatCount(existingCount) + " already existed."));
+    }
+
+    @Command(name = "list", description = "List mailboxes and aliases.")
+    void listMailboxes(@Option(names = "--domain", paramLabel = "DOMAIN", description = "Only this domain.") @Nullable String domain)
+            throws IOException, InterruptedException {
+        printResult(getClient().getAllPages(Resource.of("mailboxes").with("domain", domain), "mailboxes"),
+                result -> formatTable(result.path("mailboxes"), "address", "message_count", "used_bytes", "quota_bytes", "alias_of", "deleted"));
+    }
+
+    @Command(name = "show", description = "Show a mailbox and its folders.")
+    void showMailbox(@Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address)
+            throws IOException, InterruptedException {
+        printResult(getClient().get(Resource.of("mailboxes", address)),
+                result -> formatFields(result, "address", "alias_of", "deleted", "shard", "message_count", "used_bytes", "quota_bytes")
+                        + formatSection("Folders", result.path("folders"), "name", "message_count", "unseen_count", "size_bytes", "uid_validity", "uid_next"));
+    }
+
+    @Command(name = "history", description = "List the mailbox's retained verbs, oldest first.")
+    void showHistory(@Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address)
+            throws IOException, InterruptedException {
+        printResult(getClient().getAllPages(Resource.of("mailboxes", address, "history"), "verbs"),
+                result -> formatTable(result.path("verbs"), "position", "time", "verb", "client_address", "operation_id", "description"));
+    }
+
+    @Command(name = "set-password", description = "Set a password, read from the terminal or from the first line of standard input.")
+    void setPassword(
+            @Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address,
+            @Option(names = "--hashed", description = "The input is {SCHEME}hash instead of a password.") boolean hashed)
+            throws IOException, InterruptedException {
+        String input = Prompts.readSecret("New password for " + escapeText(address) + ": ");
+        if (input.isEmpty()) {
+            throw new IOException("the password is empty; type it, or pipe it to standard input");
+        }
+        ObjectNode body = Json.createObject().put("password", hashed ? input : PasswordHashes.hashPassword(input));
+        printResult(getClient().send("PATCH", Resource.of("mailboxes", address), body), "Changed the password of " + address + ".");
+    }
+
+    @Command(name = "set-quota", description = "Limit the size of a mailbox.")
+    void setQuota(
+            @Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address,
+            @Parameters(paramLabel = "SIZE", description = "Such as 10GiB. 0 removes the limit.") ByteSize quota)
+            throws IOException, InterruptedException {
+        printResult(getClient().send("PATCH", Resource.of("mailboxes", address), Json.createObject().put("quota_bytes", quota.bytes())),
+                "The quota of " + address + " is " + (quota.bytes() == 0 ? "unlimited" : quota) + ".");
+    }
+
+    @Command(name = "delete", description = "Delete a mailbox. An undo can restore it within the retention window.")
+    int deleteMailbox(@Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address)
+            throws IOException, InterruptedException {
+        return finishOperation(getClient().delete(Resource.of("mailboxes", address)));
+    }
+
+    @Command(name = "purge", description = "Remove old messages from a folder. An undo can restore them within the retention window.")
+    int purgeFolder(
+            @Option(names = "--folder", required = true, paramLabel = "NAME", description = "The folder, such as Trash.") String folder,
+            @Option(names = "--older-than", required = true, paramLabel = "DURATION", description = "Such as 30d. 0s matches all.") Duration age,
+            @Option(names = "--mailbox", paramLabel = "ADDRESS", description = "Default: every mailbox.") @Nullable String mailbox)
+            throws IOException, InterruptedException {
+        ObjectNode body = Json.createObject().put("folder", folder).put("older_than", age.toSeconds() + "s").put("mailbox", mailbox);
+        return finishOperation(getClient().post(Resource.of("purges"), body));
+    }
+
+    private int finishOperation(JsonNode started) throws IOException, InterruptedException {
+        String id = started.path("operation_id").asText();
+        JsonNode operation = started;
+        while (operation.path("running").asBoolean()) {
+            operation = getClient().get(Resource.of("operations", id).with("wait_ms", POLL_WAIT_MS));
+        }
+        if (operation.hasNonNull("error")) {
+            printResult(operation, result -> formatFields(result, "operation_id", "kind"));
+            getErrorOutput().println("mailrewind: " + formatValue(operation.path("error")));
+            return ExitCode.SOFTWARE;
+        }
+        printResult(operation, result -> formatFields(result, "operation_id", "kind", "mailbox", "folder", "messages_removed")
+                + "To revert it: mailrewind undo run --to " + formatValue(result.path("rewind_point")) + " --cancel-operation " + id);
+        return ExitCode.OK;
+    }
+}

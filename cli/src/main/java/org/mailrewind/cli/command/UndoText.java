@@ -1,0 +1,164 @@
+package org.mailrewind.cli.command;
+
+import static org.mailrewind.cli.output.Text.escapeLines;
+import static org.mailrewind.cli.output.Text.escapeText;
+import static org.mailrewind.cli.output.Text.formatCount;
+import static org.mailrewind.cli.output.Text.formatFields;
+import static org.mailrewind.cli.output.Text.formatSeconds;
+import static org.mailrewind.cli.output.Text.formatSection;
+import static org.mailrewind.cli.output.Text.formatTable;
+import static org.mailrewind.cli.output.Text.formatValue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.BufferedReader;
+import java.io.Console;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.cli.api.AdminClient;
+import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.Resource;
+import org.mailrewind.cli.local.ClusterDirectory;
+import org.mailrewind.cli.local.ClusterOptions;
+import org.mailrewind.cli.local.LocalCluster;
+import org.mailrewind.cli.output.ProgressBar;
+import org.mailrewind.model.Address;
+import org.mailrewind.security.CertificateAuthority;
+import org.mailrewind.security.Identity;
+import org.mailrewind.security.PasswdFile;
+import org.mailrewind.security.PasswordHashes;
+import org.mailrewind.security.SecretFiles;
+import org.mailrewind.server.Node;
+import org.mailrewind.server.config.ByteSize;
+import org.mailrewind.server.config.ConfigurationReader;
+import org.mailrewind.server.config.NodeConfiguration;
+import picocli.AutoComplete;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The text forms of an undo's status, progress and report. */
+final class UndoText {
+    private UndoText() {}
+
+    static String formatStatus(JsonNode undo) {
+        if (!undo.hasNonNull("id")) {
+            return "No undo has run.";
+        }
+        ObjectNode view = undo.deepCopy();
+        view.put("state", undo.path("state").asText() + (undo.path("paused").asBoolean() ? " (paused)" : ""));
+        view.set("rewind_point", undo.path("to").isMissingNode() ? null : undo.path("to"));
+        view.put("elapsed", formatSeconds(undo.path("elapsed_seconds").asDouble()));
+        view.put("mailboxes_done", formatCount(undo.path("mailboxes_done").asLong()) + " of " + formatCount(undo.path("mailboxes_total").asLong()));
+        for (String field : List.of("verbs_replayed", "mailboxes_changed", "changes", "compensations")) {
+            view.put(field, formatCount(undo.path(field).asLong()));
+        }
+        view.set("verification", undo.path("verification").get("state"));
+        return formatFields(view, "id", "state", "rewind_point", "mailboxes", "domains", "elapsed", "verbs_replayed", "mailboxes_done",
+                        "mailboxes_changed", "changes", "compensations", "activated_filter_version", "blocked_shards", "skipped_mailboxes", "verification", "error")
+                + formatSection("Failed mailboxes", undo.path("failed_mailboxes"), "address", "error")
+                + formatSection("Differences", undo.path("verification").path("differences"), "address", "changes")
+                + describeNextStep(undo);
+    }
+
+    static void showProgress(ProgressBar progress, JsonNode undo) {
+        boolean verifying = isVerifying(undo);
+        JsonNode counts = verifying ? undo.path("verification") : undo;
+        long doneCount = counts.path("mailboxes_done").asLong();
+        long totalCount = counts.path("mailboxes_total").asLong();
+        String detail = formatCount(doneCount) + "/" + formatCount(totalCount) + " mailboxes";
+        if (!verifying) {
+            detail += ", " + formatCount(undo.path("verbs_per_second").asLong()) + " verbs/s";
+        }
+        if (undo.hasNonNull("seconds_left")) {
+            detail += ", " + formatSeconds(undo.path("seconds_left").asDouble()) + " left";
+        }
+        if (!undo.path("blocked_shards").isEmpty()) {
+            detail += ", waiting for " + formatCount(undo.path("blocked_shards").size(), "shard");
+        }
+        String phase = undo.path("paused").asBoolean() ? "paused" : undo.path("state").asText();
+        progress.update(verifying ? "verifying" : phase, (double) doneCount / Math.max(1, totalCount), detail);
+    }
+
+    static boolean isVerifying(JsonNode undo) {
+        return undo.path("verification").path("state").asText().equals("running");
+    }
+
+    static String formatReport(JsonNode report) {
+        return formatFields(report, "undo_id", "state", "complete", "verbs_replayed", "mailboxes_changed", "changes_total", "folder_changes", "compensations")
+                + formatSection("Changes", report.path("totals"), "change", "from_folder", "to_folder", "reason", "count", "compensations")
+                + formatVerdictChanges(report)
+                + formatSection("Most changed mailboxes", report.path("most_changed"), "address", "changes", "compensations");
+    }
+
+    static String formatMailboxReport(JsonNode report) {
+        if (report.path("changes").isEmpty() && report.path("folders").isEmpty()) {
+            return "Undo " + formatValue(report.path("undo_id")) + " changes nothing in this mailbox.\n";
+        }
+        return formatFields(report, "undo_id")
+                + formatSection("Changes", report.path("changes"), "email_id", "change", "reason", "from_folder", "to_folder", "from_flags", "to_flags", "compensation", "subject")
+                + formatSection("Folders", report.path("folders"), "name", "change");
+    }
+
+    static String formatInspection(JsonNode inspection) {
+        return formatTimeline("At the rewind point", inspection.path("snapshot"))
+                + formatTimeline("Live", inspection.path("live"))
+                + formatTimeline("On the new timeline", inspection.path("repaired"))
+                + formatMailboxReport(inspection);
+    }
+
+    static String formatVerdictChanges(JsonNode result) {
+        ArrayNode rows = Json.createArray(List.of());
+        for (JsonNode change : result.path("verdict_changes")) {
+            rows.addObject()
+                    .put("old_verdict", change.path("old_folder").asText("(discard)"))
+                    .put("new_verdict", change.path("new_folder").asText("(discard)"))
+                    .put("count", change.path("count").asLong());
+        }
+        return formatSection("Verdicts", rows, "old_verdict", "new_verdict", "count");
+    }
+
+    private static String formatTimeline(String title, JsonNode folders) {
+        StringBuilder text = new StringBuilder(title + "\n");
+        for (JsonNode folder : folders) {
+            text.append("  " + formatValue(folder.path("name")) + " (" + formatCount(folder.path("message_count").asLong(), "message") + ")\n");
+            if (!folder.path("messages").isEmpty()) {
+                text.append(formatTable(folder.path("messages"), "email_id", "flags", "subject").indent(4));
+            }
+        }
+        return text + "\n";
+    }
+
+    private static String describeNextStep(JsonNode undo) {
+        if (undo.path("paused").asBoolean()) {
+            return "\nNext: `undo resume`.";
+        }
+        if (undo.path("running").asBoolean()) {
+            return "";
+        }
+        return switch (undo.path("state").asText()) {
+            case "rewound" -> "\nNext: `undo repair` to set the repair, then `undo replay`.";
+            case "replaying" -> "\nNext: `undo replay` to retry (with --skip ADDRESS to omit a mailbox), or `undo abort`.";
+            case "replayed" -> "\nNext: `undo report` to preview, then `undo commit` or `undo abort`.";
+            case "committing" -> "\nNext: `undo commit` to retry (with --skip ADDRESS to omit a mailbox).";
+            default -> "";
+        };
+    }
+}

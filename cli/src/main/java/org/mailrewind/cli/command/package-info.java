@@ -1,0 +1,2 @@
+/** The subcommands, one class per group. */
+package org.mailrewind.cli.command;

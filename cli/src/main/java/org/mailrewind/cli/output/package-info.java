@@ -1,0 +1,2 @@
+/** Terminal and JSON output. */
+package org.mailrewind.cli.output;

@@ -1,0 +1,22 @@
+package org.mailrewind.server.config;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Documents a configuration key. A key without a default is required, unless it is {@code @Nullable}, a list (empty
+ * when absent) or a section (every key takes its default when absent).
+ */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.RECORD_COMPONENT)
+public @interface Setting {
+    /** The description in docs/configuration.md. */
+    String value();
+
+    String defaultValue() default "";
+
+    /** The smallest value of an integer. */
+    int minimum() default 1;
+}

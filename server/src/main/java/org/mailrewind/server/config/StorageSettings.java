@@ -1,0 +1,33 @@
+package org.mailrewind.server.config;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code storage} section. */
+public record StorageSettings(
+        @Setting(value = "Memory outside the Java heap for the block cache and write buffers of all replicas.", defaultValue = "2GiB")
+        ByteSize memory,
+        @Setting(value = "How far back an undo can rewind. Use the same value on every node.", defaultValue = "7d")
+        Duration retention,
+        @Setting("The limit on one shard's history and removed mail. Reaching it shortens the retention window.")
+        @Nullable ByteSize retentionBudget,
+        @Setting(value = "The free disk space below which writes are refused with a retryable error.", defaultValue = "512MiB")
+        ByteSize diskReserve,
+        @Setting(value = "The bytes per second that the node spends on copying replicas.", defaultValue = "200MiB")
+        ByteSize transferRate,
+        @Setting(value = "The growth of one shard's Raft log that triggers a checkpoint.", defaultValue = "128MiB")
+        ByteSize checkpointLogSize) {
+    private static final long MIN_MEMORY_BYTES = 32L << 20;
+
+    public StorageSettings {
+        if (memory.bytes() < MIN_MEMORY_BYTES) {
+            throw new InvalidSettingException("memory", "the minimum is " + new ByteSize(MIN_MEMORY_BYTES));
+        }
+        if (retention.isZero()) {
+            throw new InvalidSettingException("retention", "the window must be longer than 0s");
+        }
+        if (transferRate.bytes() == 0) {
+            throw new InvalidSettingException("transfer_rate", "the rate must be above 0");
+        }
+    }
+}
