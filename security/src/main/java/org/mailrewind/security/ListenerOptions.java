@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param tlsContext called once per handshake; null if and only if {@code tlsMode} is {@code NONE}
  * @param trustedProxies peers that must send a PROXY header; no other peer may
  * @param maxConnectionsPerClient per IPv4 address or IPv6 /64; loopback clients are exempt
+ * @param trustedNetwork allows plaintext login from any client
  */
 public record ListenerOptions(
         String name,
@@ -22,7 +23,8 @@ public record ListenerOptions(
         @Nullable Supplier<SslContext> tlsContext,
         List<IpNetwork> trustedProxies,
         int maxConnections,
-        int maxConnectionsPerClient) {
+        int maxConnectionsPerClient,
+ boolean trustedNetwork) {
     public static final int DEFAULT_MAX_CONNECTIONS = 50_000;
     public static final int DEFAULT_MAX_CONNECTIONS_PER_CLIENT = 1_000;
 
@@ -42,21 +44,21 @@ public record ListenerOptions(
                 null,
                 List.of(),
                 DEFAULT_MAX_CONNECTIONS,
-                DEFAULT_MAX_CONNECTIONS_PER_CLIENT);
+                DEFAULT_MAX_CONNECTIONS_PER_CLIENT, false);
     }
 
     public ListenerOptions withTls(TlsMode mode, Supplier<SslContext> context) {
         return new ListenerOptions(
-                name, address, mode, context, trustedProxies, maxConnections, maxConnectionsPerClient);
+                name, address, mode, context, trustedProxies, maxConnections, maxConnectionsPerClient, trustedNetwork);
     }
 
     public ListenerOptions withTrustedProxies(List<IpNetwork> proxies) {
         return new ListenerOptions(
-                name, address, tlsMode, tlsContext, proxies, maxConnections, maxConnectionsPerClient);
+                name, address, tlsMode, tlsContext, proxies, maxConnections, maxConnectionsPerClient, trustedNetwork);
     }
 
     public ListenerOptions withLimits(int connections, int connectionsPerClient) {
         return new ListenerOptions(
-                name, address, tlsMode, tlsContext, trustedProxies, connections, connectionsPerClient);
+                name, address, tlsMode, tlsContext, trustedProxies, connections, connectionsPerClient, trustedNetwork);
     }
 }

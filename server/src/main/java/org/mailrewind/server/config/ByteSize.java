@@ -23,6 +23,12 @@ public record ByteSize(long bytes) {
         throw new IllegalArgumentException("'" + text + "' is not a size; write it like 512MiB or 2GB");
     }
 
+    void requirePositive(String key) {
+        if (bytes == 0) {
+            throw new InvalidSettingException(key, "the size must be above 0");
+        }
+    }
+
     @Override
     public String toString() {
         int exponent = (63 - Long.numberOfLeadingZeros(bytes | 1)) / 10;

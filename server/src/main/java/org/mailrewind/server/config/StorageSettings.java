@@ -9,8 +9,10 @@ public record StorageSettings(
         ByteSize memory,
         @Setting(value = "How far back an undo can rewind. Use the same value on every node.", defaultValue = "7d")
         Duration retention,
-        @Setting("The limit on one shard's history and removed mail. Reaching it shortens the retention window.")
-        @Nullable ByteSize retentionBudget,
+        @Setting(value = "The limit on one shard's history and removed mail. Reaching it shortens the retention window.", defaultValue = "1TiB")
+        ByteSize retentionBudget,
+        @Setting(value = "The bytes per second that the node reads in the background to verify checksums.", defaultValue = "8MiB")
+        ByteSize scrubRate,
         @Setting(value = "The free disk space below which writes are refused with a retryable error.", defaultValue = "512MiB")
         ByteSize diskReserve,
         @Setting(value = "The bytes per second that the node spends on copying replicas.", defaultValue = "200MiB")
@@ -26,8 +28,9 @@ public record StorageSettings(
         if (retention.isZero()) {
             throw new InvalidSettingException("retention", "the window must be longer than 0s");
         }
-        if (transferRate.bytes() == 0) {
-            throw new InvalidSettingException("transfer_rate", "the rate must be above 0");
-        }
+        retentionBudget.requirePositive("retention_budget");
+        scrubRate.requirePositive("scrub_rate");
+        transferRate.requirePositive("transfer_rate");
+        checkpointLogSize.requirePositive("checkpoint_log_size");
     }
 }

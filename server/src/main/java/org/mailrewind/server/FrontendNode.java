@@ -1,0 +1,108 @@
+package org.mailrewind.server;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.mailrewind.client.ShardClient;
+import org.mailrewind.coordinator.node.FrontendAgent;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.imap.ImapOptions;
+import org.mailrewind.imap.ImapServer;
+import org.mailrewind.rpc.NettyTransport;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.security.Listener;
+import org.mailrewind.security.ListenerOptions;
+import org.mailrewind.security.LoginVerifier;
+import org.mailrewind.security.Protocol;
+import org.mailrewind.security.TlsMode;
+import org.mailrewind.server.config.Addresses;
+import org.mailrewind.server.config.ClusterSettings;
+import org.mailrewind.server.config.ListenerSettings;
+import org.mailrewind.server.config.NodeConfiguration;
+import org.mailrewind.smtp.SmtpDialect;
+import org.mailrewind.smtp.SmtpOptions;
+import org.mailrewind.smtp.SmtpServer;
+
+/** Assembles a front-end. On stop it reports itself as not ready and lets the commands in progress finish. */
+final class FrontendNode {
+    private static final int MAX_EVENT_LOOP_THREADS = 8;
+
+    private FrontendNode() {}
+
+    static void start(NodeContext context) throws IOException {
+        NodeConfiguration configuration = context.configuration;
+        NettyTransport transport = context.createTransport();
+        ShardClient shardClient = context.register(new ShardClient(transport.client(), context.registry));
+        LoginVerifier loginVerifier = context.register(new LoginVerifier(Math.max(1, context.coreCount / 2), context.registry));
+        Path spoolDirectory = Files.createDirectories(configuration.dataDirectory().resolve("spool"));
+        Protocol imap = new ImapServer(shardClient, loginVerifier, ImapOptions.defaults(spoolDirectory), context.registry);
+        SmtpOptions smtpOptions = SmtpOptions.defaults(configuration.mail().hostname(), spoolDirectory);
+        Protocol smtp = new SmtpServer(SmtpDialect.SMTP, shardClient, smtpOptions, context.registry);
+        Protocol lmtp = new SmtpServer(SmtpDialect.LMTP, shardClient, smtpOptions, context.registry);
+
+        EventLoopGroup eventLoops = context.createEventLoops("mail-io", Math.min(context.coreCount, MAX_EVENT_LOOP_THREADS));
+        List<Listener> listeners = new ArrayList<>();
+        for (ListenerSettings settings : configuration.listeners()) {
+            Protocol protocol = switch (settings.protocol()) {
+                case IMAP -> imap;
+                case SMTP -> smtp;
+                case LMTP -> lmtp;
+            };
+            listeners.add(context.register(Listener.bind(eventLoops, createListenerOptions(context, settings), protocol, context.registry)));
+        }
+        List<NodeAddress> seeds = configuration.cluster().storageNodes().stream().map(ClusterSettings.StorageNodeEntry::address).toList();
+        context.register(FrontendAgent.start(describeFrontend(context), seeds, transport.client(), shardClient, context.registry));
+
+        AtomicBoolean draining = new AtomicBoolean();
+        context.bindAdminPort(new StatusServer(context.credentials.tokens(), () -> !draining.get() && shardClient.hasShardMap(), context.registry::scrape));
+        context.register(() -> {
+            draining.set(true);
+            drainListeners(listeners, configuration.mail().drainTimeout());
+        });
+    }
+
+    private static ListenerOptions createListenerOptions(NodeContext context, ListenerSettings settings) {
+        TlsMode tlsMode = settings.getTlsMode(context.configuration.tls() != null);
+        return new ListenerOptions(
+                settings.getServiceName() + ":" + settings.listen().port(),
+                Addresses.toSocketAddress(settings.listen()),
+                tlsMode,
+                tlsMode == TlsMode.NONE ? null : context.credentials.listenerTls(),
+                settings.trustedProxies(),
+                settings.maxConnections(),
+                settings.maxConnectionsPerClient(),
+                context.configuration.cluster().trustedNetwork());
+    }
+
+    /** Describes the first listener of each service. */
+    private static NodeDescription describeFrontend(NodeContext context) {
+        List<ListenerSettings> listeners = context.configuration.listeners();
+        NodeAddress first = listeners.getFirst().listen();
+        NodeDescription.Builder description = context.describeNode()
+                .setHost(Addresses.isWildcard(first) ? context.configuration.mail().hostname() : first.host());
+        for (ListenerSettings listener : listeners.reversed()) {
+            int port = listener.listen().port();
+            switch (listener.getServiceName()) {
+                case "imap" -> description.setImapPort(port);
+                case "imaps" -> description.setImapsPort(port);
+                case "smtp" -> description.setSmtpPort(port);
+                case "lmtp" -> description.setLmtpPort(port);
+                default -> {}
+            }
+        }
+        return description.build();
+    }
+
+    private static void drainListeners(List<Listener> listeners, Duration timeout) {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            listeners.forEach(listener -> executor.execute(() -> listener.drain(timeout)));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package org.mailrewind.server;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.mailrewind.admin.AdminServer;
+import org.mailrewind.client.ShardClient;
+import org.mailrewind.coordinator.node.InitialNode;
+import org.mailrewind.coordinator.node.ShardReplicas;
+import org.mailrewind.coordinator.node.StorageAgent;
+import org.mailrewind.coordinator.node.StorageAgentOptions;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.RaftNode;
+import org.mailrewind.raft.RaftSettings;
+import org.mailrewind.raft.jraft.JRaftNode;
+import org.mailrewind.rpc.NettyTransport;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcServer;
+import org.mailrewind.security.PasswordHashes;
+import org.mailrewind.server.config.Addresses;
+import org.mailrewind.server.config.ClusterSettings;
+import org.mailrewind.server.config.NodeConfiguration;
+import org.mailrewind.server.config.StorageSettings;
+import org.mailrewind.shard.ShardHost;
+import org.mailrewind.shard.ShardOptions;
+import org.mailrewind.shard.undo.UndoOptions;
+import org.mailrewind.shard.undo.UndoService;
+
+/** Assembles a storage node. Stopping a replica hands over its leadership, so the transport is closed last. */
+final class StorageNode {
+    private StorageNode() {}
+
+    static void start(NodeContext context) throws IOException {
+        NodeConfiguration configuration = context.configuration;
+        NodeAddress address = configuration.rpc().getAdvertisedAddress();
+        NettyTransport transport = context.createTransport();
+        RpcServer rpcServer = context.register(transport.listen(Addresses.toSocketAddress(configuration.rpc().listen()), address));
+        ShardClient shardClient = context.register(new ShardClient(transport.client(), context.registry));
+        RaftNode raft = context.register(JRaftNode.open(createRaftSettings(configuration), rpcServer, transport.client(), context.registry));
+        UndoService undo = context.register(new UndoService(UndoOptions.defaults(), context.registry));
+        ShardHost shards = context.register(new ShardHost(createShardOptions(configuration), raft, rpcServer, undo, context.registry));
+
+        StorageAgentOptions agentOptions = createAgentOptions(configuration);
+        NodeDescription.Builder description = context.describeNode().setHost(address.host());
+        agentOptions.initialNodes().stream().filter(node -> node.rpcAddress().equals(address)).forEach(node -> description.setZone(node.zone()));
+        StorageAgent agent = context.register(StorageAgent.start(
+                agentOptions, description.build(), raft, rpcServer, transport.client(), shardClient, new HostedReplicas(shards), context.registry));
+        context.bindAdminPort(new AdminServer(context.credentials.tokens(), agent, shardClient, PasswordHashes::toStoredHash, context.registry::scrape));
+    }
+
+    private static RaftSettings createRaftSettings(NodeConfiguration configuration) {
+        RaftSettings defaults = RaftSettings.defaults(configuration.dataDirectory().resolve("raft"));
+        StorageSettings storage = configuration.storage();
+        return new RaftSettings(
+                defaults.directory(),
+                configuration.cluster().electionTimeout(),
+                defaults.demotionTimeout(),
+                storage.checkpointLogSize().bytes(),
+                defaults.segmentBytes(),
+                storage.diskReserve().bytes(),
+                storage.transferRate().bytes());
+    }
+
+    private static ShardOptions createShardOptions(NodeConfiguration configuration) {
+        StorageSettings storage = configuration.storage();
+        return ShardOptions.defaults(configuration.dataDirectory().resolve("shards"))
+                .withMemoryBytes(storage.memory().bytes())
+                .withRetention(storage.retention(), storage.retentionBudget().bytes())
+                .withScrubBytesPerSecond(storage.scrubRate().bytes());
+    }
+
+    private static StorageAgentOptions createAgentOptions(NodeConfiguration configuration) {
+        ClusterSettings cluster = configuration.cluster();
+        List<InitialNode> initialNodes = cluster.storageNodes().stream()
+                .map(node -> new InitialNode(node.name(), node.address(), Objects.requireNonNullElse(node.zone(), "")))
+                .toList();
+        return new StorageAgentOptions(configuration.dataDirectory().resolve("cluster"), initialNodes, cluster.getShardCount(), cluster.rebuildDelay());
+    }
+
+    private record HostedReplicas(ShardHost host) implements ShardReplicas {
+        @Override
+        public RaftGroup<?, ?> start(int shard, int shardCount, List<NodeAddress> initialVoters) throws IOException {
+            return host.startReplica(shard, shardCount, initialVoters);
+        }
+
+        @Override
+        public void delete(int shard) throws IOException {
+            host.deleteReplica(shard);
+        }
+
+        @Override
+        public Set<Integer> list() throws IOException {
+            return host.listStoredShards();
+        }
+    }
+}
