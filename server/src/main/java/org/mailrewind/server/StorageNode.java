@@ -82,7 +82,7 @@ final class StorageNode {
     private record HostedReplicas(ShardHost host) implements ShardReplicas {
         @Override
         public RaftGroup<?, ?> start(int shard, int shardCount, List<NodeAddress> initialVoters) throws IOException {
-            return host.startReplica(shard, shardCount, initialVoters);
+            return host.startReplica(shard, initialVoters);
         }
 
         @Override

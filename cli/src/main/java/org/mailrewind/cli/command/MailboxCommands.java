@@ -36,6 +36,11 @@ import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.local.ClusterDirectory;
 import org.mailrewind.cli.local.ClusterOptions;
 import org.mailrewind.cli.local.LocalCluster;
+import org.mailrewind.cli.migration.Importer;
+import org.mailrewind.cli.migration.MaildirExporter;
+import org.mailrewind.cli.migration.MaildirReader;
+import org.mailrewind.cli.migration.MboxReader;
+import org.mailrewind.cli.migration.SourceFolder;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.model.Address;
 import org.mailrewind.security.CertificateAuthority;
@@ -64,7 +69,7 @@ final class MailboxCommands extends BaseCommand {
             @Option(names = "--passwd-file", required = true, paramLabel = "FILE", description = "Lines of address:{SCHEME}password. {PLAIN} is hashed first.") Path file,
             @Option(names = "--quota", paramLabel = "SIZE", description = "The quota of each new mailbox, such as 10GiB. Default: none.") @Nullable ByteSize quota)
             throws IOException, InterruptedException {
-        List<PasswdFile.Entry> entries = PasswdFile.readEntries(requireFile(file), address -> Address.parse(address).toString());
+        List<PasswdFile.Entry> entries = PasswdFile.readEntries(requireFile(file), address -> new Address(address).toString());
         AdminClient client = getClient();
         AtomicLong hashedCount = new AtomicLong();
         long createdCount = 0;
@@ -150,6 +155,46 @@ final class MailboxCommands extends BaseCommand {
             throws IOException, InterruptedException {
         ObjectNode body = Json.createObject().put("folder", folder).put("older_than", age.toSeconds() + "s").put("mailbox", mailbox);
         return finishOperation(getClient().post(Resource.of("purges"), body));
+    }
+
+    @Command(name = "import", description = "Copy a Maildir or an mbox file into an existing mailbox, unfiltered. Run it again to resume.")
+    int importMail(
+            @Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address,
+            @Option(names = "--maildir", paramLabel = "DIRECTORY", description = "A Maildir with its subfolders. Dovecot's UIDs and keywords are kept.") @Nullable Path maildir,
+            @Option(names = "--mbox", paramLabel = "FILE", description = "An mbox file.") @Nullable Path mbox,
+            @Option(names = "--folder", paramLabel = "NAME", description = "The destination of --mbox. Default: INBOX.") @Nullable String folder)
+            throws IOException, InterruptedException {
+        List<SourceFolder> folders;
+        if (maildir != null && mbox == null && folder == null) {
+            folders = MaildirReader.readFolders(maildir);
+        } else if (mbox != null && maildir == null) {
+            folders = List.of(MboxReader.readFolder(requireFile(mbox), Objects.requireNonNullElse(folder, "INBOX")));
+        } else {
+            throw createUsageError("give either --maildir DIRECTORY, or --mbox FILE with an optional --folder");
+        }
+        ObjectNode result;
+        try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
+            result = new Importer(getClient(), address, progress).importFolders(folders);
+        }
+        printResult(result, _ -> formatFields(result, "folders", "imported", "existing", "warnings")
+                + formatSection("Not imported", result.path("failures"), "source", "error"));
+        if (result.path("failures").isEmpty()) {
+            return ExitCode.OK;
+        }
+        getErrorOutput().println("mailrewind: " + formatCount(result.path("failures").size(), "message") + " could not be imported. Fix the cause and run the command again.");
+        return ExitCode.SOFTWARE;
+    }
+
+    @Command(name = "export", description = "Write a mailbox to a Maildir, with its flags, dates and UIDs. Run it again to resume.")
+    void exportMail(
+            @Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address,
+            @Option(names = "--maildir", required = true, paramLabel = "DIRECTORY", description = "A new directory, or that of an earlier export.") Path maildir)
+            throws IOException, InterruptedException {
+        ObjectNode result;
+        try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
+            result = new MaildirExporter(getClient(), address, progress).exportMailbox(maildir);
+        }
+        printResult(result, _ -> formatFields(result, "folders", "exported", "existing", "warnings"));
     }
 
     private int finishOperation(JsonNode started) throws IOException, InterruptedException {

@@ -1,0 +1,143 @@
+package org.mailrewind.cli.migration;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+import org.mailrewind.cli.api.AdminClient;
+import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.Resource;
+import org.mailrewind.cli.output.ProgressBar;
+import org.mailrewind.model.FolderNames;
+
+/**
+ * Writes a mailbox as a Maildir++ that Dovecot can serve with the same UIDs. A file's name follows from its message, and
+ * it appears only once complete, so a repeated run downloads only what is missing and updates the flags of the rest.
+ */
+public final class MaildirExporter {
+    private final AdminClient client;
+    private final String address;
+    private final ProgressBar progress;
+    private final ArrayNode warnings = Json.createArray(List.of());
+    private long totalCount;
+    private long exportedCount;
+    private long existingCount;
+
+    public MaildirExporter(AdminClient client, String address, ProgressBar progress) {
+        this.client = client;
+        this.address = address;
+        this.progress = progress;
+    }
+
+    /** Returns the counts {@code folders}, {@code exported} and {@code existing}, with {@code warnings}. */
+    public ObjectNode exportMailbox(Path root) throws IOException, InterruptedException {
+        JsonNode mailbox = client.get(Resource.of("mailboxes", address));
+        totalCount = mailbox.path("message_count").asLong();
+        for (JsonNode folder : mailbox.path("folders")) {
+            String name = folder.path("name").asText();
+            exportFolder(folder, name.equals(FolderNames.INBOX) ? root : root.resolve("." + MaildirFormat.encodeFolderName(name, ".")));
+        }
+        String subscriptions = Json.listStrings(mailbox.path("subscriptions")).stream()
+                .map(name -> MaildirFormat.encodeFolderName(name, "\t") + "\n")
+                .collect(Collectors.joining("", MaildirFormat.SUBSCRIPTIONS_HEADER + "\n\n", ""));
+        writeControlFile(root, MaildirFormat.SUBSCRIPTIONS_FILE, subscriptions);
+        return Json.createObject()
+                .put("folders", mailbox.path("folders").size())
+                .put("exported", exportedCount)
+                .put("existing", existingCount)
+                .set("warnings", warnings);
+    }
+
+    private void exportFolder(JsonNode folder, Path directory) throws IOException, InterruptedException {
+        String name = folder.path("name").asText();
+        for (String subdirectory : List.of("cur", "new", "tmp")) {
+            Files.createDirectories(directory.resolve(subdirectory), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        }
+        JsonNode messages = client.getAllPages(Resource.of("mailboxes", address, "messages").with("folder", name), "messages").path("messages");
+        SortedMap<Character, String> flagsByLetter = assignKeywordLetters(directory, name, messages);
+        Map<String, Path> existingFiles = new HashMap<>();
+        MaildirFormat.listMessageFiles(directory).forEach(file -> existingFiles.put(MaildirFormat.getBaseName(file.getFileName().toString()), file));
+
+        StringBuilder uidEntries = new StringBuilder();
+        long uidNext = folder.path("uid_next").asLong();
+        for (JsonNode message : messages) {
+            long uid = message.path("uid").asLong();
+            String emailId = message.path("email_id").asText();
+            Instant date = Instant.parse(message.path("internal_date").asText());
+            String baseName = date.getEpochSecond() + "." + emailId + "U" + uid + ".mailrewind,S=" + message.path("size_bytes").asLong();
+            Path file = directory.resolve("cur", baseName + MaildirFormat.FLAGS_SEPARATOR + formatLetters(message, flagsByLetter));
+            Path existing = existingFiles.get(baseName);
+            if (existing == null) {
+                writeFile(directory, file, client.download(Resource.of("mailboxes", address, "emails", emailId)), date);
+                exportedCount++;
+            } else {
+                Files.move(existing, file);
+                existingCount++;
+            }
+            uidEntries.append(uid + " :" + baseName + "\n");
+            uidNext = Math.max(uidNext, uid + 1);
+            progress.updateCount("exporting", exportedCount + existingCount, totalCount);
+        }
+        writeControlFile(directory, MaildirFormat.UID_LIST_FILE, "3 V" + folder.path("uid_validity").asLong() + " N" + uidNext + "\n" + uidEntries);
+        try (FileChannel entries = FileChannel.open(directory.resolve("cur"))) {
+            entries.force(true);
+        }
+    }
+
+    /** Keeps the letters of an earlier run, because existing file names use them. */
+    private SortedMap<Character, String> assignKeywordLetters(Path directory, String folderName, JsonNode messages) throws IOException {
+        SortedMap<Character, String> flagsByLetter = MaildirFormat.readFlagLetters(directory);
+        char letter = 'a';
+        for (String flag : messages.valueStream().flatMap(message -> Json.listStrings(message.path("flags")).stream()).distinct().toList()) {
+            while (flagsByLetter.containsKey(letter)) {
+                letter++;
+            }
+            if (flagsByLetter.containsValue(flag)) {
+                continue;
+            }
+            if (letter <= 'z') {
+                flagsByLetter.put(letter, flag);
+            } else {
+                warnings.add(folderName + ": the keyword " + flag + " is omitted, because a Maildir folder holds at most 26");
+            }
+        }
+        String keywords = flagsByLetter.tailMap('a').entrySet().stream()
+                .map(entry -> (entry.getKey() - 'a') + " " + entry.getValue() + "\n")
+                .collect(Collectors.joining());
+        writeControlFile(directory, MaildirFormat.KEYWORDS_FILE, keywords);
+        return flagsByLetter;
+    }
+
+    private static String formatLetters(JsonNode message, SortedMap<Character, String> flagsByLetter) {
+        List<String> flags = Json.listStrings(message.path("flags"));
+        return flagsByLetter.entrySet().stream()
+                .filter(entry -> flags.contains(entry.getValue()))
+                .map(entry -> entry.getKey().toString())
+                .collect(Collectors.joining());
+    }
+
+    private static void writeControlFile(Path directory, String name, String content) throws IOException {
+        writeFile(directory, directory.resolve(name), content.getBytes(StandardCharsets.UTF_8), Instant.now());
+    }
+
+    private static void writeFile(Path directory, Path file, byte[] content, Instant modified) throws IOException {
+        Path temporaryFile = directory.resolve("tmp", "mailrewind-export");
+        Files.write(temporaryFile, content, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+        Files.setLastModifiedTime(temporaryFile, FileTime.from(modified));
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

@@ -1,0 +1,27 @@
+package org.mailrewind.cli.migration;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * A folder to import.
+ *
+ * @param uidValidity 0 if the source has no UIDs
+ * @param messages those with a UID first, in ascending order
+ */
+public record SourceFolder(String name, long uidValidity, long uidNext, boolean subscribed, List<Message> messages) {
+    /**
+     * A message to import.
+     *
+     * @param sourceId identifies the message within its folder on every run, whatever happens to its flags
+     * @param location names the message in an error
+     * @param uid 0 if it has none
+     */
+    public record Message(String sourceId, String location, long uid, List<String> flags, Instant internalDate, ContentReader content) {}
+
+    /** Reads an email on demand, in its wire form. */
+    public interface ContentReader {
+        byte[] readEmail() throws IOException;
+    }
+}
