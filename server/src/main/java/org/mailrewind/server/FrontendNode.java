@@ -25,6 +25,7 @@ import org.mailrewind.security.TlsMode;
 import org.mailrewind.server.config.Addresses;
 import org.mailrewind.server.config.ClusterSettings;
 import org.mailrewind.server.config.ListenerSettings;
+import org.mailrewind.server.config.MailSettings;
 import org.mailrewind.server.config.NodeConfiguration;
 import org.mailrewind.smtp.SmtpDialect;
 import org.mailrewind.smtp.SmtpOptions;
@@ -42,8 +43,12 @@ final class FrontendNode {
         ShardClient shardClient = context.register(new ShardClient(transport.client(), context.registry));
         LoginVerifier loginVerifier = context.register(new LoginVerifier(Math.max(1, context.coreCount / 2), context.registry));
         Path spoolDirectory = Files.createDirectories(configuration.dataDirectory().resolve("spool"));
-        Protocol imap = new ImapServer(shardClient, loginVerifier, ImapOptions.defaults(spoolDirectory), context.registry);
-        SmtpOptions smtpOptions = SmtpOptions.defaults(configuration.mail().hostname(), spoolDirectory);
+        MailSettings mail = configuration.mail();
+        int maxEmailBytes = Math.toIntExact(mail.maxEmailSize().bytes());
+        ImapOptions imapOptions = new ImapOptions(spoolDirectory, maxEmailBytes, mail.imapLoginTimeout(), mail.imapIdleTimeout());
+        Protocol imap = new ImapServer(shardClient, loginVerifier, imapOptions, context.registry);
+        int maxSpoolHeapBytes = SmtpOptions.defaults(mail.hostname(), spoolDirectory).maxSpoolHeapBytes();
+        SmtpOptions smtpOptions = new SmtpOptions(mail.hostname(), spoolDirectory, maxEmailBytes, maxSpoolHeapBytes, mail.smtpIdleTimeout());
         Protocol smtp = new SmtpServer(SmtpDialect.SMTP, shardClient, smtpOptions, context.registry);
         Protocol lmtp = new SmtpServer(SmtpDialect.LMTP, shardClient, smtpOptions, context.registry);
 
@@ -64,7 +69,7 @@ final class FrontendNode {
         context.bindAdminPort(new StatusServer(context.credentials.tokens(), () -> !draining.get() && shardClient.hasShardMap(), context.registry::scrape));
         context.register(() -> {
             draining.set(true);
-            drainListeners(listeners, configuration.mail().drainTimeout());
+            drainListeners(listeners, mail.drainTimeout());
         });
     }
 

@@ -47,7 +47,7 @@ final class StorageNode {
         agentOptions.initialNodes().stream().filter(node -> node.rpcAddress().equals(address)).forEach(node -> description.setZone(node.zone()));
         StorageAgent agent = context.register(StorageAgent.start(
                 agentOptions, description.build(), raft, rpcServer, transport.client(), shardClient, new HostedReplicas(shards), context.registry));
-        context.bindAdminPort(new AdminServer(context.credentials.tokens(), agent, shardClient, PasswordHashes::toStoredHash, context.registry::scrape));
+        context.bindAdminPort(new AdminServer(context.credentials.tokens(), agent, shardClient, context.registry::scrape));
     }
 
     private static RaftSettings createRaftSettings(NodeConfiguration configuration) {

@@ -251,7 +251,7 @@ public record ClusterDirectory(Path path) {
         List<NodeConfiguration> storageNodes = readNodes().stream().filter(node -> node.role() == Role.STORAGE).toList();
         ObjectNode client = Json.createObject();
         client.set("admin_urls", Json.createArray(storageNodes.stream().map(node -> node.getAdminUrl().toString()).toList()));
-        client.put("token_file", "admin.token").put("secret_file", "cluster.secret");
+        client.put("token_file", "admin.token");
         if (storageNodes.getFirst().tls() != null) {
             client.put("authority_file", "tls/ca.crt");
         }

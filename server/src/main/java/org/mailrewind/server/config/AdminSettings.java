@@ -9,7 +9,7 @@ public record AdminSettings(
         @Setting(value = "The address to bind. It serves HTTPS when the `tls` section is present, which a non-loopback"
                 + " address requires.", defaultValue = "127.0.0.1:7101")
         NodeAddress listen,
-        @Setting("The bearer tokens. Required on a storage node and on a non-loopback address.") List<Token> tokens) {
+        @Setting("The bearer tokens, which everything but `/healthz` and `/readyz` needs. Required on a storage node and on a non-loopback address.") List<Token> tokens) {
 
     /** One credential. */
     public record Token(

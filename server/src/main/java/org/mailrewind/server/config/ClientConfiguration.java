@@ -8,9 +8,7 @@ import org.jspecify.annotations.Nullable;
 public record ClientConfiguration(
         @Setting("The admin ports of some storage nodes, as `https://HOST:PORT` or `http://HOST:PORT`.") List<String> adminUrls,
         @Setting("A file with the bearer token.") Path tokenFile,
-        @Setting("The PEM certificates to trust for HTTPS. Default: the JDK's trust store.") @Nullable Path authorityFile,
-        @Setting("The nodes' `cluster.secret_file`. Only `bench` reads it, to load mail over the internal port.")
-        @Nullable Path secretFile) {
+        @Setting("The PEM certificates to trust for HTTPS. Default: the JDK's trust store.") @Nullable Path authorityFile) {
     public ClientConfiguration {
         if (adminUrls.isEmpty()) {
             throw new InvalidSettingException("admin_urls", "list at least one URL");

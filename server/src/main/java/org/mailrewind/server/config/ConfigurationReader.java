@@ -176,7 +176,11 @@ public final class ConfigurationReader {
         } else if (type == Path.class) {
             return file.toAbsolutePath().resolveSibling(text).normalize();
         } else if (type == Duration.class) {
-            return Durations.parseDuration(text);
+            Duration duration = Durations.parseDuration(text);
+            if (duration.isZero()) {
+                throw new IllegalArgumentException("the duration must be longer than 0s");
+            }
+            return duration;
         } else if (type == ByteSize.class) {
             return ByteSize.parse(text);
         } else if (type == NodeAddress.class) {

@@ -25,9 +25,6 @@ public record StorageSettings(
         if (memory.bytes() < MIN_MEMORY_BYTES) {
             throw new InvalidSettingException("memory", "the minimum is " + new ByteSize(MIN_MEMORY_BYTES));
         }
-        if (retention.isZero()) {
-            throw new InvalidSettingException("retention", "the window must be longer than 0s");
-        }
         retentionBudget.requirePositive("retention_budget");
         scrubRate.requirePositive("scrub_rate");
         transferRate.requirePositive("transfer_rate");
