@@ -14,17 +14,19 @@ public final class StartupTraining {
     private StartupTraining() {}
 
     public static void main(String[] arguments) throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
-            try (exchange) {
-                exchange.sendResponseHeaders(200, 0);
-                exchange.getResponseBody().write("{\"name\": \"training\"}".getBytes(StandardCharsets.UTF_8));
-            }
-        });
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    try (exchange) {
+                        exchange.sendResponseHeaders(200, 0);
+                        exchange.getResponseBody().write("{\"name\": \"training\"}".getBytes(StandardCharsets.UTF_8));
+                    }
+                });
         server.start();
         Path tokenFile = Files.writeString(Files.createTempFile("mailrewind-", ".token"), "startup-training-token");
         Path clientFile = Files.writeString(
                 Files.createTempFile("mailrewind-", ".yaml"),
-                "admin_urls: ['http://127.0.0.1:" + server.getAddress().getPort() + "']\ntoken_file: " + tokenFile.getFileName());
+                "admin_urls: ['http://127.0.0.1:" + server.getAddress().getPort() + "']\ntoken_file: "
+                        + tokenFile.getFileName());
         int exitStatus = RootCommand.createCommandLine()
                 .execute("snapshot", "create", "training", "--json", "--cluster", clientFile.toString());
         Files.delete(tokenFile);

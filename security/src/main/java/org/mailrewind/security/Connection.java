@@ -40,7 +40,9 @@ public final class Connection {
 
     /** Whether a password may be sent now: under TLS, or from a loopback client to a loopback listener. */
     public boolean allowsPlaintextLogin() {
-        return encrypted || options.trustedNetwork() || (options.address().getAddress().isLoopbackAddress() && clientAddress.isLoopbackAddress());
+        return encrypted
+                || options.trustedNetwork()
+                || (options.address().getAddress().isLoopbackAddress() && clientAddress.isLoopbackAddress());
     }
 
     /**

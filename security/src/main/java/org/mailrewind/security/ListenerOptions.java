@@ -24,7 +24,7 @@ public record ListenerOptions(
         List<IpNetwork> trustedProxies,
         int maxConnections,
         int maxConnectionsPerClient,
- boolean trustedNetwork) {
+        boolean trustedNetwork) {
     public static final int DEFAULT_MAX_CONNECTIONS = 50_000;
     public static final int DEFAULT_MAX_CONNECTIONS_PER_CLIENT = 1_000;
 
@@ -44,7 +44,8 @@ public record ListenerOptions(
                 null,
                 List.of(),
                 DEFAULT_MAX_CONNECTIONS,
-                DEFAULT_MAX_CONNECTIONS_PER_CLIENT, false);
+                DEFAULT_MAX_CONNECTIONS_PER_CLIENT,
+                false);
     }
 
     public ListenerOptions withTls(TlsMode mode, Supplier<SslContext> context) {

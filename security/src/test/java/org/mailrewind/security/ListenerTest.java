@@ -1,10 +1,8 @@
 package org.mailrewind.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.tuple;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -29,21 +27,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.mailrewind.security.LoginVerifier.Result;
 
 class ListenerTest {
     private static final ListenerOptions PLAIN = ListenerOptions.onLoopback("test", 0);
@@ -102,12 +91,16 @@ class ListenerTest {
 
     @Test
     void aTrustedProxyMustSendItsHeader() throws IOException {
-        assertThat(connect(bind(PROXIED), "a LOGIN someone something\r\n").getInputStream().read()).isEqualTo(-1);
+        assertThat(connect(bind(PROXIED), "a LOGIN someone something\r\n")
+                        .getInputStream()
+                        .read())
+                .isEqualTo(-1);
     }
 
     @Test
     void startTlsAllowsLogin() throws IOException {
-        Socket socket = connect(bind(PROXIED.withTls(TlsMode.STARTTLS, createServerContext())), PROXY_HEADER + "STARTTLS\r\n");
+        Socket socket =
+                connect(bind(PROXIED.withTls(TlsMode.STARTTLS, createServerContext())), PROXY_HEADER + "STARTTLS\r\n");
         assertThat(readLine(socket)).isEqualTo("192.0.2.7 login=false");
         assertThat(readLine(socket)).isEqualTo("ready");
         Socket encrypted = startTls(socket, createClientContext());
@@ -133,13 +126,19 @@ class ListenerTest {
 
     @Test
     void mutualTlsAdmitsOnlyCertificatesOfItsAuthority() throws IOException {
-        Listener listener = bind(PLAIN.withTls(TlsMode.IMPLICIT,
-                ReloadingTlsContext.forMutualServer(directory.resolve("server.crt"), directory.resolve("server.key"), directory.resolve("ca.crt"))));
+        Listener listener = bind(PLAIN.withTls(
+                TlsMode.IMPLICIT,
+                ReloadingTlsContext.forMutualServer(
+                        directory.resolve("server.crt"),
+                        directory.resolve("server.key"),
+                        directory.resolve("ca.crt"))));
         issueCertificate(authority, "member");
         issueCertificate(CertificateAuthority.create("test authority"), "foreign");
-        assertThat(readLine(startTls(connect(listener, ""), createMutualClientContext("member")))).endsWith("login=true");
+        assertThat(readLine(startTls(connect(listener, ""), createMutualClientContext("member"))))
+                .endsWith("login=true");
         for (SslContext refused : List.of(createMutualClientContext("foreign"), createClientContext())) {
-            assertThatThrownBy(() -> readLine(startTls(connect(listener, ""), refused))).isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> readLine(startTls(connect(listener, ""), refused)))
+                    .isInstanceOf(IOException.class);
         }
     }
 
@@ -148,7 +147,8 @@ class ListenerTest {
         Listener perClient = bind(PROXIED.withLimits(10, 1));
         assertThat(readLine(connect(perClient, PROXY_HEADER))).startsWith("192.0.2.7");
         assertThat(readLine(connect(perClient, PROXY_HEADER))).isEqualTo("busy");
-        assertThat(readLine(connect(perClient, PROXY_HEADER.replace(".7", ".8")))).startsWith("192.0.2.8");
+        assertThat(readLine(connect(perClient, PROXY_HEADER.replace(".7", ".8"))))
+                .startsWith("192.0.2.8");
 
         Listener total = bind(PLAIN.withLimits(2, 1));
         assertThat(readLine(connect(total, ""))).startsWith("127.0.0.1");
@@ -171,7 +171,8 @@ class ListenerTest {
     }
 
     private Socket connect(Listener listener, String input) throws IOException {
-        Socket socket = new Socket(InetAddress.getLoopbackAddress(), listener.getLocalAddress().getPort());
+        Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), listener.getLocalAddress().getPort());
         sockets.add(socket);
         socket.setSoTimeout(60_000);
         socket.getOutputStream().write(input.getBytes(UTF_8));
@@ -193,25 +194,37 @@ class ListenerTest {
     }
 
     private SslContext createClientContext() throws IOException {
-        return SslContextBuilder.forClient().trustManager(authority.identity().chain()).build();
+        return SslContextBuilder.forClient()
+                .trustManager(authority.identity().chain())
+                .build();
     }
 
     private SslContext createMutualClientContext(String name) throws IOException {
-        return ReloadingTlsContext.forMutualClient(directory.resolve(name + ".crt"), directory.resolve(name + ".key"), directory.resolve("ca.crt")).get();
+        return ReloadingTlsContext.forMutualClient(
+                        directory.resolve(name + ".crt"), directory.resolve(name + ".key"), directory.resolve("ca.crt"))
+                .get();
     }
 
     private String readServerName(Listener listener) throws IOException {
-        return startTls(connect(listener, ""), createClientContext()).getSession().getPeerPrincipal().getName();
+        return startTls(connect(listener, ""), createClientContext())
+                .getSession()
+                .getPeerPrincipal()
+                .getName();
     }
 
     private static SSLSocket startTls(Socket socket, SslContext context) throws IOException {
-        return (SSLSocket) ((JdkSslContext) context).context().getSocketFactory().createSocket(socket, "localhost", socket.getPort(), true);
+        return (SSLSocket) ((JdkSslContext) context)
+                .context()
+                .getSocketFactory()
+                .createSocket(socket, "localhost", socket.getPort(), true);
     }
 
     /** Unbuffered, so that no byte of a later handshake is consumed. */
     private static String readLine(Socket socket) throws IOException {
         StringBuilder line = new StringBuilder();
-        for (int value = socket.getInputStream().read(); value != '\n'; value = socket.getInputStream().read()) {
+        for (int value = socket.getInputStream().read();
+                value != '\n';
+                value = socket.getInputStream().read()) {
             if (value < 0) {
                 throw new IOException("closed after '" + line + "'");
             }
@@ -241,7 +254,8 @@ class ListenerTest {
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            context.writeAndFlush(encodeLine(connection.getClientAddress().getHostAddress() + " login=" + connection.allowsPlaintextLogin()));
+            context.writeAndFlush(encodeLine(
+                    connection.getClientAddress().getHostAddress() + " login=" + connection.allowsPlaintextLogin()));
         }
 
         @Override

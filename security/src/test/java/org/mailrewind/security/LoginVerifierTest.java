@@ -1,48 +1,15 @@
 package org.mailrewind.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.tuple;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.handler.codec.LineBasedFrameDecoder;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.io.IOException;
 import java.net.InetAddress;
-import java.net.Socket;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLSocket;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.security.LoginVerifier.Result;
 
 class LoginVerifierTest {
@@ -61,12 +28,16 @@ class LoginVerifierTest {
         assertThat(verifier.verifyLogin("ann", "right", HASH, CLIENT).join()).isEqualTo(Result.ACCEPTED);
         assertThat(verifier.verifyLogin("ann", "wrong", HASH, CLIENT).join()).isEqualTo(Result.REJECTED);
         assertThat(verifier.verifyLogin("ann", "right", null, CLIENT).join()).isEqualTo(Result.REJECTED);
-        assertThat(verifier.verifyLogin("ann", "right", PasswordHashes.hashPassword("new"), CLIENT).join()).isEqualTo(Result.REJECTED);
+        assertThat(verifier.verifyLogin("ann", "right", PasswordHashes.hashPassword("new"), CLIENT)
+                        .join())
+                .isEqualTo(Result.REJECTED);
     }
 
     @Test
     void parallelLoginsWithTheRightPasswordAreNotThrottled() {
-        List<CompletableFuture<Result>> results = IntStream.range(0, 500).mapToObj(_ -> verifier.verifyLogin("ann", "right", HASH, CLIENT)).toList();
+        List<CompletableFuture<Result>> results = IntStream.range(0, 500)
+                .mapToObj(_ -> verifier.verifyLogin("ann", "right", HASH, CLIENT))
+                .toList();
         assertThat(results).allSatisfy(result -> assertThat(result.join()).isEqualTo(Result.ACCEPTED));
         assertThat(verifier.verifyLogin("ann", "right", HASH, CLIENT)).isCompletedWithValue(Result.ACCEPTED);
     }
@@ -77,11 +48,15 @@ class LoginVerifierTest {
         for (int index = 0; index < 2 * LoginVerifier.FREE_FAILURE_COUNT; index++) {
             verifier.verifyLogin("ann", "guess" + index, HASH, CLIENT);
         }
-        assertThat(verifier.verifyLogin("ann", "right", HASH, SAME_SUBNET).join()).isEqualTo(Result.THROTTLED);
+        assertThat(verifier.verifyLogin("ann", "right", HASH, SAME_SUBNET).join())
+                .isEqualTo(Result.THROTTLED);
         assertThat(verifier.verifyLogin("bob", "right", HASH, CLIENT).join()).isEqualTo(Result.ACCEPTED);
-        assertThat(verifier.verifyLogin("ann", "right", HASH, OTHER_CLIENT).join()).isEqualTo(Result.ACCEPTED);
+        assertThat(verifier.verifyLogin("ann", "right", HASH, OTHER_CLIENT).join())
+                .isEqualTo(Result.ACCEPTED);
 
-        clockNanos.addAndGet(LoginVerifier.FAILURE_INTERVAL.multipliedBy(LoginVerifier.FREE_FAILURE_COUNT).toNanos());
+        clockNanos.addAndGet(LoginVerifier.FAILURE_INTERVAL
+                .multipliedBy(LoginVerifier.FREE_FAILURE_COUNT)
+                .toNanos());
         assertThat(verifier.verifyLogin("ann", "right", HASH, CLIENT).join()).isEqualTo(Result.ACCEPTED);
     }
 
@@ -90,7 +65,8 @@ class LoginVerifierTest {
         List<CompletableFuture<Result>> flood = IntStream.range(0, 10_000)
                 .mapToObj(index -> verifier.verifyLogin("user" + index, "guess" + index, HASH, CLIENT))
                 .toList();
-        assertThat(verifier.verifyLogin("ann", "right", HASH, OTHER_CLIENT).join()).isEqualTo(Result.ACCEPTED);
+        assertThat(verifier.verifyLogin("ann", "right", HASH, OTHER_CLIENT).join())
+                .isEqualTo(Result.ACCEPTED);
         assertThat(flood.getLast()).isNotDone();
     }
 }

@@ -1,65 +1,29 @@
 package org.mailrewind.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.tuple;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.handler.codec.LineBasedFrameDecoder;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
-import javax.net.ssl.SSLSocket;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.mailrewind.security.LoginVerifier.Result;
 
 class PasswordHashesTest {
     /** The output of {@code doveadm pw -s SCHEME -p 'pässword 1'}. */
     @ParameterizedTest
-    @ValueSource(strings = {
-        "{ARGON2ID}$argon2id$v=19$m=65536,t=3,p=1$SqlROFTbdkm9rNHa9rT9ig$0vb6w79cOtZZiFa6Vx/HWf0LaJ7CwxA/iiwKY5kx1ho",
-        "{ARGON2I}$argon2i$v=19$m=32768,t=4,p=1$us6aHxib4WAQmWhg4pyYJg$s3Csb3jtn9Bo5q2BjcntK//2ExEt2UkodAAd0oAv/pU",
-        "{BLF-CRYPT}$2y$05$rHMkave0j3goWzDB9TDYau5DUwJEQnoGRel58MeUUMcTXVwUIHLYq",
-        "{SHA512-CRYPT}$6$spH.22hrvXnXoJD6$wt6TfPySi62moHyCX4ND67303xm4HKkhnHVU4MpO.jeTNE74tRUh3b85EL6hLqfaKENWd/q1EkAa.fDXzv8pe0",
-        "{sha256-crypt}$5$PCmTiBlBE0EaTAlC$9YYbcTLZuLzXDGsxTf4GnfAuf2E0OEilP1thjbtthD7",
-        "{PBKDF2}$1$i2uFkGqTHJj5g0de$5000$77898d873fd1968a70a0ceb745b4a3d7d5302cad",
-        "{SSHA256}nf8/DzImDBWIyRYq0p8zalVgsbYFWMGM2KIzFajmbmWpAEzV",
-        "{SSHA512}gwLkMKeEoS8/BSB22svmK4oVynbLUJc47z2SS/Si1Eoq+3Qj3sJ9/e16jDCjJQuvjqf7LsaGM+1BZCihlQWQ0X23rx0=",
-        "{CRYPT}$2y$05$CGcQ7WtO7qIwxQYcasPxVOwd3fgww8ix6PNF2skrVIdN4n1hl66ja",
-        "$2y$05$CGcQ7WtO7qIwxQYcasPxVOwd3fgww8ix6PNF2skrVIdN4n1hl66ja"
-    })
+    @ValueSource(
+            strings = {
+                "{ARGON2ID}$argon2id$v=19$m=65536,t=3,p=1$SqlROFTbdkm9rNHa9rT9ig$0vb6w79cOtZZiFa6Vx/HWf0LaJ7CwxA/iiwKY5kx1ho",
+                "{ARGON2I}$argon2i$v=19$m=32768,t=4,p=1$us6aHxib4WAQmWhg4pyYJg$s3Csb3jtn9Bo5q2BjcntK//2ExEt2UkodAAd0oAv/pU",
+                "{BLF-CRYPT}$2y$05$rHMkave0j3goWzDB9TDYau5DUwJEQnoGRel58MeUUMcTXVwUIHLYq",
+                "{SHA512-CRYPT}$6$spH.22hrvXnXoJD6$wt6TfPySi62moHyCX4ND67303xm4HKkhnHVU4MpO.jeTNE74tRUh3b85EL6hLqfaKENWd/q1EkAa.fDXzv8pe0",
+                "{sha256-crypt}$5$PCmTiBlBE0EaTAlC$9YYbcTLZuLzXDGsxTf4GnfAuf2E0OEilP1thjbtthD7",
+                "{PBKDF2}$1$i2uFkGqTHJj5g0de$5000$77898d873fd1968a70a0ceb745b4a3d7d5302cad",
+                "{SSHA256}nf8/DzImDBWIyRYq0p8zalVgsbYFWMGM2KIzFajmbmWpAEzV",
+                "{SSHA512}gwLkMKeEoS8/BSB22svmK4oVynbLUJc47z2SS/Si1Eoq+3Qj3sJ9/e16jDCjJQuvjqf7LsaGM+1BZCihlQWQ0X23rx0=",
+                "{CRYPT}$2y$05$CGcQ7WtO7qIwxQYcasPxVOwd3fgww8ix6PNF2skrVIdN4n1hl66ja",
+                "$2y$05$CGcQ7WtO7qIwxQYcasPxVOwd3fgww8ix6PNF2skrVIdN4n1hl66ja"
+            })
     void verifiesDovecotHashes(String hash) {
         assertThat(PasswordHashes.toStoredHash(hash)).isEqualTo(hash);
         assertThat(PasswordHashes.verifyPassword("pässword 1", hash)).isTrue();
@@ -75,15 +39,19 @@ class PasswordHashesTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {
-        "hunter2 | no {SCHEME} prefix",
-        "{PLAIN} | empty",
-        "{MD5}hunter2 | MD5 is not supported",
-        "{SHA512-CRYPT}$6$hunter2$truncated | not a valid SHA512-CRYPT",
-        "{BLF-CRYPT}$2y$31$rHMkave0j3goWzDB9TDYau5DUwJEQnoGRel58MeUUMcTXVwUIHLYq | cost 31 is outside",
-        "{ARGON2ID}$argon2id$v=19$m=99999999,t=3,p=1$SqlROFTbdkm9rNHa9rT9ig$0vb6w79cOtZZiFa6Vx/HWf | memory"
-    })
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "hunter2 | no {SCHEME} prefix",
+                "{PLAIN} | empty",
+                "{MD5}hunter2 | MD5 is not supported",
+                "{SHA512-CRYPT}$6$hunter2$truncated | not a valid SHA512-CRYPT",
+                "{BLF-CRYPT}$2y$31$rHMkave0j3goWzDB9TDYau5DUwJEQnoGRel58MeUUMcTXVwUIHLYq | cost 31 is outside",
+                "{ARGON2ID}$argon2id$v=19$m=99999999,t=3,p=1$SqlROFTbdkm9rNHa9rT9ig$0vb6w79cOtZZiFa6Vx/HWf | memory"
+            })
     void refusesInvalidFieldsWithoutQuotingThem(String field, String expectedCause) {
-        assertThatThrownBy(() -> PasswordHashes.validateField(field)).hasMessageContaining(expectedCause).hasMessageNotContaining("hunter2");
+        assertThatThrownBy(() -> PasswordHashes.validateField(field))
+                .hasMessageContaining(expectedCause)
+                .hasMessageNotContaining("hunter2");
     }
 }

@@ -17,7 +17,10 @@ import org.mailrewind.server.config.NodeConfiguration.CertificateFiles;
 
 /** The secrets and certificates that a configuration names. */
 record Credentials(
-        String clusterSecret, List<AdminToken> tokens, @Nullable ReloadingTlsContext listenerTls, @Nullable RpcTls rpcTls) {
+        String clusterSecret,
+        List<AdminToken> tokens,
+        @Nullable ReloadingTlsContext listenerTls,
+        @Nullable RpcTls rpcTls) {
 
     static Credentials load(NodeConfiguration configuration) throws IOException {
         List<AdminToken> tokens = new ArrayList<>();
@@ -33,8 +36,10 @@ record Credentials(
                 mutual == null
                         ? null
                         : new RpcTls(
-                                ReloadingTlsContext.forMutualServer(mutual.certificateFile(), mutual.keyFile(), mutual.authorityFile()),
-                                ReloadingTlsContext.forMutualClient(mutual.certificateFile(), mutual.keyFile(), mutual.authorityFile())));
+                                ReloadingTlsContext.forMutualServer(
+                                        mutual.certificateFile(), mutual.keyFile(), mutual.authorityFile()),
+                                ReloadingTlsContext.forMutualClient(
+                                        mutual.certificateFile(), mutual.keyFile(), mutual.authorityFile())));
     }
 
     void registerMetrics(MeterRegistry registry) {
@@ -52,7 +57,9 @@ record Credentials(
     }
 
     private static void registerExpiry(MeterRegistry registry, String certificate, ReloadingTlsContext context) {
-        Gauge.builder("mailrewind.certificate.expiry.timestamp.seconds", () -> context.getExpiry().getEpochSecond())
+        Gauge.builder(
+                        "mailrewind.certificate.expiry.timestamp.seconds",
+                        () -> context.getExpiry().getEpochSecond())
                 .tag("certificate", certificate)
                 .register(registry);
     }

@@ -20,9 +20,11 @@ final class DataDirectoryLock {
     /** Creates {@code directory} if needed, private to its owner, and locks it until the result is closed. */
     static FileChannel acquireLock(Path directory) throws IOException, InterruptedException {
         if (!Files.isDirectory(directory)) {
-            Files.setPosixFilePermissions(Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
+            Files.setPosixFilePermissions(
+                    Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
         }
-        FileChannel channel = FileChannel.open(directory.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel channel =
+                FileChannel.open(directory.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
         while (channel.tryLock() == null) {
             if (System.nanoTime() - deadlineNanos >= 0) {

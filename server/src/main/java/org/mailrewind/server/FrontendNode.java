@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,18 +41,24 @@ final class FrontendNode {
         NodeConfiguration configuration = context.configuration;
         NettyTransport transport = context.createTransport();
         ShardClient shardClient = context.register(new ShardClient(transport.client(), context.registry));
-        LoginVerifier loginVerifier = context.register(new LoginVerifier(Math.max(1, context.coreCount / 2), context.registry));
-        Path spoolDirectory = Files.createDirectories(configuration.dataDirectory().resolve("spool"));
+        LoginVerifier loginVerifier =
+                context.register(new LoginVerifier(Math.max(1, context.coreCount / 2), context.registry));
+        Path spoolDirectory =
+                Files.createDirectories(configuration.dataDirectory().resolve("spool"));
         MailSettings mail = configuration.mail();
         int maxEmailBytes = Math.toIntExact(mail.maxEmailSize().bytes());
-        ImapOptions imapOptions = new ImapOptions(spoolDirectory, maxEmailBytes, mail.imapLoginTimeout(), mail.imapIdleTimeout());
+        ImapOptions imapOptions =
+                new ImapOptions(spoolDirectory, maxEmailBytes, mail.imapLoginTimeout(), mail.imapIdleTimeout());
         Protocol imap = new ImapServer(shardClient, loginVerifier, imapOptions, context.registry);
-        int maxSpoolHeapBytes = SmtpOptions.defaults(mail.hostname(), spoolDirectory).maxSpoolHeapBytes();
-        SmtpOptions smtpOptions = new SmtpOptions(mail.hostname(), spoolDirectory, maxEmailBytes, maxSpoolHeapBytes, mail.smtpIdleTimeout());
+        int maxSpoolHeapBytes =
+                SmtpOptions.defaults(mail.hostname(), spoolDirectory).maxSpoolHeapBytes();
+        SmtpOptions smtpOptions = new SmtpOptions(
+                mail.hostname(), spoolDirectory, maxEmailBytes, maxSpoolHeapBytes, mail.smtpIdleTimeout());
         Protocol smtp = new SmtpServer(SmtpDialect.SMTP, shardClient, smtpOptions, context.registry);
         Protocol lmtp = new SmtpServer(SmtpDialect.LMTP, shardClient, smtpOptions, context.registry);
 
-        EventLoopGroup eventLoops = context.createEventLoops("mail-io", Math.min(context.coreCount, MAX_EVENT_LOOP_THREADS));
+        EventLoopGroup eventLoops =
+                context.createEventLoops("mail-io", Math.min(context.coreCount, MAX_EVENT_LOOP_THREADS));
         List<Listener> listeners = new ArrayList<>();
         for (ListenerSettings settings : configuration.listeners()) {
             Protocol protocol = switch (settings.protocol()) {
@@ -60,13 +66,20 @@ final class FrontendNode {
                 case SMTP -> smtp;
                 case LMTP -> lmtp;
             };
-            listeners.add(context.register(Listener.bind(eventLoops, createListenerOptions(context, settings), protocol, context.registry)));
+            listeners.add(context.register(
+                    Listener.bind(eventLoops, createListenerOptions(context, settings), protocol, context.registry)));
         }
-        List<NodeAddress> seeds = configuration.cluster().storageNodes().stream().map(ClusterSettings.StorageNodeEntry::address).toList();
-        context.register(FrontendAgent.start(describeFrontend(context), seeds, transport.client(), shardClient, context.registry));
+        List<NodeAddress> seeds = configuration.cluster().storageNodes().stream()
+                .map(ClusterSettings.StorageNodeEntry::address)
+                .toList();
+        context.register(FrontendAgent.start(
+                describeFrontend(context), seeds, transport.client(), shardClient, context.registry));
 
         AtomicBoolean draining = new AtomicBoolean();
-        context.bindAdminPort(new StatusServer(context.credentials.tokens(), () -> !draining.get() && shardClient.hasShardMap(), context.registry::scrape));
+        context.bindAdminPort(new StatusServer(
+                context.credentials.tokens(),
+                () -> !draining.get() && shardClient.hasShardMap(),
+                context.registry::scrape));
         context.register(() -> {
             draining.set(true);
             drainListeners(listeners, mail.drainTimeout());
@@ -91,7 +104,10 @@ final class FrontendNode {
         List<ListenerSettings> listeners = context.configuration.listeners();
         NodeAddress first = listeners.getFirst().listen();
         NodeDescription.Builder description = context.describeNode()
-                .setHost(Addresses.isWildcard(first) ? context.configuration.mail().hostname() : first.host());
+                .setHost(
+                        Addresses.isWildcard(first)
+                                ? context.configuration.mail().hostname()
+                                : first.host());
         for (ListenerSettings listener : listeners.reversed()) {
             int port = listener.listen().port();
             switch (listener.getServiceName()) {

@@ -40,7 +40,10 @@ public final class Logging extends ContextAwareBase implements Configurator {
         queue.setQueueSize(QUEUE_EVENTS);
         queue.setNeverBlock(true);
         queue.addAppender(createAppender(
-                loggers, settings.format() == LogSettings.Format.TEXT ? Logging::formatText : event -> formatJson(event, nodeName)));
+                loggers,
+                settings.format() == LogSettings.Format.TEXT
+                        ? Logging::formatText
+                        : event -> formatJson(event, nodeName)));
         queue.start();
         Logger root = loggers.getLogger(Logger.ROOT_LOGGER_NAME);
         root.detachAndStopAllAppenders();
@@ -57,7 +60,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     }
 
     static String formatJson(ILoggingEvent event, String nodeName) {
-        ObjectNode line = JsonNodeFactory.instance.objectNode()
+        ObjectNode line = JsonNodeFactory.instance
+                .objectNode()
                 .put("time", event.getInstant().truncatedTo(ChronoUnit.MILLIS).toString())
                 .put("level", event.getLevel().toString())
                 .put("node", nodeName)
@@ -81,12 +85,14 @@ public final class Logging extends ContextAwareBase implements Configurator {
         }
         String logger = event.getLoggerName().substring(event.getLoggerName().lastIndexOf('.') + 1);
         String trace = event.getThrowableProxy() == null ? "" : ThrowableProxyUtil.asString(event.getThrowableProxy());
-        return event.getInstant().truncatedTo(ChronoUnit.MILLIS) + " " + event.getLevel() + " [" + event.getThreadName() + "] "
+        return event.getInstant().truncatedTo(ChronoUnit.MILLIS) + " " + event.getLevel() + " [" + event.getThreadName()
+                + "] "
                 + logger + ": " + message.toString().replaceAll("\\p{Cc}", " ") + "\n"
                 + trace.replaceAll("[\\p{Cc}&&[^\n\t]]", " ").indent(4);
     }
 
-    private static Appender<ILoggingEvent> createAppender(LoggerContext loggers, Function<ILoggingEvent, String> formatter) {
+    private static Appender<ILoggingEvent> createAppender(
+            LoggerContext loggers, Function<ILoggingEvent, String> formatter) {
         LayoutWrappingEncoder<ILoggingEvent> encoder = new LayoutWrappingEncoder<>();
         encoder.setCharset(StandardCharsets.UTF_8);
         encoder.setLayout(new LayoutBase<>() {

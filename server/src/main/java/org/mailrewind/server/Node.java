@@ -20,7 +20,8 @@ public final class Node {
     public static void runUntilShutdown(NodeConfiguration configuration) throws IOException, InterruptedException {
         Credentials credentials = Credentials.load(configuration);
         Logging.applySettings(configuration.log(), configuration.name());
-        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> LOG.error("Thread {} failed", thread.getName(), failure));
+        Thread.setDefaultUncaughtExceptionHandler(
+                (thread, failure) -> LOG.error("Thread {} failed", thread.getName(), failure));
         NodeContext context = new NodeContext(configuration, credentials);
         try {
             context.register(DataDirectoryLock.acquireLock(configuration.dataDirectory()));
@@ -32,11 +33,18 @@ public final class Node {
             stopNode(context);
             throw e;
         }
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            stopNode(context);
-            Runtime.getRuntime().halt(0);
-        }, "shutdown"));
-        LOG.info("Started {} on {} with its data in {}", configuration.name(), configuration.listBoundAddresses(), configuration.dataDirectory());
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(
+                        () -> {
+                            stopNode(context);
+                            Runtime.getRuntime().halt(0);
+                        },
+                        "shutdown"));
+        LOG.info(
+                "Started {} on {} with its data in {}",
+                configuration.name(),
+                configuration.listBoundAddresses(),
+                configuration.dataDirectory());
         Thread.currentThread().join();
     }
 

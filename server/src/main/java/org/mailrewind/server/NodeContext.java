@@ -68,7 +68,8 @@ final class NodeContext implements AutoCloseable {
     }
 
     EventLoopGroup createEventLoops(String name, int threadCount) {
-        EventLoopGroup group = new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(name), NioIoHandler.newFactory());
+        EventLoopGroup group =
+                new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(name), NioIoHandler.newFactory());
         register(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
         return group;
     }

@@ -18,7 +18,6 @@ import org.mailrewind.raft.jraft.JRaftNode;
 import org.mailrewind.rpc.NettyTransport;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcServer;
-import org.mailrewind.security.PasswordHashes;
 import org.mailrewind.server.config.Addresses;
 import org.mailrewind.server.config.ClusterSettings;
 import org.mailrewind.server.config.NodeConfiguration;
@@ -36,22 +35,36 @@ final class StorageNode {
         NodeConfiguration configuration = context.configuration;
         NodeAddress address = configuration.rpc().getAdvertisedAddress();
         NettyTransport transport = context.createTransport();
-        RpcServer rpcServer = context.register(transport.listen(Addresses.toSocketAddress(configuration.rpc().listen()), address));
+        RpcServer rpcServer = context.register(
+                transport.listen(Addresses.toSocketAddress(configuration.rpc().listen()), address));
         ShardClient shardClient = context.register(new ShardClient(transport.client(), context.registry));
-        RaftNode raft = context.register(JRaftNode.open(createRaftSettings(configuration), rpcServer, transport.client(), context.registry));
+        RaftNode raft = context.register(
+                JRaftNode.open(createRaftSettings(configuration), rpcServer, transport.client(), context.registry));
         UndoService undo = context.register(new UndoService(UndoOptions.defaults(), context.registry));
-        ShardHost shards = context.register(new ShardHost(createShardOptions(configuration), raft, rpcServer, undo, context.registry));
+        ShardHost shards = context.register(
+                new ShardHost(createShardOptions(configuration), raft, rpcServer, undo, context.registry));
 
         StorageAgentOptions agentOptions = createAgentOptions(configuration);
         NodeDescription.Builder description = context.describeNode().setHost(address.host());
-        agentOptions.initialNodes().stream().filter(node -> node.rpcAddress().equals(address)).forEach(node -> description.setZone(node.zone()));
+        agentOptions.initialNodes().stream()
+                .filter(node -> node.rpcAddress().equals(address))
+                .forEach(node -> description.setZone(node.zone()));
         StorageAgent agent = context.register(StorageAgent.start(
-                agentOptions, description.build(), raft, rpcServer, transport.client(), shardClient, new HostedReplicas(shards), context.registry));
-        context.bindAdminPort(new AdminServer(context.credentials.tokens(), agent, shardClient, context.registry::scrape));
+                agentOptions,
+                description.build(),
+                raft,
+                rpcServer,
+                transport.client(),
+                shardClient,
+                new HostedReplicas(shards),
+                context.registry));
+        context.bindAdminPort(
+                new AdminServer(context.credentials.tokens(), agent, shardClient, context.registry::scrape));
     }
 
     private static RaftSettings createRaftSettings(NodeConfiguration configuration) {
-        RaftSettings defaults = RaftSettings.defaults(configuration.dataDirectory().resolve("raft"));
+        RaftSettings defaults =
+                RaftSettings.defaults(configuration.dataDirectory().resolve("raft"));
         StorageSettings storage = configuration.storage();
         return new RaftSettings(
                 defaults.directory(),
@@ -76,7 +89,11 @@ final class StorageNode {
         List<InitialNode> initialNodes = cluster.storageNodes().stream()
                 .map(node -> new InitialNode(node.name(), node.address(), Objects.requireNonNullElse(node.zone(), "")))
                 .toList();
-        return new StorageAgentOptions(configuration.dataDirectory().resolve("cluster"), initialNodes, cluster.getShardCount(), cluster.rebuildDelay());
+        return new StorageAgentOptions(
+                configuration.dataDirectory().resolve("cluster"),
+                initialNodes,
+                cluster.getShardCount(),
+                cluster.rebuildDelay());
     }
 
     private record HostedReplicas(ShardHost host) implements ShardReplicas {

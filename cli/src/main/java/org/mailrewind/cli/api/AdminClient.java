@@ -122,7 +122,8 @@ public final class AdminClient {
             int index = (firstIndex + attempt) % endpoints.size();
             URI endpoint = endpoints.get(index);
             try {
-                HttpResponse<byte[]> response = awaitResponse(request.uri(endpoint.resolve(resource.target())).build());
+                HttpResponse<byte[]> response = awaitResponse(
+                        request.uri(endpoint.resolve(resource.target())).build());
                 contacted = true;
                 if (response.statusCode() == 200) {
                     endpointIndex = index;
@@ -135,7 +136,8 @@ public final class AdminClient {
             } catch (ExecutionException e) {
                 // An explanation from the cluster is more useful than another node's connection error.
                 lastFailure = lastFailure instanceof ApiException ? lastFailure : describeFailure(endpoint, e);
-                contacted |= !(e.getCause() instanceof ConnectException || e.getCause() instanceof SSLHandshakeException);
+                contacted |=
+                        !(e.getCause() instanceof ConnectException || e.getCause() instanceof SSLHandshakeException);
             }
             if (attempt + 1 >= endpoints.size()) {
                 // If every node refuses the very first connection, the cluster is stopped and waiting is useless.
@@ -169,16 +171,21 @@ public final class AdminClient {
             case IOException e -> e.toString();
             case null, default -> "no response";
         };
-        return new IOException("no storage node answers (" + endpoint + ": " + cause
-                + "). Check `mailrewind cluster status`; `mailrewind cluster up` starts a local cluster.", failure);
+        return new IOException(
+                "no storage node answers (" + endpoint + ": " + cause
+                        + "). Check `mailrewind cluster status`; `mailrewind cluster up` starts a local cluster.",
+                failure);
     }
 
     private static ApiException parseError(HttpResponse<byte[]> response) {
         try {
             return new ApiException(Json.parseObject(response.body()));
         } catch (IOException e) {
-            return new ApiException(Json.createObject().put("error", response.uri() + " answered with HTTP status "
-                    + response.statusCode() + "; check that admin_urls names storage nodes"));
+            return new ApiException(Json.createObject()
+                    .put(
+                            "error",
+                            response.uri() + " answered with HTTP status " + response.statusCode()
+                                    + "; check that admin_urls names storage nodes"));
         }
     }
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 public record Resource(String target) {
     /** The resource at these path segments under {@code /api/v1}. */
     public static Resource of(String... segments) {
-        return new Resource(Arrays.stream(segments).map(Resource::encodeText).collect(Collectors.joining("/", "/api/v1/", "")));
+        return new Resource(
+                Arrays.stream(segments).map(Resource::encodeText).collect(Collectors.joining("/", "/api/v1/", "")));
     }
 
     /** Adds a query parameter, unless {@code value} is null. */

@@ -53,7 +53,9 @@ abstract class BaseCommand {
 
     /** Prints {@code result} as JSON, or as the text that {@code formatter} returns. */
     final void printResult(JsonNode result, Function<JsonNode, String> formatter) {
-        spec.commandLine().getOut().println(getRoot().json ? result : formatter.apply(result).stripTrailing());
+        spec.commandLine()
+                .getOut()
+                .println(getRoot().json ? result : formatter.apply(result).stripTrailing());
     }
 
     /** Prints {@code result} as JSON, or the one line {@code message}. */

@@ -1,10 +1,8 @@
 package org.mailrewind.cli.command;
 
-import static org.mailrewind.cli.output.Text.escapeLines;
 import static org.mailrewind.cli.output.Text.escapeText;
 import static org.mailrewind.cli.output.Text.formatCount;
 import static org.mailrewind.cli.output.Text.formatFields;
-import static org.mailrewind.cli.output.Text.formatSeconds;
 import static org.mailrewind.cli.output.Text.formatSection;
 import static org.mailrewind.cli.output.Text.formatTable;
 import static org.mailrewind.cli.output.Text.formatValue;
@@ -13,42 +11,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.BufferedReader;
-import java.io.Console;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.LinkedHashMap;
 import java.util.Objects;
-import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.local.ClusterDirectory;
 import org.mailrewind.cli.local.ClusterOptions;
 import org.mailrewind.cli.local.LocalCluster;
 import org.mailrewind.cli.output.ProgressBar;
-import org.mailrewind.model.Address;
-import org.mailrewind.security.CertificateAuthority;
-import org.mailrewind.security.Identity;
-import org.mailrewind.security.PasswdFile;
-import org.mailrewind.security.PasswordHashes;
-import org.mailrewind.security.SecretFiles;
-import org.mailrewind.server.Node;
-import org.mailrewind.server.config.ByteSize;
-import org.mailrewind.server.config.ConfigurationReader;
 import org.mailrewind.server.config.NodeConfiguration;
-import picocli.AutoComplete;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -60,10 +35,16 @@ final class ClusterCommands extends BaseCommand {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final String NAME_DESCRIPTION = "A node from `cluster status`.";
 
-    @Command(name = "up", description = "Create or restart a local cluster, one process per node on loopback, and return when it serves mail.")
+    @Command(
+            name = "up",
+            description =
+                    "Create or restart a local cluster, one process per node on loopback, and return when it serves mail.")
     void startCluster(
             @Mixin ClusterOptions options,
-            @Option(names = "--no-start", description = "Only write the configuration files, to edit them before the first start.") boolean configureOnly)
+            @Option(
+                            names = "--no-start",
+                            description = "Only write the configuration files, to edit them before the first start.")
+                    boolean configureOnly)
             throws IOException, InterruptedException {
         options.findUsageError().ifPresent(message -> {
             throw createUsageError(message);
@@ -71,38 +52,59 @@ final class ClusterCommands extends BaseCommand {
         ClusterDirectory directory = new ClusterDirectory(getRoot().getClusterPath());
         directory.configureCluster(options);
         LocalCluster cluster = new LocalCluster(directory);
-        printResult(configureOnly ? cluster.getStatus() : cluster.startAllNodes(), status -> formatStatus(status)
-                + "\nConsole: " + cluster.getConsoleUrl() + " (token in " + escapeText(directory.getTokenFile().toString()) + ")");
+        printResult(
+                configureOnly ? cluster.getStatus() : cluster.startAllNodes(),
+                status -> formatStatus(status) + "\nConsole: " + cluster.getConsoleUrl() + " (token in "
+                        + escapeText(directory.getTokenFile().toString()) + ")");
     }
 
     @Command(name = "status", description = "Show the nodes and the health of the shards. Works while nodes are down.")
     void showStatus() throws IOException, InterruptedException {
-        printResult(isLocal() ? openLocalCluster().getStatus() : getClient().get(Resource.of("cluster")), ClusterCommands::formatStatus);
+        printResult(
+                isLocal() ? openLocalCluster().getStatus() : getClient().get(Resource.of("cluster")),
+                ClusterCommands::formatStatus);
     }
 
     @Command(name = "down", description = "Stop the local nodes and keep their data.")
     void stopCluster() throws IOException, InterruptedException {
         int stoppedCount = openLocalCluster().stopAllNodes();
-        printResult(Json.createObject().put("stopped", stoppedCount), "Stopped " + formatCount(stoppedCount, "node") + ". The data is kept.");
+        printResult(
+                Json.createObject().put("stopped", stoppedCount),
+                "Stopped " + formatCount(stoppedCount, "node") + ". The data is kept.");
     }
 
     @Command(name = "start-node", description = "Start a stopped local node, whatever its data directory holds.")
     void startNode(
             @Parameters(paramLabel = "NAME", description = NAME_DESCRIPTION) String name,
-            @Option(names = "--wrapper", paramLabel = "COMMAND", description = "Words to put before the node's command, such as 'taskset -c 0-3'.") @Nullable String wrapper)
+            @Option(
+                            names = "--wrapper",
+                            paramLabel = "COMMAND",
+                            description = "Words to put before the node's command, such as 'taskset -c 0-3'.")
+                    @Nullable
+                    String wrapper)
             throws IOException, InterruptedException {
-        long pid = openLocalCluster().startNode(name, wrapper == null ? List.of() : List.of(wrapper.strip().split("\\s+")));
+        long pid = openLocalCluster()
+                .startNode(
+                        name,
+                        wrapper == null ? List.of() : List.of(wrapper.strip().split("\\s+")));
         printResult(Json.createObject().put("name", name).put("pid", pid), name + " is running with pid " + pid + ".");
     }
 
-    @Command(name = "stop-node", description = "Stop a local node after it has handed over its leaderships or drained its connections.")
-    void stopNode(@Parameters(paramLabel = "NAME", description = NAME_DESCRIPTION) String name) throws IOException, InterruptedException {
+    @Command(
+            name = "stop-node",
+            description = "Stop a local node after it has handed over its leaderships or drained its connections.")
+    void stopNode(@Parameters(paramLabel = "NAME", description = NAME_DESCRIPTION) String name)
+            throws IOException, InterruptedException {
         openLocalCluster().stopNode(name);
         printResult(Json.createObject().put("name", name), name + " is stopped.");
     }
 
-    @Command(name = "restart", description = "Restart local nodes one at a time, waiting for a healthy cluster before each.")
-    void restartNodes(@Parameters(paramLabel = "NAME", arity = "0..*", description = "Default: every node.") @Nullable List<String> names)
+    @Command(
+            name = "restart",
+            description = "Restart local nodes one at a time, waiting for a healthy cluster before each.")
+    void restartNodes(
+            @Parameters(paramLabel = "NAME", arity = "0..*", description = "Default: every node.") @Nullable
+                    List<String> names)
             throws IOException, InterruptedException {
         LocalCluster cluster = openLocalCluster();
         for (String name : names == null ? cluster.listNodeNames() : names) {
@@ -114,19 +116,36 @@ final class ClusterCommands extends BaseCommand {
 
     @Command(name = "add-node", description = "Add a storage node. Replicas move to it in the background.")
     void addNode(
-            @Parameters(paramLabel = "NAME", arity = "0..1", description = "The node's name. Default in a local cluster: the next free one.") @Nullable String name,
-            @Option(names = "--address", paramLabel = "HOST:PORT", description = "The rpc address of a running node. Without it, a new local node is started.") @Nullable String address,
-            @Option(names = "--zone", paramLabel = "ZONE", description = "The node's rack or availability zone.") @Nullable String zone)
+            @Parameters(
+                            paramLabel = "NAME",
+                            arity = "0..1",
+                            description = "The node's name. Default in a local cluster: the next free one.")
+                    @Nullable
+                    String name,
+            @Option(
+                            names = "--address",
+                            paramLabel = "HOST:PORT",
+                            description = "The rpc address of a running node. Without it, a new local node is started.")
+                    @Nullable
+                    String address,
+            @Option(names = "--zone", paramLabel = "ZONE", description = "The node's rack or availability zone.")
+                    @Nullable
+                    String zone)
             throws IOException, InterruptedException {
-        ObjectNode body = Json.createObject().put("name", name).put("rpc_address", address).put("zone", zone);
+        ObjectNode body = Json.createObject()
+                .put("name", name)
+                .put("rpc_address", address)
+                .put("zone", zone);
         if (address == null && isLocal()) {
             NodeConfiguration node = openLocalCluster().createStorageNode(name);
-            body.put("name", node.name()).put("rpc_address", node.rpc().getAdvertisedAddress().toString());
+            body.put("name", node.name())
+                    .put("rpc_address", node.rpc().getAdvertisedAddress().toString());
         } else if (name == null || address == null) {
             throw createUsageError("give the NAME and the --address of the node to add");
         }
         String addedName = body.path("name").asText();
-        printResult(getClient().post(Resource.of("cluster", "nodes"), body).put("name", addedName),
+        printResult(
+                getClient().post(Resource.of("cluster", "nodes"), body).put("name", addedName),
                 "Added " + addedName + ". `cluster status` shows the replicas moving to it.");
     }
 
@@ -139,9 +158,14 @@ final class ClusterCommands extends BaseCommand {
         JsonNode node = findNode(status, name);
         double initialReplicaCount = Math.max(1, node.path("replicas").asInt());
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
-            while (!background && !node.isMissingNode() && !node.path("membership").asText().equals("drained")) {
+            while (!background
+                    && !node.isMissingNode()
+                    && !node.path("membership").asText().equals("drained")) {
                 int replicaCount = node.path("replicas").asInt();
-                progress.update("draining", 1 - replicaCount / initialReplicaCount, formatCount(replicaCount, "replica") + " left");
+                progress.update(
+                        "draining",
+                        1 - replicaCount / initialReplicaCount,
+                        formatCount(replicaCount, "replica") + " left");
                 Thread.sleep(POLL_INTERVAL);
                 status = getClient().get(Resource.of("cluster"));
                 node = findNode(status, name);
@@ -150,8 +174,12 @@ final class ClusterCommands extends BaseCommand {
         printResult(status, ClusterCommands::formatStatus);
     }
 
-    @Command(name = "remove-node", description = "Forget a drained storage node or a stopped front-end. A local node is stopped; its data stays.")
-    void removeNode(@Parameters(paramLabel = "NAME", description = NAME_DESCRIPTION) String name) throws IOException, InterruptedException {
+    @Command(
+            name = "remove-node",
+            description =
+                    "Forget a drained storage node or a stopped front-end. A local node is stopped; its data stays.")
+    void removeNode(@Parameters(paramLabel = "NAME", description = NAME_DESCRIPTION) String name)
+            throws IOException, InterruptedException {
         ObjectNode status = getClient().delete(Resource.of("cluster", "nodes", name));
         if (isLocal()) {
             openLocalCluster().removeNode(name);
@@ -159,17 +187,34 @@ final class ClusterCommands extends BaseCommand {
         printResult(status, "Removed " + name + ".");
     }
 
-    @Command(name = "force-recover", description = "Restart leaderless groups from their most complete reachable replica. Acknowledged writes can be lost.")
+    @Command(
+            name = "force-recover",
+            description =
+                    "Restart leaderless groups from their most complete reachable replica. Acknowledged writes can be lost.")
     int forceRecover(
-            @Option(names = "--group", paramLabel = "GROUP", description = "A shard number or `coordinator`. Repeatable. Default: every leaderless group.") @Nullable List<String> groups,
-            @Option(names = "--accept-data-loss", description = "Carry it out. Without this, only show what would be done.") boolean accepted)
+            @Option(
+                            names = "--group",
+                            paramLabel = "GROUP",
+                            description =
+                                    "A shard number or `coordinator`. Repeatable. Default: every leaderless group.")
+                    @Nullable
+                    List<String> groups,
+            @Option(
+                            names = "--accept-data-loss",
+                            description = "Carry it out. Without this, only show what would be done.")
+                    boolean accepted)
             throws IOException, InterruptedException {
         ObjectNode body = Json.createObject().put("accept_data_loss", accepted);
         body.set("groups", Json.createArray(Objects.requireNonNullElse(groups, List.of())));
         ObjectNode plan = getClient().post(Resource.of("cluster", "force-recover"), body);
-        printResult(plan, _ -> formatFields(plan, "applied", "risk") + formatTable(plan.path("groups"), "group", "survivor", "unreachable"));
+        printResult(
+                plan,
+                _ -> formatFields(plan, "applied", "risk")
+                        + formatTable(plan.path("groups"), "group", "survivor", "unreachable"));
         if (!accepted && !plan.path("groups").isEmpty()) {
-            getErrorOutput().println("mailrewind: nothing was changed. To proceed, repeat the command with --accept-data-loss.");
+            getErrorOutput()
+                    .println(
+                            "mailrewind: nothing was changed. To proceed, repeat the command with --accept-data-loss.");
             return ExitCode.SOFTWARE;
         }
         return ExitCode.OK;
@@ -188,22 +233,56 @@ final class ClusterCommands extends BaseCommand {
     }
 
     private static JsonNode findNode(JsonNode status, String name) {
-        return status.path("nodes").valueStream()
+        return status.path("nodes")
+                .valueStream()
                 .filter(node -> node.path("name").asText().equals(name))
                 .findFirst()
                 .orElse(MissingNode.getInstance());
     }
 
     private static String formatStatus(JsonNode status) {
-        return formatFields(status, "healthy", "serving", "shard_count", "coordinator_leader", "leaderless_shards", "degraded_shards")
-                + formatSection("Storage nodes", selectNodes(status, "storage"), "name", "state", "membership", "zone", "pid", "rpc_address", "admin_port", "replicas", "leaders")
-                + formatSection("Front-ends", selectNodes(status, "frontend"), "name", "state", "pid", "host", "imap_port", "smtp_port", "lmtp_port")
+        return formatFields(
+                        status,
+                        "healthy",
+                        "serving",
+                        "shard_count",
+                        "coordinator_leader",
+                        "leaderless_shards",
+                        "degraded_shards")
+                + formatSection(
+                        "Storage nodes",
+                        selectNodes(status, "storage"),
+                        "name",
+                        "state",
+                        "membership",
+                        "zone",
+                        "pid",
+                        "rpc_address",
+                        "admin_port",
+                        "replicas",
+                        "leaders")
+                + formatSection(
+                        "Front-ends",
+                        selectNodes(status, "frontend"),
+                        "name",
+                        "state",
+                        "pid",
+                        "host",
+                        "imap_port",
+                        "smtp_port",
+                        "lmtp_port")
                 + (status.path("problems").isEmpty() ? "" : "\nProblems\n")
-                + status.path("problems").valueStream().map(problem -> "- " + formatValue(problem) + "\n").collect(Collectors.joining());
+                + status.path("problems")
+                        .valueStream()
+                        .map(problem -> "- " + formatValue(problem) + "\n")
+                        .collect(Collectors.joining());
     }
 
     private static ArrayNode selectNodes(JsonNode status, String role) {
         return Json.createArray(List.of())
-                .addAll(status.path("nodes").valueStream().filter(node -> node.path("role").asText().equals(role)).toList());
+                .addAll(status.path("nodes")
+                        .valueStream()
+                        .filter(node -> node.path("role").asText().equals(role))
+                        .toList());
     }
 }

@@ -1,41 +1,24 @@
 package org.mailrewind.cli.command;
 
-import static org.mailrewind.cli.output.Text.escapeLines;
 import static org.mailrewind.cli.output.Text.escapeText;
 import static org.mailrewind.cli.output.Text.formatCount;
 import static org.mailrewind.cli.output.Text.formatFields;
-import static org.mailrewind.cli.output.Text.formatSeconds;
 import static org.mailrewind.cli.output.Text.formatSection;
 import static org.mailrewind.cli.output.Text.formatTable;
 import static org.mailrewind.cli.output.Text.formatValue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.BufferedReader;
-import java.io.Console;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.LinkedHashMap;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
-import org.mailrewind.cli.local.ClusterDirectory;
-import org.mailrewind.cli.local.ClusterOptions;
-import org.mailrewind.cli.local.LocalCluster;
 import org.mailrewind.cli.migration.Importer;
 import org.mailrewind.cli.migration.MaildirExporter;
 import org.mailrewind.cli.migration.MaildirReader;
@@ -43,19 +26,11 @@ import org.mailrewind.cli.migration.MboxReader;
 import org.mailrewind.cli.migration.SourceFolder;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.model.Address;
-import org.mailrewind.security.CertificateAuthority;
-import org.mailrewind.security.Identity;
 import org.mailrewind.security.PasswdFile;
 import org.mailrewind.security.PasswordHashes;
-import org.mailrewind.security.SecretFiles;
-import org.mailrewind.server.Node;
 import org.mailrewind.server.config.ByteSize;
-import org.mailrewind.server.config.ConfigurationReader;
-import org.mailrewind.server.config.NodeConfiguration;
-import picocli.AutoComplete;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -64,72 +39,131 @@ final class MailboxCommands extends BaseCommand {
     private static final int CREATE_BATCH_MAILBOXES = 5000;
     private static final int POLL_WAIT_MS = 5000;
 
-    @Command(name = "create", description = "Create mailboxes from a Dovecot passwd-file. Existing mailboxes stay as they are.")
+    @Command(
+            name = "create",
+            description = "Create mailboxes from a Dovecot passwd-file. Existing mailboxes stay as they are.")
     void createMailboxes(
-            @Option(names = "--passwd-file", required = true, paramLabel = "FILE", description = "Lines of address:{SCHEME}password. {PLAIN} is hashed first.") Path file,
-            @Option(names = "--quota", paramLabel = "SIZE", description = "The quota of each new mailbox, such as 10GiB. Default: none.") @Nullable ByteSize quota)
+            @Option(
+                            names = "--passwd-file",
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "Lines of address:{SCHEME}password. {PLAIN} is hashed first.")
+                    Path file,
+            @Option(
+                            names = "--quota",
+                            paramLabel = "SIZE",
+                            description = "The quota of each new mailbox, such as 10GiB. Default: none.")
+                    @Nullable
+                    ByteSize quota)
             throws IOException, InterruptedException {
-        List<PasswdFile.Entry> entries = PasswdFile.readEntries(requireFile(file), address -> new Address(address).toString());
+        List<PasswdFile.Entry> entries =
+                PasswdFile.readEntries(requireFile(file), address -> new Address(address).toString());
         AdminClient client = getClient();
         AtomicLong hashedCount = new AtomicLong();
         long createdCount = 0;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
             for (int start = 0; start < entries.size(); start += CREATE_BATCH_MAILBOXES) {
-                List<ObjectNode> batch = entries.subList(start, Math.min(entries.size(), start + CREATE_BATCH_MAILBOXES))
-                        .parallelStream()
-                        .map(entry -> {
-                            ObjectNode mailbox = Json.createObject()
-                                    .put("address", entry.address())
-                                    .put("password", PasswordHashes.toStoredHash(entry.passwordField()));
-                            if (hashedCount.incrementAndGet() % 100 == 0) {
-                                progress.updateCount("creating", hashedCount.get(), entries.size());
-                            }
-                            return quota == null ? mailbox : mailbox.put("quota_bytes", quota.bytes());
-                        })
-                        .toList();
+                List<ObjectNode> batch =
+                        entries
+                                .subList(start, Math.min(entries.size(), start + CREATE_BATCH_MAILBOXES))
+                                .parallelStream()
+                                .map(entry -> {
+                                    ObjectNode mailbox = Json.createObject()
+                                            .put("address", entry.address())
+                                            .put("password", PasswordHashes.toStoredHash(entry.passwordField()));
+                                    if (hashedCount.incrementAndGet() % 100 == 0) {
+                                        progress.updateCount("creating", hashedCount.get(), entries.size());
+                                    }
+                                    return quota == null ? mailbox : mailbox.put("quota_bytes", quota.bytes());
+                                })
+                                .toList();
                 ObjectNode body = Json.createObject();
                 body.putArray("mailboxes").addAll(batch);
-                createdCount += client.post(Resource.of("mailboxes"), body).path("created").asLong();
+                createdCount += client.post(Resource.of("mailboxes"), body)
+                        .path("created")
+                        .asLong();
             }
         }
         long existingCount = entries.size() - createdCount;
-        printResult(Json.createObject().put("created", createdCount).put("existing", existingCount),
-                "Created " + formatCount(createdCount, "mailbox") + (existingCount == 0 ? "." : "; " + formatCount(existingCount) + " already existed."));
+        printResult(
+                Json.createObject().put("created", createdCount).put("existing", existingCount),
+                "Created " + formatCount(createdCount, "mailbox")
+                        + (existingCount == 0 ? "." : "; " + formatCount(existingCount) + " already existed."));
     }
 
     @Command(name = "list", description = "List mailboxes and aliases.")
-    void listMailboxes(@Option(names = "--domain", paramLabel = "DOMAIN", description = "Only this domain.") @Nullable String domain)
+    void listMailboxes(
+            @Option(names = "--domain", paramLabel = "DOMAIN", description = "Only this domain.") @Nullable
+                    String domain)
             throws IOException, InterruptedException {
-        printResult(getClient().getAllPages(Resource.of("mailboxes").with("domain", domain), "mailboxes"),
-                result -> formatTable(result.path("mailboxes"), "address", "message_count", "used_bytes", "quota_bytes", "alias_of", "deleted"));
+        printResult(
+                getClient().getAllPages(Resource.of("mailboxes").with("domain", domain), "mailboxes"),
+                result -> formatTable(
+                        result.path("mailboxes"),
+                        "address",
+                        "message_count",
+                        "used_bytes",
+                        "quota_bytes",
+                        "alias_of",
+                        "deleted"));
     }
 
     @Command(name = "show", description = "Show a mailbox and its folders.")
     void showMailbox(@Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address)
             throws IOException, InterruptedException {
-        printResult(getClient().get(Resource.of("mailboxes", address)),
-                result -> formatFields(result, "address", "alias_of", "deleted", "shard", "message_count", "used_bytes", "quota_bytes")
-                        + formatSection("Folders", result.path("folders"), "name", "message_count", "unseen_count", "size_bytes", "uid_validity", "uid_next"));
+        printResult(
+                getClient().get(Resource.of("mailboxes", address)),
+                result -> formatFields(
+                                result,
+                                "address",
+                                "alias_of",
+                                "deleted",
+                                "shard",
+                                "message_count",
+                                "used_bytes",
+                                "quota_bytes")
+                        + formatSection(
+                                "Folders",
+                                result.path("folders"),
+                                "name",
+                                "message_count",
+                                "unseen_count",
+                                "size_bytes",
+                                "uid_validity",
+                                "uid_next"));
     }
 
     @Command(name = "history", description = "List the mailbox's retained verbs, oldest first.")
     void showHistory(@Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address)
             throws IOException, InterruptedException {
-        printResult(getClient().getAllPages(Resource.of("mailboxes", address, "history"), "verbs"),
-                result -> formatTable(result.path("verbs"), "position", "time", "verb", "client_address", "operation_id", "description"));
+        printResult(
+                getClient().getAllPages(Resource.of("mailboxes", address, "history"), "verbs"),
+                result -> formatTable(
+                        result.path("verbs"),
+                        "position",
+                        "time",
+                        "verb",
+                        "client_address",
+                        "operation_id",
+                        "description"));
     }
 
-    @Command(name = "set-password", description = "Set a password, read from the terminal or from the first line of standard input.")
+    @Command(
+            name = "set-password",
+            description = "Set a password, read from the terminal or from the first line of standard input.")
     void setPassword(
             @Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address,
-            @Option(names = "--hashed", description = "The input is {SCHEME}hash instead of a password.") boolean hashed)
+            @Option(names = "--hashed", description = "The input is {SCHEME}hash instead of a password.")
+                    boolean hashed)
             throws IOException, InterruptedException {
         String input = Prompts.readSecret("New password for " + escapeText(address) + ": ");
         if (input.isEmpty()) {
             throw new IOException("the password is empty; type it, or pipe it to standard input");
         }
         ObjectNode body = Json.createObject().put("password", hashed ? input : PasswordHashes.hashPassword(input));
-        printResult(getClient().send("PATCH", Resource.of("mailboxes", address), body), "Changed the password of " + address + ".");
+        printResult(
+                getClient().send("PATCH", Resource.of("mailboxes", address), body),
+                "Changed the password of " + address + ".");
     }
 
     @Command(name = "set-quota", description = "Limit the size of a mailbox.")
@@ -137,7 +171,12 @@ final class MailboxCommands extends BaseCommand {
             @Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address,
             @Parameters(paramLabel = "SIZE", description = "Such as 10GiB. 0 removes the limit.") ByteSize quota)
             throws IOException, InterruptedException {
-        printResult(getClient().send("PATCH", Resource.of("mailboxes", address), Json.createObject().put("quota_bytes", quota.bytes())),
+        printResult(
+                getClient()
+                        .send(
+                                "PATCH",
+                                Resource.of("mailboxes", address),
+                                Json.createObject().put("quota_bytes", quota.bytes())),
                 "The quota of " + address + " is " + (quota.bytes() == 0 ? "unlimited" : quota) + ".");
     }
 
@@ -147,22 +186,48 @@ final class MailboxCommands extends BaseCommand {
         return finishOperation(getClient().delete(Resource.of("mailboxes", address)));
     }
 
-    @Command(name = "purge", description = "Remove old messages from a folder. An undo can restore them within the retention window.")
+    @Command(
+            name = "purge",
+            description = "Remove old messages from a folder. An undo can restore them within the retention window.")
     int purgeFolder(
-            @Option(names = "--folder", required = true, paramLabel = "NAME", description = "The folder, such as Trash.") String folder,
-            @Option(names = "--older-than", required = true, paramLabel = "DURATION", description = "Such as 30d. 0s matches all.") Duration age,
-            @Option(names = "--mailbox", paramLabel = "ADDRESS", description = "Default: every mailbox.") @Nullable String mailbox)
+            @Option(
+                            names = "--folder",
+                            required = true,
+                            paramLabel = "NAME",
+                            description = "The folder, such as Trash.")
+                    String folder,
+            @Option(
+                            names = "--older-than",
+                            required = true,
+                            paramLabel = "DURATION",
+                            description = "Such as 30d. 0s matches all.")
+                    Duration age,
+            @Option(names = "--mailbox", paramLabel = "ADDRESS", description = "Default: every mailbox.") @Nullable
+                    String mailbox)
             throws IOException, InterruptedException {
-        ObjectNode body = Json.createObject().put("folder", folder).put("older_than", age.toSeconds() + "s").put("mailbox", mailbox);
+        ObjectNode body = Json.createObject()
+                .put("folder", folder)
+                .put("older_than", age.toSeconds() + "s")
+                .put("mailbox", mailbox);
         return finishOperation(getClient().post(Resource.of("purges"), body));
     }
 
-    @Command(name = "import", description = "Copy a Maildir or an mbox file into an existing mailbox, unfiltered. Run it again to resume.")
+    @Command(
+            name = "import",
+            description =
+                    "Copy a Maildir or an mbox file into an existing mailbox, unfiltered. Run it again to resume.")
     int importMail(
             @Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address,
-            @Option(names = "--maildir", paramLabel = "DIRECTORY", description = "A Maildir with its subfolders. Dovecot's UIDs and keywords are kept.") @Nullable Path maildir,
+            @Option(
+                            names = "--maildir",
+                            paramLabel = "DIRECTORY",
+                            description = "A Maildir with its subfolders. Dovecot's UIDs and keywords are kept.")
+                    @Nullable
+                    Path maildir,
             @Option(names = "--mbox", paramLabel = "FILE", description = "An mbox file.") @Nullable Path mbox,
-            @Option(names = "--folder", paramLabel = "NAME", description = "The destination of --mbox. Default: INBOX.") @Nullable String folder)
+            @Option(names = "--folder", paramLabel = "NAME", description = "The destination of --mbox. Default: INBOX.")
+                    @Nullable
+                    String folder)
             throws IOException, InterruptedException {
         List<SourceFolder> folders;
         if (maildir != null && mbox == null && folder == null) {
@@ -176,19 +241,30 @@ final class MailboxCommands extends BaseCommand {
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
             result = new Importer(getClient(), address, progress).importFolders(folders);
         }
-        printResult(result, _ -> formatFields(result, "folders", "imported", "existing", "warnings")
-                + formatSection("Not imported", result.path("failures"), "source", "error"));
+        printResult(
+                result,
+                _ -> formatFields(result, "folders", "imported", "existing", "warnings")
+                        + formatSection("Not imported", result.path("failures"), "source", "error"));
         if (result.path("failures").isEmpty()) {
             return ExitCode.OK;
         }
-        getErrorOutput().println("mailrewind: " + formatCount(result.path("failures").size(), "message") + " could not be imported. Fix the cause and run the command again.");
+        getErrorOutput()
+                .println("mailrewind: " + formatCount(result.path("failures").size(), "message")
+                        + " could not be imported. Fix the cause and run the command again.");
         return ExitCode.SOFTWARE;
     }
 
-    @Command(name = "export", description = "Write a mailbox to a Maildir, with its flags, dates and UIDs. Run it again to resume.")
+    @Command(
+            name = "export",
+            description = "Write a mailbox to a Maildir, with its flags, dates and UIDs. Run it again to resume.")
     void exportMail(
             @Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address,
-            @Option(names = "--maildir", required = true, paramLabel = "DIRECTORY", description = "A new directory, or that of an earlier export.") Path maildir)
+            @Option(
+                            names = "--maildir",
+                            required = true,
+                            paramLabel = "DIRECTORY",
+                            description = "A new directory, or that of an earlier export.")
+                    Path maildir)
             throws IOException, InterruptedException {
         ObjectNode result;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
@@ -208,8 +284,11 @@ final class MailboxCommands extends BaseCommand {
             getErrorOutput().println("mailrewind: " + formatValue(operation.path("error")));
             return ExitCode.SOFTWARE;
         }
-        printResult(operation, result -> formatFields(result, "operation_id", "kind", "mailbox", "folder", "messages_removed")
-                + "To revert it: mailrewind undo run --to " + formatValue(result.path("rewind_point")) + " --cancel-operation " + id);
+        printResult(
+                operation,
+                result -> formatFields(result, "operation_id", "kind", "mailbox", "folder", "messages_removed")
+                        + "To revert it: mailrewind undo run --to " + formatValue(result.path("rewind_point"))
+                        + " --cancel-operation " + id);
         return ExitCode.OK;
     }
 }

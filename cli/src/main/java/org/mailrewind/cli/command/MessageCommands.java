@@ -1,72 +1,45 @@
 package org.mailrewind.cli.command;
 
-import static org.mailrewind.cli.output.Text.escapeLines;
-import static org.mailrewind.cli.output.Text.escapeText;
-import static org.mailrewind.cli.output.Text.formatCount;
 import static org.mailrewind.cli.output.Text.formatFields;
-import static org.mailrewind.cli.output.Text.formatSeconds;
-import static org.mailrewind.cli.output.Text.formatSection;
 import static org.mailrewind.cli.output.Text.formatTable;
 import static org.mailrewind.cli.output.Text.formatValue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.BufferedReader;
-import java.io.Console;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.Objects;
-import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.cli.api.AdminClient;
-import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
-import org.mailrewind.cli.local.ClusterDirectory;
-import org.mailrewind.cli.local.ClusterOptions;
-import org.mailrewind.cli.local.LocalCluster;
-import org.mailrewind.cli.output.ProgressBar;
-import org.mailrewind.model.Address;
-import org.mailrewind.security.CertificateAuthority;
-import org.mailrewind.security.Identity;
-import org.mailrewind.security.PasswdFile;
-import org.mailrewind.security.PasswordHashes;
-import org.mailrewind.security.SecretFiles;
-import org.mailrewind.server.Node;
-import org.mailrewind.server.config.ByteSize;
-import org.mailrewind.server.config.ConfigurationReader;
-import org.mailrewind.server.config.NodeConfiguration;
-import picocli.AutoComplete;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "message", description = "Find mail.")
 final class MessageCommands extends BaseCommand {
-    @Command(name = "trace", description = "Show the verdict of matching deliveries and where they are now, newest first.")
+    @Command(
+            name = "trace",
+            description = "Show the verdict of matching deliveries and where they are now, newest first.")
     void traceMessages(
-            @Option(names = "--message-id", paramLabel = "ID", description = "The Message-ID header.") @Nullable String messageId,
-            @Option(names = "--sender", paramLabel = "ADDRESS", description = "The envelope sender.") @Nullable String sender,
-            @Option(names = "--recipient", paramLabel = "ADDRESS", description = "The envelope recipient.") @Nullable String recipient,
-            @Option(names = "--since", paramLabel = "TIME", description = "An RFC 3339 time, or a duration ago.") @Nullable String since,
-            @Option(names = "--until", paramLabel = "TIME", description = "An RFC 3339 time, or a duration ago.") @Nullable String until,
+            @Option(names = "--message-id", paramLabel = "ID", description = "The Message-ID header.") @Nullable
+                    String messageId,
+            @Option(names = "--sender", paramLabel = "ADDRESS", description = "The envelope sender.") @Nullable
+                    String sender,
+            @Option(names = "--recipient", paramLabel = "ADDRESS", description = "The envelope recipient.") @Nullable
+                    String recipient,
+            @Option(names = "--since", paramLabel = "TIME", description = "An RFC 3339 time, or a duration ago.")
+                    @Nullable
+                    String since,
+            @Option(names = "--until", paramLabel = "TIME", description = "An RFC 3339 time, or a duration ago.")
+                    @Nullable
+                    String until,
             @Option(names = "--limit", paramLabel = "N", description = "Default: 100.") @Nullable Integer limit)
             throws IOException, InterruptedException {
-        Resource query = Resource.of("trace").with("message_id", messageId).with("sender", sender)
-                .with("recipient", recipient).with("since", since).with("until", until).with("limit", limit);
+        Resource query = Resource.of("trace")
+                .with("message_id", messageId)
+                .with("sender", sender)
+                .with("recipient", recipient)
+                .with("since", since)
+                .with("until", until)
+                .with("limit", limit);
         printResult(getClient().get(query), MessageCommands::formatTraces);
     }
 
@@ -74,15 +47,33 @@ final class MessageCommands extends BaseCommand {
         if (result.path("messages").isEmpty()) {
             return "No retained delivery matches.";
         }
-        return result.path("messages").valueStream().map(MessageCommands::formatTrace).collect(Collectors.joining("\n"))
-                + (result.path("truncated").asBoolean() ? "\nMore deliveries match. Narrow the search or raise --limit." : "");
+        return result.path("messages")
+                        .valueStream()
+                        .map(MessageCommands::formatTrace)
+                        .collect(Collectors.joining("\n"))
+                + (result.path("truncated").asBoolean()
+                        ? "\nMore deliveries match. Narrow the search or raise --limit."
+                        : "");
     }
 
     private static String formatTrace(JsonNode trace) {
         ObjectNode view = trace.deepCopy();
         view.put("verdict", trace.path("verdict").isEmpty() ? "discard" : formatValue(trace.path("verdict")));
         view.put("now_in", trace.path("folders").isEmpty() ? "no folder" : formatValue(trace.path("folders")));
-        return formatFields(view, "time", "mailbox", "sender", "subject", "message_id", "email_id", "filter_version", "verdict", "now_in")
-                + (trace.path("events").isEmpty() ? "" : formatTable(trace.path("events"), "time", "verb", "client_address", "description").indent(2));
+        return formatFields(
+                        view,
+                        "time",
+                        "mailbox",
+                        "sender",
+                        "subject",
+                        "message_id",
+                        "email_id",
+                        "filter_version",
+                        "verdict",
+                        "now_in")
+                + (trace.path("events").isEmpty()
+                        ? ""
+                        : formatTable(trace.path("events"), "time", "verb", "client_address", "description")
+                                .indent(2));
     }
 }

@@ -21,7 +21,6 @@ import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.output.Text;
 import org.mailrewind.server.config.ByteSize;
 import org.mailrewind.server.config.Durations;
-import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -50,21 +49,37 @@ import picocli.CommandLine.UnmatchedArgumentException;
             AuditCommands.class,
             CertificateCommands.class,
             TokenCommands.class,
-            BenchCommand.class, CompletionCommand.class
+            BenchCommand.class,
+            CompletionCommand.class
         })
 public final class RootCommand {
-    @Option(names = "--cluster", scope = ScopeType.INHERIT, paramLabel = "PATH",
-            description = "A local cluster's directory or a client configuration file. Default: $MAILREWIND_CLUSTER, then ./.mailrewind.")
-    @Nullable Path cluster;
+    @Option(
+            names = "--cluster",
+            scope = ScopeType.INHERIT,
+            paramLabel = "PATH",
+            description =
+                    "A local cluster's directory or a client configuration file. Default: $MAILREWIND_CLUSTER, then ./.mailrewind.")
+    @Nullable
+    Path cluster;
 
-    @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print one JSON object. Progress goes to standard error.")
+    @Option(
+            names = "--json",
+            scope = ScopeType.INHERIT,
+            description = "Print one JSON object. Progress goes to standard error.")
     boolean json;
 
-    @Option(names = "--retry-timeout", scope = ScopeType.INHERIT, paramLabel = "DURATION",
+    @Option(
+            names = "--retry-timeout",
+            scope = ScopeType.INHERIT,
+            paramLabel = "DURATION",
             description = "How long a request is retried while the cluster is unavailable. Default: 60s.")
     Duration retryTimeout = Duration.ofSeconds(60);
 
-    @Option(names = {"-h", "--help"}, scope = ScopeType.INHERIT, usageHelp = true, description = "Show this help.")
+    @Option(
+            names = {"-h", "--help"},
+            scope = ScopeType.INHERIT,
+            usageHelp = true,
+            description = "Show this help.")
     boolean helpRequested;
 
     @Option(names = "--version", versionHelp = true, description = "Show the version.")
@@ -81,7 +96,8 @@ public final class RootCommand {
                 .setUsageHelpWidth(110)
                 .setUsageHelpLongOptionsMaxWidth(32)
                 .setParameterExceptionHandler(RootCommand::reportUsageError)
-                .setExecutionExceptionHandler((failure, commandLine, result) -> reportFailure(failure, commandLine, result.originalArgs()));
+                .setExecutionExceptionHandler(
+                        (failure, commandLine, result) -> reportFailure(failure, commandLine, result.originalArgs()));
     }
 
     Path getClusterPath() {
@@ -102,7 +118,9 @@ public final class RootCommand {
         printError(commandLine, Json.createObject().put("error", error.getMessage()), List.of(arguments));
         UnmatchedArgumentException.printSuggestions(error, commandLine.getErr());
         if (commandLine.getSubcommands().isEmpty()) {
-            commandLine.getErr().println("Run `" + commandLine.getCommandSpec().qualifiedName() + " --help` for its options.");
+            commandLine
+                    .getErr()
+                    .println("Run `" + commandLine.getCommandSpec().qualifiedName() + " --help` for its options.");
         } else {
             commandLine.usage(commandLine.getErr());
         }
@@ -110,7 +128,9 @@ public final class RootCommand {
     }
 
     private static int reportFailure(Exception failure, CommandLine commandLine, List<String> arguments) {
-        Exception cause = failure instanceof UncheckedIOException unchecked ? Objects.requireNonNull(unchecked.getCause()) : failure;
+        Exception cause = failure instanceof UncheckedIOException unchecked
+                ? Objects.requireNonNull(unchecked.getCause())
+                : failure;
         String message = switch (cause) {
             case NoSuchFileException e -> e.getFile() + " does not exist; check the path";
             case AccessDeniedException e -> "permission denied for " + e.getFile() + "; check its owner and mode";
@@ -121,12 +141,19 @@ public final class RootCommand {
                 yield "internal error: " + cause;
             }
         };
-        printError(commandLine, cause instanceof ApiException api ? api.getBody() : Json.createObject().put("error", message), arguments);
+        printError(
+                commandLine,
+                cause instanceof ApiException api
+                        ? api.getBody()
+                        : Json.createObject().put("error", message),
+                arguments);
         return ExitCode.SOFTWARE;
     }
 
     private static void printError(CommandLine commandLine, ObjectNode error, List<String> arguments) {
-        commandLine.getErr().println("mailrewind: " + Text.escapeLines(error.path("error").asText()));
+        commandLine
+                .getErr()
+                .println("mailrewind: " + Text.escapeLines(error.path("error").asText()));
         if (arguments.contains("--json")) {
             commandLine.getOut().println(error);
         }

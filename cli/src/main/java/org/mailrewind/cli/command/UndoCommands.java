@@ -1,58 +1,22 @@
 package org.mailrewind.cli.command;
 
-import static org.mailrewind.cli.output.Text.escapeLines;
-import static org.mailrewind.cli.output.Text.escapeText;
-import static org.mailrewind.cli.output.Text.formatCount;
-import static org.mailrewind.cli.output.Text.formatFields;
-import static org.mailrewind.cli.output.Text.formatSeconds;
-import static org.mailrewind.cli.output.Text.formatSection;
 import static org.mailrewind.cli.output.Text.formatTable;
 import static org.mailrewind.cli.output.Text.formatValue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.BufferedReader;
-import java.io.Console;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.Objects;
-import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
-import org.mailrewind.cli.local.ClusterDirectory;
-import org.mailrewind.cli.local.ClusterOptions;
-import org.mailrewind.cli.local.LocalCluster;
 import org.mailrewind.cli.output.ProgressBar;
-import org.mailrewind.model.Address;
-import org.mailrewind.security.CertificateAuthority;
-import org.mailrewind.security.Identity;
-import org.mailrewind.security.PasswdFile;
-import org.mailrewind.security.PasswordHashes;
-import org.mailrewind.security.SecretFiles;
-import org.mailrewind.server.Node;
-import org.mailrewind.server.config.ByteSize;
-import org.mailrewind.server.config.ConfigurationReader;
-import org.mailrewind.server.config.NodeConfiguration;
-import picocli.AutoComplete;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** The cluster drives an undo. These commands only start a phase and watch it, so killing them changes nothing. */
 @Command(name = "undo", description = "Rewind the store, repair the fault and replay what happened since.")
@@ -62,11 +26,18 @@ final class UndoCommands extends BaseCommand {
     private static final String SKIP_DESCRIPTION = "Leave this failed mailbox on its old timeline. Repeatable.";
 
     static final class RewindOptions {
-        @Option(names = "--to", required = true, paramLabel = "POINT",
-                description = "An RFC 3339 time, a duration ago (6h), snapshot:NAME, or filter:VERSION (just before its activation).")
+        @Option(
+                names = "--to",
+                required = true,
+                paramLabel = "POINT",
+                description =
+                        "An RFC 3339 time, a duration ago (6h), snapshot:NAME, or filter:VERSION (just before its activation).")
         String point = "";
 
-        @Option(names = "--mailbox", paramLabel = "ADDRESS", description = "Limit the undo to this mailbox. Repeatable.")
+        @Option(
+                names = "--mailbox",
+                paramLabel = "ADDRESS",
+                description = "Limit the undo to this mailbox. Repeatable.")
         List<String> mailboxes = new ArrayList<>();
 
         @Option(names = "--domain", paramLabel = "DOMAIN", description = "Limit the undo to this domain. Repeatable.")
@@ -81,22 +52,41 @@ final class UndoCommands extends BaseCommand {
     }
 
     static final class RepairOptions {
-        @Option(names = "--filter", paramLabel = "FILE", description = "The Sieve script that should have run. It becomes the active filter at commit, unless its range ends earlier.")
-        @Nullable Path filterFile;
+        @Option(
+                names = "--filter",
+                paramLabel = "FILE",
+                description =
+                        "The Sieve script that should have run. It becomes the active filter at commit, unless its range ends earlier.")
+        @Nullable
+        Path filterFile;
 
-        @Option(names = "--since", paramLabel = "POINT", description = "Where --filter and --cancel-client begin. Default: the rewind point.")
-        @Nullable String since;
+        @Option(
+                names = "--since",
+                paramLabel = "POINT",
+                description = "Where --filter and --cancel-client begin. Default: the rewind point.")
+        @Nullable
+        String since;
 
         @Option(names = "--until", paramLabel = "POINT", description = "Where --filter and --cancel-client end.")
-        @Nullable String until;
+        @Nullable
+        String until;
 
-        @Option(names = "--cancel-operation", paramLabel = "ID", description = "Cancel a purge or a mailbox deletion. Repeatable.")
+        @Option(
+                names = "--cancel-operation",
+                paramLabel = "ID",
+                description = "Cancel a purge or a mailbox deletion. Repeatable.")
         List<String> operationIds = new ArrayList<>();
 
-        @Option(names = "--cancel-client", paramLabel = "IP", description = "Cancel the IMAP writes from this address. Repeatable.")
+        @Option(
+                names = "--cancel-client",
+                paramLabel = "IP",
+                description = "Cancel the IMAP writes from this address. Repeatable.")
         List<String> clientAddresses = new ArrayList<>();
 
-        @Option(names = "--revert-undo", paramLabel = "ID", description = "Drop the repair of an earlier undo. Repeatable.")
+        @Option(
+                names = "--revert-undo",
+                paramLabel = "ID",
+                description = "Drop the repair of an earlier undo. Repeatable.")
         List<String> undoIds = new ArrayList<>();
 
         ObjectNode toJson() throws IOException {
@@ -111,18 +101,26 @@ final class UndoCommands extends BaseCommand {
         }
     }
 
-    @Command(name = "run", description = "Rewind, repair, replay and commit. Without --yes, show the report and ask before the commit.")
+    @Command(
+            name = "run",
+            description =
+                    "Rewind, repair, replay and commit. Without --yes, show the report and ask before the commit.")
     int runUndo(
             @Mixin RewindOptions rewind,
             @Mixin RepairOptions repair,
-            @Option(names = {"-y", "--yes"}, description = "Commit without asking.") boolean confirmed)
+            @Option(
+                            names = {"-y", "--yes"},
+                            description = "Commit without asking.")
+                    boolean confirmed)
             throws IOException, InterruptedException {
         ObjectNode body = rewind.toJson().put("commit", confirmed);
         body.setAll(repair.toJson());
         JsonNode undo = watchUndo(getClient().post(Resource.of("undo", "run"), body), true);
         if (!confirmed && undo.path("state").asText().equals("replayed")) {
             String id = undo.path("id").asText();
-            getErrorOutput().print(UndoText.formatReport(getClient().get(Resource.of("undo", "report").with("id", id))));
+            getErrorOutput()
+                    .print(UndoText.formatReport(
+                            getClient().get(Resource.of("undo", "report").with("id", id))));
             getErrorOutput().append("\nCommit these changes? [y/N] ").flush();
             String action = Prompts.readConfirmation() ? "commit" : "abort";
             getErrorOutput().println();
@@ -133,7 +131,8 @@ final class UndoCommands extends BaseCommand {
 
     @Command(name = "rewind", description = "Open an undo at a rewind point. Clients see no change.")
     int rewindStore(@Mixin RewindOptions rewind) throws IOException, InterruptedException {
-        return printOutcome(watchUndo(getClient().post(Resource.of("undo", "rewind"), rewind.toJson()), false), "rewound");
+        return printOutcome(
+                watchUndo(getClient().post(Resource.of("undo", "rewind"), rewind.toJson()), false), "rewound");
     }
 
     @Command(name = "repair", description = "Set or replace the repair. A replayed undo returns to rewound.")
@@ -143,30 +142,40 @@ final class UndoCommands extends BaseCommand {
     }
 
     @Command(name = "replay", description = "Build the new timeline. Clients see no change.")
-    int replayVerbs(@Option(names = "--skip", paramLabel = "ADDRESS", description = SKIP_DESCRIPTION) @Nullable List<String> skipped)
+    int replayVerbs(
+            @Option(names = "--skip", paramLabel = "ADDRESS", description = SKIP_DESCRIPTION) @Nullable
+                    List<String> skipped)
             throws IOException, InterruptedException {
         return printOutcome(runPhase("replay", skipped), "replayed", "committing", "committed");
     }
 
     @Command(name = "report", description = "Show what the cutover will change, or changed.")
     void showReport(
-            @Option(names = "--mailbox", paramLabel = "ADDRESS", description = "List the changes of one mailbox.") @Nullable String mailbox,
+            @Option(names = "--mailbox", paramLabel = "ADDRESS", description = "List the changes of one mailbox.")
+                    @Nullable
+                    String mailbox,
             @Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
-        printResult(getClient().get(Resource.of("undo", "report").with("id", id).with("mailbox", mailbox)),
+        printResult(
+                getClient().get(Resource.of("undo", "report").with("id", id).with("mailbox", mailbox)),
                 mailbox == null ? UndoText::formatReport : UndoText::formatMailboxReport);
     }
 
     @Command(name = "inspect", description = "Show a mailbox at the rewind point, live, and on the new timeline.")
     void inspectMailbox(
-            @Option(names = "--mailbox", required = true, paramLabel = "ADDRESS", description = "The mailbox.") String mailbox,
+            @Option(names = "--mailbox", required = true, paramLabel = "ADDRESS", description = "The mailbox.")
+                    String mailbox,
             @Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
-        printResult(getClient().get(Resource.of("undo", "inspect").with("id", id).with("mailbox", mailbox)), UndoText::formatInspection);
+        printResult(
+                getClient().get(Resource.of("undo", "inspect").with("id", id).with("mailbox", mailbox)),
+                UndoText::formatInspection);
     }
 
     @Command(name = "commit", description = "Cut every mailbox over to the new timeline. This cannot be aborted.")
-    int commitUndo(@Option(names = "--skip", paramLabel = "ADDRESS", description = SKIP_DESCRIPTION) @Nullable List<String> skipped)
+    int commitUndo(
+            @Option(names = "--skip", paramLabel = "ADDRESS", description = SKIP_DESCRIPTION) @Nullable
+                    List<String> skipped)
             throws IOException, InterruptedException {
         return printOutcome(runPhase("commit", skipped), "committed");
     }
@@ -193,7 +202,9 @@ final class UndoCommands extends BaseCommand {
         if (undo.path("verification").path("state").asText().equals("passed")) {
             return ExitCode.OK;
         }
-        getErrorOutput().println("mailrewind: the verification failed. Examine a mailbox with `undo inspect --mailbox ADDRESS`.");
+        getErrorOutput()
+                .println(
+                        "mailrewind: the verification failed. Examine a mailbox with `undo inspect --mailbox ADDRESS`.");
         return ExitCode.SOFTWARE;
     }
 
@@ -208,8 +219,18 @@ final class UndoCommands extends BaseCommand {
 
     @Command(name = "list", description = "List every undo, oldest first.")
     void listUndos() throws IOException, InterruptedException {
-        printResult(getClient().get(Resource.of("undos")),
-                result -> formatTable(result.path("undos"), "id", "state", "started_at", "actor", "to", "verbs_replayed", "mailboxes_changed", "compensations"));
+        printResult(
+                getClient().get(Resource.of("undos")),
+                result -> formatTable(
+                        result.path("undos"),
+                        "id",
+                        "state",
+                        "started_at",
+                        "actor",
+                        "to",
+                        "verbs_replayed",
+                        "mailboxes_changed",
+                        "compensations"));
     }
 
     private JsonNode runPhase(String action, @Nullable List<String> skipped) throws IOException, InterruptedException {
@@ -222,7 +243,8 @@ final class UndoCommands extends BaseCommand {
 
     /** Polls {@code initial}'s undo until no phase runs. With {@code throughPause}, a paused phase counts as running. */
     private JsonNode watchUndo(JsonNode initial, boolean throughPause) throws IOException, InterruptedException {
-        Resource resource = Resource.of("undo").with("id", initial.path("id").asText()).with("wait_ms", POLL_WAIT_MS);
+        Resource resource =
+                Resource.of("undo").with("id", initial.path("id").asText()).with("wait_ms", POLL_WAIT_MS);
         JsonNode undo = initial;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
             while (undo.path("running").asBoolean() || UndoText.isVerifying(undo) || (throughPause && isPaused(undo))) {
@@ -246,8 +268,9 @@ final class UndoCommands extends BaseCommand {
         if (List.of(expectedStates).contains(state)) {
             return ExitCode.OK;
         }
-        getErrorOutput().println("mailrewind: undo " + undo.path("id").asText() + " is " + state + ", not " + expectedStates[0]
-                + (undo.hasNonNull("error") ? ": " + formatValue(undo.path("error")) : "."));
+        getErrorOutput()
+                .println("mailrewind: undo " + undo.path("id").asText() + " is " + state + ", not " + expectedStates[0]
+                        + (undo.hasNonNull("error") ? ": " + formatValue(undo.path("error")) : "."));
         return ExitCode.SOFTWARE;
     }
 }

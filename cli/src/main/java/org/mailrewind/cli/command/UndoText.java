@@ -1,7 +1,5 @@
 package org.mailrewind.cli.command;
 
-import static org.mailrewind.cli.output.Text.escapeLines;
-import static org.mailrewind.cli.output.Text.escapeText;
 import static org.mailrewind.cli.output.Text.formatCount;
 import static org.mailrewind.cli.output.Text.formatFields;
 import static org.mailrewind.cli.output.Text.formatSeconds;
@@ -12,47 +10,9 @@ import static org.mailrewind.cli.output.Text.formatValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.BufferedReader;
-import java.io.Console;
-import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.Objects;
-import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
-import org.mailrewind.cli.api.Resource;
-import org.mailrewind.cli.local.ClusterDirectory;
-import org.mailrewind.cli.local.ClusterOptions;
-import org.mailrewind.cli.local.LocalCluster;
 import org.mailrewind.cli.output.ProgressBar;
-import org.mailrewind.model.Address;
-import org.mailrewind.security.CertificateAuthority;
-import org.mailrewind.security.Identity;
-import org.mailrewind.security.PasswdFile;
-import org.mailrewind.security.PasswordHashes;
-import org.mailrewind.security.SecretFiles;
-import org.mailrewind.server.Node;
-import org.mailrewind.server.config.ByteSize;
-import org.mailrewind.server.config.ConfigurationReader;
-import org.mailrewind.server.config.NodeConfiguration;
-import picocli.AutoComplete;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** The text forms of an undo's status, progress and report. */
 final class UndoText {
@@ -66,13 +26,32 @@ final class UndoText {
         view.put("state", undo.path("state").asText() + (undo.path("paused").asBoolean() ? " (paused)" : ""));
         view.set("rewind_point", undo.path("to").isMissingNode() ? null : undo.path("to"));
         view.put("elapsed", formatSeconds(undo.path("elapsed_seconds").asDouble()));
-        view.put("mailboxes_done", formatCount(undo.path("mailboxes_done").asLong()) + " of " + formatCount(undo.path("mailboxes_total").asLong()));
+        view.put(
+                "mailboxes_done",
+                formatCount(undo.path("mailboxes_done").asLong()) + " of "
+                        + formatCount(undo.path("mailboxes_total").asLong()));
         for (String field : List.of("verbs_replayed", "mailboxes_changed", "changes", "compensations")) {
             view.put(field, formatCount(undo.path(field).asLong()));
         }
         view.set("verification", undo.path("verification").get("state"));
-        return formatFields(view, "id", "state", "rewind_point", "mailboxes", "domains", "elapsed", "verbs_replayed", "mailboxes_done",
-                        "mailboxes_changed", "changes", "compensations", "activated_filter_version", "blocked_shards", "skipped_mailboxes", "verification", "error")
+        return formatFields(
+                        view,
+                        "id",
+                        "state",
+                        "rewind_point",
+                        "mailboxes",
+                        "domains",
+                        "elapsed",
+                        "verbs_replayed",
+                        "mailboxes_done",
+                        "mailboxes_changed",
+                        "changes",
+                        "compensations",
+                        "activated_filter_version",
+                        "blocked_shards",
+                        "skipped_mailboxes",
+                        "verification",
+                        "error")
                 + formatSection("Failed mailboxes", undo.path("failed_mailboxes"), "address", "error")
                 + formatSection("Differences", undo.path("verification").path("differences"), "address", "changes")
                 + describeNextStep(undo);
@@ -93,7 +72,8 @@ final class UndoText {
         if (!undo.path("blocked_shards").isEmpty()) {
             detail += ", waiting for " + formatCount(undo.path("blocked_shards").size(), "shard");
         }
-        String phase = undo.path("paused").asBoolean() ? "paused" : undo.path("state").asText();
+        String phase =
+                undo.path("paused").asBoolean() ? "paused" : undo.path("state").asText();
         progress.update(verifying ? "verifying" : phase, (double) doneCount / Math.max(1, totalCount), detail);
     }
 
@@ -102,10 +82,28 @@ final class UndoText {
     }
 
     static String formatReport(JsonNode report) {
-        return formatFields(report, "undo_id", "state", "complete", "verbs_replayed", "mailboxes_changed", "changes_total", "folder_changes", "compensations")
-                + formatSection("Changes", report.path("totals"), "change", "from_folder", "to_folder", "reason", "count", "compensations")
+        return formatFields(
+                        report,
+                        "undo_id",
+                        "state",
+                        "complete",
+                        "verbs_replayed",
+                        "mailboxes_changed",
+                        "changes_total",
+                        "folder_changes",
+                        "compensations")
+                + formatSection(
+                        "Changes",
+                        report.path("totals"),
+                        "change",
+                        "from_folder",
+                        "to_folder",
+                        "reason",
+                        "count",
+                        "compensations")
                 + formatVerdictChanges(report)
-                + formatSection("Most changed mailboxes", report.path("most_changed"), "address", "changes", "compensations");
+                + formatSection(
+                        "Most changed mailboxes", report.path("most_changed"), "address", "changes", "compensations");
     }
 
     static String formatMailboxReport(JsonNode report) {
@@ -113,7 +111,18 @@ final class UndoText {
             return "Undo " + formatValue(report.path("undo_id")) + " changes nothing in this mailbox.\n";
         }
         return formatFields(report, "undo_id")
-                + formatSection("Changes", report.path("changes"), "email_id", "change", "reason", "from_folder", "to_folder", "from_flags", "to_flags", "compensation", "subject")
+                + formatSection(
+                        "Changes",
+                        report.path("changes"),
+                        "email_id",
+                        "change",
+                        "reason",
+                        "from_folder",
+                        "to_folder",
+                        "from_flags",
+                        "to_flags",
+                        "compensation",
+                        "subject")
                 + formatSection("Folders", report.path("folders"), "name", "change");
     }
 
@@ -138,9 +147,11 @@ final class UndoText {
     private static String formatTimeline(String title, JsonNode folders) {
         StringBuilder text = new StringBuilder(title + "\n");
         for (JsonNode folder : folders) {
-            text.append("  " + formatValue(folder.path("name")) + " (" + formatCount(folder.path("message_count").asLong(), "message") + ")\n");
+            text.append("  " + formatValue(folder.path("name")) + " ("
+                    + formatCount(folder.path("message_count").asLong(), "message") + ")\n");
             if (!folder.path("messages").isEmpty()) {
-                text.append(formatTable(folder.path("messages"), "email_id", "flags", "subject").indent(4));
+                text.append(formatTable(folder.path("messages"), "email_id", "flags", "subject")
+                        .indent(4));
             }
         }
         return text + "\n";
@@ -155,7 +166,8 @@ final class UndoText {
         }
         return switch (undo.path("state").asText()) {
             case "rewound" -> "\nNext: `undo repair` to set the repair, then `undo replay`.";
-            case "replaying" -> "\nNext: `undo replay` to retry (with --skip ADDRESS to omit a mailbox), or `undo abort`.";
+            case "replaying" ->
+                "\nNext: `undo replay` to retry (with --skip ADDRESS to omit a mailbox), or `undo abort`.";
             case "replayed" -> "\nNext: `undo report` to preview, then `undo commit` or `undo abort`.";
             case "committing" -> "\nNext: `undo commit` to retry (with --skip ADDRESS to omit a mailbox).";
             default -> "";

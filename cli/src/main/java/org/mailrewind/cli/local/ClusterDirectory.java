@@ -62,8 +62,9 @@ public record ClusterDirectory(Path path) {
         for (Map.Entry<String, String> option : options.listCreationOptions().entrySet()) {
             String existing = launcher.path(option.getKey()).asText("its default");
             if (!existing.equals(option.getValue())) {
-                throw new IOException("the cluster in " + path + " was created with " + option.getKey() + " at " + existing
-                        + ", not " + option.getValue() + ". Omit the option, or choose a new directory with --cluster.");
+                throw new IOException(
+                        "the cluster in " + path + " was created with " + option.getKey() + " at " + existing + ", not "
+                                + option.getValue() + ". Omit the option, or choose a new directory with --cluster.");
             }
         }
         if (options.heap != null) {
@@ -90,11 +91,13 @@ public record ClusterDirectory(Path path) {
     List<NodeConfiguration> readNodes() throws IOException {
         List<NodeConfiguration> nodes = new ArrayList<>();
         try (Stream<Path> files = Files.list(path.toRealPath().resolve("config"))) {
-            for (Path file : files.filter(file -> file.toString().endsWith(".yaml")).toList()) {
+            for (Path file :
+                    files.filter(file -> file.toString().endsWith(".yaml")).toList()) {
                 nodes.add(ConfigurationReader.readFile(file, NodeConfiguration.class));
             }
         }
-        nodes.sort(Comparator.comparing(NodeConfiguration::role).thenComparing(node -> node.admin().listen()));
+        nodes.sort(Comparator.comparing(NodeConfiguration::role)
+                .thenComparing(node -> node.admin().listen()));
         return nodes;
     }
 
@@ -104,15 +107,18 @@ public record ClusterDirectory(Path path) {
         int number = launcher.path("last_storage_number").asInt() + 1;
         String name = Objects.requireNonNullElse(requestedName, "storage" + number);
         if (number > PortLayout.MAX_STORAGE_NODES) {
-            throw new IOException("a local cluster has ports for at most " + PortLayout.MAX_STORAGE_NODES + " storage nodes");
+            throw new IOException(
+                    "a local cluster has ports for at most " + PortLayout.MAX_STORAGE_NODES + " storage nodes");
         }
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]*") || Files.exists(getConfigurationFile(name))) {
             throw new IOException("'" + name + "' is in use or is not a node name; choose another");
         }
-        JsonNode template = createMapper().readTree(getConfigurationFile(readNodes().getFirst().name()).toFile());
+        JsonNode template = createMapper()
+                .readTree(getConfigurationFile(readNodes().getFirst().name()).toFile());
         PortLayout ports = new PortLayout(launcher.path("--base-port").asInt());
         NodeConfiguration node = writeStorageNode((ObjectNode) template, name, number, ports);
-        Files.writeString(getLauncherFile(), launcher.put("last_storage_number", number).toPrettyString());
+        Files.writeString(
+                getLauncherFile(), launcher.put("last_storage_number", number).toPrettyString());
         writeClientFile();
         return node;
     }
@@ -132,7 +138,8 @@ public record ClusterDirectory(Path path) {
 
     private ObjectNode createFiles(ClusterOptions options) throws IOException {
         if (Files.exists(path.resolve("data")) || Files.exists(path.resolve("config"))) {
-            throw new IOException(path + " holds config/ or data/, but no launcher.json; choose a new directory with --cluster");
+            throw new IOException(
+                    path + " holds config/ or data/, but no launcher.json; choose a new directory with --cluster");
         }
         int storageNodeCount = Objects.requireNonNullElse(options.storageNodeCount, 3);
         int frontendCount = Objects.requireNonNullElse(options.frontendCount, 2);
@@ -160,48 +167,63 @@ public record ClusterDirectory(Path path) {
         }
         writeClientFile();
 
-        long memoryBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         ObjectNode launcher = Json.createObject()
                 .put("--storage-nodes", storageNodeCount)
                 .put("--frontends", frontendCount)
                 .put("--base-port", ports.basePort())
                 .put("last_storage_number", storageNodeCount)
-                .put("heap_bytes", Math.clamp(memoryBytes / 2 / (storageNodeCount + frontendCount), 384 * MIB, 2048 * MIB));
+                .put(
+                        "heap_bytes",
+                        Math.clamp(memoryBytes / 2 / (storageNodeCount + frontendCount), 384 * MIB, 2048 * MIB));
         options.listCreationOptions().forEach(launcher::put);
         return launcher;
     }
 
     private static ObjectNode createTemplate(ClusterOptions options, int storageNodeCount, PortLayout ports) {
-        ObjectNode template = Json.createObject().put("name", "").put("role", "").put("data_directory", "");
+        ObjectNode template =
+                Json.createObject().put("name", "").put("role", "").put("data_directory", "");
         ObjectNode cluster = template.putObject("cluster").put("secret_file", "../cluster.secret");
         ArrayNode storageNodes = cluster.putArray("storage_nodes");
         for (int number = 1; number <= storageNodeCount; number++) {
-            storageNodes.addObject().put("name", "storage" + number).put("address", ports.getStorageAddress(number, "rpc"));
+            storageNodes
+                    .addObject()
+                    .put("name", "storage" + number)
+                    .put("address", ports.getStorageAddress(number, "rpc"));
         }
         if (options.shardCount != null) {
             cluster.put("shard_count", options.shardCount);
         }
         ArrayNode tokens = template.putObject("admin").put("listen", "").putArray("tokens");
         tokens.addObject().put("name", "admin").put("token_file", "../admin.token");
-        tokens.addObject().put("name", "read-only").put("token_file", "../read-only.token").put("read_only", true);
+        tokens.addObject()
+                .put("name", "read-only")
+                .put("token_file", "../read-only.token")
+                .put("read_only", true);
         ObjectNode storage = template.putObject("storage").put("memory", "512MiB");
         if (options.retention != null) {
             storage.put("retention", options.retention.toSeconds() + "s");
         }
         if (options.tls) {
-            ObjectNode files = template.putObject("tls").put("certificate_file", "../tls/node.crt").put("key_file", "../tls/node.key");
+            ObjectNode files = template.putObject("tls")
+                    .put("certificate_file", "../tls/node.crt")
+                    .put("key_file", "../tls/node.key");
             cluster.set("tls", files.deepCopy().put("authority_file", "../tls/ca.crt"));
         }
         template.putObject("log").put("format", "text");
         options.settings.forEach((key, value) -> {
             int separator = key.lastIndexOf('.');
-            ObjectNode section = separator < 0 ? template : template.withObject("/" + key.substring(0, separator).replace('.', '/'));
+            ObjectNode section = separator < 0
+                    ? template
+                    : template.withObject("/" + key.substring(0, separator).replace('.', '/'));
             section.put(key.substring(separator + 1), value);
         });
         return template;
     }
 
-    private void writeNodes(ObjectNode template, int storageNodeCount, int frontendCount, PortLayout ports) throws IOException {
+    private void writeNodes(ObjectNode template, int storageNodeCount, int frontendCount, PortLayout ports)
+            throws IOException {
         for (int number = 1; number <= storageNodeCount; number++) {
             writeStorageNode(template.deepCopy(), "storage" + number, number, ports);
         }
@@ -210,16 +232,24 @@ public record ClusterDirectory(Path path) {
             node.withObjectProperty("admin").put("listen", ports.getFrontendAddress(number, "admin"));
             ArrayNode listeners = node.putArray("listeners");
             for (String protocol : List.of("imap", "smtp", "lmtp")) {
-                listeners.addObject().put("protocol", protocol).put("listen", ports.getFrontendAddress(number, protocol));
+                listeners
+                        .addObject()
+                        .put("protocol", protocol)
+                        .put("listen", ports.getFrontendAddress(number, protocol));
                 if (template.has("tls") && !protocol.equals("lmtp")) {
-                    listeners.addObject().put("protocol", protocol).put("listen", ports.getFrontendAddress(number, protocol + "s")).put("tls", "implicit");
+                    listeners
+                            .addObject()
+                            .put("protocol", protocol)
+                            .put("listen", ports.getFrontendAddress(number, protocol + "s"))
+                            .put("tls", "implicit");
                 }
             }
             writeNode(node, "frontend" + number);
         }
     }
 
-    private NodeConfiguration writeStorageNode(ObjectNode node, String name, int number, PortLayout ports) throws IOException {
+    private NodeConfiguration writeStorageNode(ObjectNode node, String name, int number, PortLayout ports)
+            throws IOException {
         node.put("role", "storage").putObject("rpc").put("listen", ports.getStorageAddress(number, "rpc"));
         node.withObjectProperty("admin").put("listen", ports.getStorageAddress(number, "admin"));
         return writeNode(node, name);
@@ -232,7 +262,8 @@ public record ClusterDirectory(Path path) {
         for (NodeAddress address : configuration.listBoundAddresses()) {
             if (!PortLayout.isPortFree(address.port())) {
                 Files.delete(file);
-                throw new IOException("port " + address.port() + " for " + name + " is in use; free it or choose another --base-port");
+                throw new IOException("port " + address.port() + " for " + name
+                        + " is in use; free it or choose another --base-port");
             }
         }
         return configuration;
@@ -243,14 +274,20 @@ public record ClusterDirectory(Path path) {
         Path directory = Files.createDirectories(path.resolve("tls"));
         CertificateAuthority authority = CertificateAuthority.create("Mailrewind local cluster");
         authority.identity().write(directory.resolve("ca.crt"), directory.resolve("ca.key"));
-        authority.issueCertificate("localhost", List.of("localhost", "127.0.0.1"), Duration.ofDays(730))
+        authority
+                .issueCertificate("localhost", List.of("localhost", "127.0.0.1"), Duration.ofDays(730))
                 .write(directory.resolve("node.crt"), directory.resolve("node.key"));
     }
 
     private void writeClientFile() throws IOException {
-        List<NodeConfiguration> storageNodes = readNodes().stream().filter(node -> node.role() == Role.STORAGE).toList();
+        List<NodeConfiguration> storageNodes =
+                readNodes().stream().filter(node -> node.role() == Role.STORAGE).toList();
         ObjectNode client = Json.createObject();
-        client.set("admin_urls", Json.createArray(storageNodes.stream().map(node -> node.getAdminUrl().toString()).toList()));
+        client.set(
+                "admin_urls",
+                Json.createArray(storageNodes.stream()
+                        .map(node -> node.getAdminUrl().toString())
+                        .toList()));
         client.put("token_file", "admin.token");
         if (storageNodes.getFirst().tls() != null) {
             client.put("authority_file", "tls/ca.crt");

@@ -12,28 +12,47 @@ import picocli.CommandLine.Option;
 /** The options of {@code cluster up}. An option that is not given is null, and keeps an existing cluster's value. */
 public final class ClusterOptions {
     @Option(names = "--storage-nodes", paramLabel = "N", description = "Default: 3.")
-    @Nullable Integer storageNodeCount;
+    @Nullable
+    Integer storageNodeCount;
 
     @Option(names = "--frontends", paramLabel = "N", description = "Default: 2.")
-    @Nullable Integer frontendCount;
+    @Nullable
+    Integer frontendCount;
 
-    @Option(names = "--base-port", paramLabel = "N", description = "Use the loopback ports N to N+199. Default: the first free range from 7400.")
-    @Nullable Integer basePort;
+    @Option(
+            names = "--base-port",
+            paramLabel = "N",
+            description = "Use the loopback ports N to N+199. Default: the first free range from 7400.")
+    @Nullable
+    Integer basePort;
 
     @Option(names = "--shards", paramLabel = "N", description = "Default: 8 per storage node.")
-    @Nullable Integer shardCount;
+    @Nullable
+    Integer shardCount;
 
-    @Option(names = "--retention", paramLabel = "DURATION", description = "How far back an undo can rewind. Default: 7d.")
-    @Nullable Duration retention;
+    @Option(
+            names = "--retention",
+            paramLabel = "DURATION",
+            description = "How far back an undo can rewind. Default: 7d.")
+    @Nullable
+    Duration retention;
 
     @Option(names = "--tls", description = "Create certificates, and use TLS on every port and between nodes.")
     boolean tls;
 
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Set a key of every node's configuration, such as storage.memory=1GiB. Repeatable.")
+    @Option(
+            names = "--set",
+            paramLabel = "KEY=VALUE",
+            description = "Set a key of every node's configuration, such as storage.memory=1GiB. Repeatable.")
     Map<String, String> settings = new LinkedHashMap<>();
 
-    @Option(names = "--heap", paramLabel = "SIZE", description = "The heap limit of each node. Default: half of the memory, shared by the nodes, at most 2GiB each.")
-    @Nullable ByteSize heap;
+    @Option(
+            names = "--heap",
+            paramLabel = "SIZE",
+            description =
+                    "The heap limit of each node. Default: half of the memory, shared by the nodes, at most 2GiB each.")
+    @Nullable
+    ByteSize heap;
 
     /** Returns what is wrong with the values, if anything. */
     public Optional<String> findUsageError() {

@@ -45,7 +45,8 @@ public final class LocalCluster {
     public LocalCluster(ClusterDirectory directory) throws IOException {
         this.directory = directory;
         processes = new NodeProcesses(directory);
-        client = new AdminClient(ConfigurationReader.readFile(directory.getClientFile(), ClientConfiguration.class), Duration.ZERO);
+        client = new AdminClient(
+                ConfigurationReader.readFile(directory.getClientFile(), ClientConfiguration.class), Duration.ZERO);
         directory.readNodes().forEach(node -> nodes.put(node.name(), node));
     }
 
@@ -71,7 +72,8 @@ public final class LocalCluster {
             }
             waitUntil(SETTLE_TIMEOUT, this::isHealthy);
         } catch (NodeExitException e) {
-            NodeProcesses.stopProcesses(startedProcesses.values().stream().map(Process::toHandle).toList());
+            NodeProcesses.stopProcesses(
+                    startedProcesses.values().stream().map(Process::toHandle).toList());
             throw e;
         }
         return getStatus();
@@ -83,7 +85,9 @@ public final class LocalCluster {
         if (!processes.findProcesses().containsKey(name)) {
             startedProcesses.put(name, processes.startProcess(name, wrapper));
         }
-        boolean answering = waitUntil(startedProcesses.containsKey(name) ? START_TIMEOUT : SETTLE_TIMEOUT, () -> probeNode(node, "/healthz").join());
+        boolean answering = waitUntil(
+                startedProcesses.containsKey(name) ? START_TIMEOUT : SETTLE_TIMEOUT,
+                () -> probeNode(node, "/healthz").join());
         if (answering && node.role() == Role.FRONTEND) {
             waitUntil(SETTLE_TIMEOUT, () -> probeNode(node, "/readyz").join());
         }
@@ -131,7 +135,8 @@ public final class LocalCluster {
 
     /** Configures and starts a storage node, which is not yet a member of the cluster. */
     public NodeConfiguration createStorageNode(@Nullable String name) throws IOException, InterruptedException {
-        NodeConfiguration node = name != null && nodes.containsKey(name) ? getNode(name) : directory.addStorageNode(name);
+        NodeConfiguration node =
+                name != null && nodes.containsKey(name) ? getNode(name) : directory.addStorageNode(name);
         nodes.put(node.name(), node);
         startNode(node.name(), List.of());
         return node;
@@ -149,7 +154,9 @@ public final class LocalCluster {
     public ObjectNode getStatus() throws IOException, InterruptedException {
         Map<String, ProcessHandle> running = processes.findProcesses();
         Map<String, CompletableFuture<Boolean>> probes = new HashMap<>();
-        nodes.values().stream().filter(node -> running.containsKey(node.name())).forEach(node -> probes.put(node.name(), probeNode(node, "/healthz")));
+        nodes.values().stream()
+                .filter(node -> running.containsKey(node.name()))
+                .forEach(node -> probes.put(node.name(), probeNode(node, "/healthz")));
         ObjectNode status = fetchStatus();
         Map<String, ObjectNode> reported = new LinkedHashMap<>();
         status.path("nodes").forEach(node -> reported.put(node.path("name").asText(), (ObjectNode) node));
@@ -158,7 +165,8 @@ public final class LocalCluster {
             ObjectNode entry = describeNode(node, reported.remove(node.name()));
             ProcessHandle process = running.get(node.name());
             CompletableFuture<Boolean> probe = probes.get(node.name());
-            entry.put("state", probe != null && probe.join() ? "up" : "down").put("pid", process == null ? null : process.pid());
+            entry.put("state", probe != null && probe.join() ? "up" : "down")
+                    .put("pid", process == null ? null : process.pid());
             status.withArrayProperty("nodes").add(entry);
         }
         status.withArrayProperty("nodes").addAll(reported.values());
@@ -173,7 +181,8 @@ public final class LocalCluster {
                 .put("data_directory", node.dataDirectory().toString())
                 .put("admin_port", node.admin().listen().port());
         if (node.role() == Role.STORAGE) {
-            entry.put("rpc_port", node.rpc().listen().port()).put("rpc_address", node.rpc().getAdvertisedAddress().toString());
+            entry.put("rpc_port", node.rpc().listen().port())
+                    .put("rpc_address", node.rpc().getAdvertisedAddress().toString());
         }
         for (ListenerSettings listener : node.listeners().reversed()) {
             entry.put(listener.getServiceName() + "_port", listener.listen().port());
@@ -186,7 +195,11 @@ public final class LocalCluster {
             return client.get(Resource.of("cluster"));
         } catch (IOException e) {
             ObjectNode status = Json.createObject().put("healthy", false).put("serving", false);
-            status.putArray("problems").add(e instanceof ApiException ? e.getMessage() : "No storage node answers. `mailrewind cluster up` starts the nodes.");
+            status.putArray("problems")
+                    .add(
+                            e instanceof ApiException
+                                    ? e.getMessage()
+                                    : "No storage node answers. `mailrewind cluster up` starts the nodes.");
             return status;
         }
     }
@@ -195,7 +208,8 @@ public final class LocalCluster {
         List<CompletableFuture<Boolean>> probes = nodes.values().stream()
                 .map(node -> probeNode(node, node.role() == Role.FRONTEND ? "/readyz" : "/healthz"))
                 .toList();
-        return probes.stream().allMatch(CompletableFuture::join) && fetchStatus().path("serving").asBoolean();
+        return probes.stream().allMatch(CompletableFuture::join)
+                && fetchStatus().path("serving").asBoolean();
     }
 
     private boolean isHealthy() throws InterruptedException {
@@ -209,7 +223,8 @@ public final class LocalCluster {
     private NodeConfiguration getNode(String name) throws IOException {
         NodeConfiguration node = nodes.get(name);
         if (node == null) {
-            throw new IOException("the local cluster has no node '" + name + "'; its nodes are " + String.join(", ", nodes.keySet()));
+            throw new IOException(
+                    "the local cluster has no node '" + name + "'; its nodes are " + String.join(", ", nodes.keySet()));
         }
         return node;
     }
@@ -232,14 +247,18 @@ public final class LocalCluster {
     }
 
     private NodeExitException createExitError(String name, int exitStatus) throws IOException {
-        List<String> lines = new String(Files.readAllBytes(directory.getLogFile(name)), StandardCharsets.UTF_8).lines().toList();
-        return new NodeExitException(name + " exited with status " + exitStatus + ". The end of " + directory.getLogFile(name) + ":\n"
+        List<String> lines = new String(Files.readAllBytes(directory.getLogFile(name)), StandardCharsets.UTF_8)
+                .lines()
+                .toList();
+        return new NodeExitException(name + " exited with status " + exitStatus + ". The end of "
+                + directory.getLogFile(name) + ":\n"
                 + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size())));
     }
 
     private IOException createTimeoutError(String goal) throws InterruptedException {
-        return new IOException("the cluster did not " + goal + " within " + START_TIMEOUT.toMinutes() + " minutes. The logs are in "
-                + directory.path().resolve("logs") + ".\n" + String.join("\n", Json.listStrings(fetchStatus().path("problems"))));
+        return new IOException("the cluster did not " + goal + " within " + START_TIMEOUT.toMinutes()
+                + " minutes. The logs are in " + directory.path().resolve("logs") + ".\n"
+                + String.join("\n", Json.listStrings(fetchStatus().path("problems"))));
     }
 
     private static final class NodeExitException extends IOException {

@@ -45,11 +45,16 @@ record NodeProcesses(ClusterDirectory directory) {
     Process startProcess(String name, List<String> wrapper) throws IOException {
         String launcher = System.getProperty("mailrewind.launcher");
         if (launcher == null) {
-            throw new IOException("the system property mailrewind.launcher is not set; run this command through bin/mailrewind");
+            throw new IOException(
+                    "the system property mailrewind.launcher is not set; run this command through bin/mailrewind");
         }
         List<String> command = new ArrayList<>(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of());
         command.addAll(wrapper);
-        command.addAll(List.of(launcher, "server", "--config", directory.getConfigurationFile(name).toString()));
+        command.addAll(List.of(
+                launcher,
+                "server",
+                "--config",
+                directory.getConfigurationFile(name).toString()));
         Files.createDirectories(directory.path().resolve("logs"));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(directory.path().toFile())
@@ -58,7 +63,10 @@ record NodeProcesses(ClusterDirectory directory) {
                 .redirectOutput(Redirect.appendTo(directory.getLogFile(name).toFile()));
         Map<String, String> environment = builder.environment();
         environment.put("MAILREWIND_SKIP_BUILD", "1");
-        environment.put(OPTIONS_VARIABLE, "-Xmx" + (directory.getHeapBytes() >> 20) + "m -Xms256m " + environment.getOrDefault(OPTIONS_VARIABLE, ""));
+        environment.put(
+                OPTIONS_VARIABLE,
+                "-Xmx" + (directory.getHeapBytes() >> 20) + "m -Xms256m "
+                        + environment.getOrDefault(OPTIONS_VARIABLE, ""));
         return builder.start();
     }
 
@@ -79,7 +87,8 @@ record NodeProcesses(ClusterDirectory directory) {
     /** Whether SIGSTOP keeps the process from handling SIGTERM. Known only on Linux. */
     private static boolean isSuspended(ProcessHandle process) {
         try {
-            return Files.readString(Path.of("/proc", Long.toString(process.pid()), "status")).contains("\nState:\tT");
+            return Files.readString(Path.of("/proc", Long.toString(process.pid()), "status"))
+                    .contains("\nState:\tT");
         } catch (IOException e) {
             return false;
         }

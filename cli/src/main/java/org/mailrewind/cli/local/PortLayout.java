@@ -22,7 +22,8 @@ record PortLayout(int basePort) {
                 return new PortLayout(base);
             }
         }
-        throw new IOException("no range of " + PORT_COUNT + " ports from " + FIRST_DEFAULT_PORT + " is free; pass --base-port");
+        throw new IOException(
+                "no range of " + PORT_COUNT + " ports from " + FIRST_DEFAULT_PORT + " is free; pass --base-port");
     }
 
     static boolean isPortFree(int port) {
@@ -39,7 +40,8 @@ record PortLayout(int basePort) {
     }
 
     String getStorageAddress(int number, String service) {
-        return formatAddress(PORT_COUNT / 2 + (number - 1) * STORAGE_SERVICES.size() + STORAGE_SERVICES.indexOf(service));
+        return formatAddress(
+                PORT_COUNT / 2 + (number - 1) * STORAGE_SERVICES.size() + STORAGE_SERVICES.indexOf(service));
     }
 
     private String formatAddress(int offset) {

@@ -5,9 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.ApiException;
@@ -39,11 +37,15 @@ public final class Importer {
 
     /** Returns the counts {@code folders}, {@code imported} and {@code existing}, with {@code warnings} and {@code failures}. */
     public ObjectNode importFolders(List<SourceFolder> folders) throws IOException, InterruptedException {
-        totalCount = folders.stream().mapToLong(folder -> folder.messages().size()).sum();
+        totalCount =
+                folders.stream().mapToLong(folder -> folder.messages().size()).sum();
         for (SourceFolder folder : folders) {
             importFolder(folder);
         }
-        ObjectNode result = Json.createObject().put("folders", folders.size()).put("imported", importedCount).put("existing", existingCount);
+        ObjectNode result = Json.createObject()
+                .put("folders", folders.size())
+                .put("imported", importedCount)
+                .put("existing", existingCount);
         result.set("warnings", warnings);
         result.set("failures", failures);
         return result;
@@ -51,9 +53,11 @@ public final class Importer {
 
     private void importFolder(SourceFolder folder) throws IOException, InterruptedException {
         JsonNode created = createFolder(folder, 0);
-        boolean keepsUids = folder.uidValidity() != 0 && created.path("uid_validity").asLong() == folder.uidValidity();
+        boolean keepsUids =
+                folder.uidValidity() != 0 && created.path("uid_validity").asLong() == folder.uidValidity();
         if (folder.uidValidity() != 0 && !keepsUids) {
-            warnings.add(folder.name() + " has held mail already, so it keeps its own UIDVALIDITY and clients download it again");
+            warnings.add(folder.name()
+                    + " has held mail already, so it keeps its own UIDVALIDITY and clients download it again");
         }
         long displacedCount = 0;
         // UIDs only ascend, so UIDNEXT is raised after the messages that have a UID and before those that need one.
@@ -71,7 +75,9 @@ public final class Importer {
             }
         }
         if (displacedCount > 0) {
-            warnings.add(folder.name() + ": " + displacedCount + " messages got a new UID because other mail took theirs; reset the caches of this mailbox's clients");
+            warnings.add(
+                    folder.name() + ": " + displacedCount
+                            + " messages got a new UID because other mail took theirs; reset the caches of this mailbox's clients");
         }
     }
 

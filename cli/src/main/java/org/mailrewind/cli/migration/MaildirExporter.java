@@ -49,7 +49,11 @@ public final class MaildirExporter {
         totalCount = mailbox.path("message_count").asLong();
         for (JsonNode folder : mailbox.path("folders")) {
             String name = folder.path("name").asText();
-            exportFolder(folder, name.equals(FolderNames.INBOX) ? root : root.resolve("." + MaildirFormat.encodeFolderName(name, ".")));
+            exportFolder(
+                    folder,
+                    name.equals(FolderNames.INBOX)
+                            ? root
+                            : root.resolve("." + MaildirFormat.encodeFolderName(name, ".")));
         }
         String subscriptions = Json.listStrings(mailbox.path("subscriptions")).stream()
                 .map(name -> MaildirFormat.encodeFolderName(name, "\t") + "\n")
@@ -65,12 +69,18 @@ public final class MaildirExporter {
     private void exportFolder(JsonNode folder, Path directory) throws IOException, InterruptedException {
         String name = folder.path("name").asText();
         for (String subdirectory : List.of("cur", "new", "tmp")) {
-            Files.createDirectories(directory.resolve(subdirectory), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            Files.createDirectories(
+                    directory.resolve(subdirectory),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         }
-        JsonNode messages = client.getAllPages(Resource.of("mailboxes", address, "messages").with("folder", name), "messages").path("messages");
+        JsonNode messages = client.getAllPages(
+                        Resource.of("mailboxes", address, "messages").with("folder", name), "messages")
+                .path("messages");
         SortedMap<Character, String> flagsByLetter = assignKeywordLetters(directory, name, messages);
         Map<String, Path> existingFiles = new HashMap<>();
-        MaildirFormat.listMessageFiles(directory).forEach(file -> existingFiles.put(MaildirFormat.getBaseName(file.getFileName().toString()), file));
+        MaildirFormat.listMessageFiles(directory)
+                .forEach(file -> existingFiles.put(
+                        MaildirFormat.getBaseName(file.getFileName().toString()), file));
 
         StringBuilder uidEntries = new StringBuilder();
         long uidNext = folder.path("uid_next").asLong();
@@ -78,8 +88,10 @@ public final class MaildirExporter {
             long uid = message.path("uid").asLong();
             String emailId = message.path("email_id").asText();
             Instant date = Instant.parse(message.path("internal_date").asText());
-            String baseName = date.getEpochSecond() + "." + emailId + "U" + uid + ".mailrewind,S=" + message.path("size_bytes").asLong();
-            Path file = directory.resolve("cur", baseName + MaildirFormat.FLAGS_SEPARATOR + formatLetters(message, flagsByLetter));
+            String baseName = date.getEpochSecond() + "." + emailId + "U" + uid + ".mailrewind,S="
+                    + message.path("size_bytes").asLong();
+            Path file = directory.resolve(
+                    "cur", baseName + MaildirFormat.FLAGS_SEPARATOR + formatLetters(message, flagsByLetter));
             Path existing = existingFiles.get(baseName);
             if (existing == null) {
                 writeFile(directory, file, client.download(Resource.of("mailboxes", address, "emails", emailId)), date);
@@ -92,17 +104,24 @@ public final class MaildirExporter {
             uidNext = Math.max(uidNext, uid + 1);
             progress.updateCount("exporting", exportedCount + existingCount, totalCount);
         }
-        writeControlFile(directory, MaildirFormat.UID_LIST_FILE, "3 V" + folder.path("uid_validity").asLong() + " N" + uidNext + "\n" + uidEntries);
+        writeControlFile(
+                directory,
+                MaildirFormat.UID_LIST_FILE,
+                "3 V" + folder.path("uid_validity").asLong() + " N" + uidNext + "\n" + uidEntries);
         try (FileChannel entries = FileChannel.open(directory.resolve("cur"))) {
             entries.force(true);
         }
     }
 
     /** Keeps the letters of an earlier run, because existing file names use them. */
-    private SortedMap<Character, String> assignKeywordLetters(Path directory, String folderName, JsonNode messages) throws IOException {
+    private SortedMap<Character, String> assignKeywordLetters(Path directory, String folderName, JsonNode messages)
+            throws IOException {
         SortedMap<Character, String> flagsByLetter = MaildirFormat.readFlagLetters(directory);
         char letter = 'a';
-        for (String flag : messages.valueStream().flatMap(message -> Json.listStrings(message.path("flags")).stream()).distinct().toList()) {
+        for (String flag : messages.valueStream()
+                .flatMap(message -> Json.listStrings(message.path("flags")).stream())
+                .distinct()
+                .toList()) {
             while (flagsByLetter.containsKey(letter)) {
                 letter++;
             }
@@ -112,7 +131,8 @@ public final class MaildirExporter {
             if (letter <= 'z') {
                 flagsByLetter.put(letter, flag);
             } else {
-                warnings.add(folderName + ": the keyword " + flag + " is omitted, because a Maildir folder holds at most 26");
+                warnings.add(folderName + ": the keyword " + flag
+                        + " is omitted, because a Maildir folder holds at most 26");
             }
         }
         String keywords = flagsByLetter.tailMap('a').entrySet().stream()
@@ -136,7 +156,12 @@ public final class MaildirExporter {
 
     private static void writeFile(Path directory, Path file, byte[] content, Instant modified) throws IOException {
         Path temporaryFile = directory.resolve("tmp", "mailrewind-export");
-        Files.write(temporaryFile, content, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+        Files.write(
+                temporaryFile,
+                content,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
         Files.setLastModifiedTime(temporaryFile, FileTime.from(modified));
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }

@@ -33,7 +33,8 @@ final class MaildirFormat {
     /** Encodes a folder name with {@code separator} between its levels. The result contains no slash. */
     static String encodeFolderName(String name, String separator) {
         return splitText(name, "/")
-                .map(level -> splitText(level, "\\.").map(ModifiedUtf7::encode).collect(Collectors.joining(ENCODED_DOT)))
+                .map(level ->
+                        splitText(level, "\\.").map(ModifiedUtf7::encode).collect(Collectors.joining(ENCODED_DOT)))
                 .collect(Collectors.joining(separator));
     }
 
@@ -67,7 +68,9 @@ final class MaildirFormat {
     static List<String> parseFlags(String fileName, Map<Character, String> flagsByLetter) {
         int separator = fileName.indexOf(FLAGS_SEPARATOR);
         List<String> flags = new ArrayList<>();
-        for (int index = separator + FLAGS_SEPARATOR.length(); separator >= 0 && index < fileName.length() && fileName.charAt(index) != ','; index++) {
+        for (int index = separator + FLAGS_SEPARATOR.length();
+                separator >= 0 && index < fileName.length() && fileName.charAt(index) != ',';
+                index++) {
             String flag = flagsByLetter.get(fileName.charAt(index));
             if (flag != null) {
                 flags.add(flag);
@@ -79,7 +82,10 @@ final class MaildirFormat {
     /** Returns the non-blank lines, or none if the file does not exist. */
     static List<String> readControlFile(Path file) throws IOException {
         return Files.exists(file)
-                ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).lines().filter(line -> !line.isBlank()).toList()
+                ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+                        .lines()
+                        .filter(line -> !line.isBlank())
+                        .toList()
                 : List.of();
     }
 
@@ -89,7 +95,8 @@ final class MaildirFormat {
         for (String subdirectory : List.of("new", "cur")) {
             if (Files.isDirectory(directory.resolve(subdirectory))) {
                 try (Stream<Path> entries = Files.list(directory.resolve(subdirectory))) {
-                    entries.filter(file -> !file.getFileName().toString().startsWith(".") && Files.isRegularFile(file)).forEach(files::add);
+                    entries.filter(file -> !file.getFileName().toString().startsWith(".") && Files.isRegularFile(file))
+                            .forEach(files::add);
                 }
             }
         }

@@ -21,7 +21,8 @@ import org.mailrewind.model.FolderNames;
 
 /** Reads a Maildir in the Maildir++ layout or with nested directories, with Dovecot's UIDs, keywords and subscriptions. */
 public final class MaildirReader {
-    private static final Pattern UID_LIST_HEADER = Pattern.compile("3(?=.* V(\\d{1,10}))(?=.* N(\\d{1,10})).*|1 (\\d{1,10}) (\\d{1,10})");
+    private static final Pattern UID_LIST_HEADER =
+            Pattern.compile("3(?=.* V(\\d{1,10}))(?=.* N(\\d{1,10})).*|1 (\\d{1,10}) (\\d{1,10})");
     private static final Pattern UID_LIST_ENTRY = Pattern.compile("(\\d{1,10}) (?:(?:[^: ]\\S* )*:)?(.+)");
     private static final Pattern OTHER_COMPRESSION = Pattern.compile("425a683.|28b52ffd|fd377a58");
 
@@ -32,8 +33,12 @@ public final class MaildirReader {
     /** Lists every folder and message. Emails are read on demand. */
     public static List<SourceFolder> readFolders(Path root) throws IOException {
         List<Path> directories;
-        try (Stream<Path> paths = Files.find(root, FolderNames.MAX_DEPTH, (path, attributes) -> attributes.isDirectory()
-                && (Files.isDirectory(path.resolve("cur")) || Files.isDirectory(path.resolve("new"))), FileVisitOption.FOLLOW_LINKS)) {
+        try (Stream<Path> paths = Files.find(
+                root,
+                FolderNames.MAX_DEPTH,
+                (path, attributes) -> attributes.isDirectory()
+                        && (Files.isDirectory(path.resolve("cur")) || Files.isDirectory(path.resolve("new"))),
+                FileVisitOption.FOLLOW_LINKS)) {
             directories = paths.sorted().toList();
         }
         if (directories.isEmpty()) {
@@ -43,9 +48,11 @@ public final class MaildirReader {
         List<SourceFolder> folders = new ArrayList<>();
         for (Path directory : directories) {
             String relative = root.relativize(directory).toString();
-            String name = relative.isEmpty() ? FolderNames.INBOX
-                    : relative.startsWith(".") ? MaildirFormat.decodeFolderName(relative.substring(1), "\\.")
-                    : MaildirFormat.decodeFolderName(relative, "/");
+            String name = relative.isEmpty()
+                    ? FolderNames.INBOX
+                    : relative.startsWith(".")
+                            ? MaildirFormat.decodeFolderName(relative.substring(1), "\\.")
+                            : MaildirFormat.decodeFolderName(relative, "/");
             folders.add(readFolder(directory, name, subscriptions.contains(name)));
         }
         return folders;
@@ -66,7 +73,8 @@ public final class MaildirReader {
                     Files.getLastModifiedTime(file).toInstant(),
                     () -> readEmail(file)));
         }
-        messages.sort(Comparator.comparingLong((SourceFolder.Message message) -> message.uid() == 0 ? Long.MAX_VALUE : message.uid())
+        messages.sort(Comparator.comparingLong(
+                        (SourceFolder.Message message) -> message.uid() == 0 ? Long.MAX_VALUE : message.uid())
                 .thenComparing(SourceFolder.Message::internalDate)
                 .thenComparing(SourceFolder.Message::sourceId));
         return new SourceFolder(name, uidList.uidValidity(), uidList.uidNext(), subscribed, messages);
@@ -81,7 +89,8 @@ public final class MaildirReader {
                 stored = input.readAllBytes();
             }
         } else if (OTHER_COMPRESSION.matcher(magic).matches()) {
-            throw new IOException("the file is compressed with bzip2, zstd or xz; decompress it, keeping its name and date");
+            throw new IOException(
+                    "the file is compressed with bzip2, zstd or xz; decompress it, keeping its name and date");
         }
         return LineEndings.convertToCrlf(stored);
     }
@@ -108,7 +117,8 @@ public final class MaildirReader {
     private static Matcher matchLine(Pattern pattern, Path file, List<String> lines, int index) throws IOException {
         Matcher matcher = pattern.matcher(lines.get(index));
         if (!matcher.matches()) {
-            throw new IOException(file + ": line " + (index + 1) + " is not valid; repair the file, or delete it to import with new UIDs");
+            throw new IOException(file + ": line " + (index + 1)
+                    + " is not valid; repair the file, or delete it to import with new UIDs");
         }
         return matcher;
     }

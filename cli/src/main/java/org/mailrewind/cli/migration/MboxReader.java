@@ -9,11 +9,11 @@ import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.time.DateTimeException;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,7 +74,8 @@ public final class MboxReader {
                     separator = candidate;
                     startOffset = offset + line.length();
                 } else if (separator == null && !text.isBlank()) {
-                    throw new IOException(file + " is not an mbox file: it does not start with a `From SENDER DATE` line");
+                    throw new IOException(
+                            file + " is not an mbox file: it does not start with a `From SENDER DATE` line");
                 }
             }
             if (separator != null) {
@@ -90,7 +91,10 @@ public final class MboxReader {
         if (messages.isEmpty() && headers.findFirst("X-IMAP") != null) {
             return;
         }
-        String digest = DigestUtils.sha256Hex(STATE_HEADERS.matcher(new String(email, ISO_8859_1)).replaceAll("").getBytes(ISO_8859_1));
+        String digest = DigestUtils.sha256Hex(STATE_HEADERS
+                .matcher(new String(email, ISO_8859_1))
+                .replaceAll("")
+                .getBytes(ISO_8859_1));
         messages.add(new SourceFolder.Message(
                 "mbox:" + digest + ":" + copyCounts.merge(digest, 1, Integer::sum),
                 file + ", message " + (messages.size() + 1),
@@ -109,12 +113,15 @@ public final class MboxReader {
         String text = new String(stored, ISO_8859_1);
         // The empty line before the next separator belongs to the mbox format.
         int paddingChars = text.endsWith("\n\n") ? 1 : text.endsWith("\n\r\n") ? 2 : 0;
-        String unquoted = QUOTED_FROM.matcher(text.substring(0, text.length() - paddingChars)).replaceAll("$1");
+        String unquoted = QUOTED_FROM
+                .matcher(text.substring(0, text.length() - paddingChars))
+                .replaceAll("$1");
         return LineEndings.convertToCrlf(unquoted.getBytes(ISO_8859_1));
     }
 
     private static List<String> parseFlags(HeaderBlock headers) {
-        int systemBits = (getValue(headers, "Status") + getValue(headers, "X-Status")).chars()
+        int systemBits = (getValue(headers, "Status") + getValue(headers, "X-Status"))
+                .chars()
                 .map(letter -> STATUS_BITS.getOrDefault((char) letter, 0))
                 .reduce(0, (first, second) -> first | second);
         String mozillaStatus = getValue(headers, "X-Mozilla-Status");
@@ -132,7 +139,14 @@ public final class MboxReader {
     private Instant parseDate(Matcher separator, HeaderBlock headers) throws IOException {
         try {
             String offset = separator.group(4) != null ? separator.group(4) : separator.group(6);
-            return LocalDateTime.parse(String.join(" ", separator.group(1), separator.group(2), separator.group(3), separator.group(5)), DATE)
+            return LocalDateTime.parse(
+                            String.join(
+                                    " ",
+                                    separator.group(1),
+                                    separator.group(2),
+                                    separator.group(3),
+                                    separator.group(5)),
+                            DATE)
                     .toInstant(offset == null ? ZoneOffset.UTC : ZoneOffset.of(offset));
         } catch (DateTimeException e) {
             HeaderField field = headers.findFirst("Date");

@@ -18,7 +18,13 @@ public record SourceFolder(String name, long uidValidity, long uidNext, boolean 
      * @param location names the message in an error
      * @param uid 0 if it has none
      */
-    public record Message(String sourceId, String location, long uid, List<String> flags, Instant internalDate, ContentReader content) {}
+    public record Message(
+            String sourceId,
+            String location,
+            long uid,
+            List<String> flags,
+            Instant internalDate,
+            ContentReader content) {}
 
     /** Reads an email on demand, in its wire form. */
     public interface ContentReader {

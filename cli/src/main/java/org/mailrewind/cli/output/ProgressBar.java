@@ -31,7 +31,8 @@ public final class ProgressBar implements AutoCloseable {
     public void updateCount(String label, long doneCount, long totalCount) {
         double rate = doneCount * 1e9 / Math.max(1, System.nanoTime() - startNanos);
         String detail = Text.formatCount(doneCount) + "/" + Text.formatCount(totalCount) + ", "
-                + Text.formatCount(Math.round(rate)) + "/s, " + Text.formatSeconds((totalCount - doneCount) / rate) + " left";
+                + Text.formatCount(Math.round(rate)) + "/s, " + Text.formatSeconds((totalCount - doneCount) / rate)
+                + " left";
         update(label, (double) doneCount / Math.max(1, totalCount), detail);
     }
 
@@ -45,8 +46,14 @@ public final class ProgressBar implements AutoCloseable {
         lastLabel = label;
         int percent = Math.clamp((long) (fraction * 100), 0, 100);
         int filledChars = percent * WIDTH_CHARS / 100;
-        String line = String.format(Locale.ROOT, "%s [%s%s] %3d%% %s",
-                label, "#".repeat(filledChars), ".".repeat(WIDTH_CHARS - filledChars), percent, detail);
+        String line = String.format(
+                Locale.ROOT,
+                "%s [%s%s] %3d%% %s",
+                label,
+                "#".repeat(filledChars),
+                ".".repeat(WIDTH_CHARS - filledChars),
+                percent,
+                detail);
         // Automatic wrapping is off while drawing, because a wrapped line cannot be redrawn.
         errorOutput.print(terminal ? ERASE_LINE + "\033[?7l" + line + "\033[?7h" : line + "\n");
         errorOutput.flush();

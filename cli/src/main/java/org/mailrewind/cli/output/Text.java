@@ -69,9 +69,13 @@ public final class Text {
             return "(none)\n";
         }
         List<List<String>> lines = new ArrayList<>();
-        lines.add(List.of(fields).stream().map(field -> field.replace('_', ' ').toUpperCase(Locale.ROOT)).toList());
+        lines.add(List.of(fields).stream()
+                .map(field -> field.replace('_', ' ').toUpperCase(Locale.ROOT))
+                .toList());
         for (JsonNode row : rows) {
-            lines.add(List.of(fields).stream().map(field -> formatValue(row.path(field))).toList());
+            lines.add(List.of(fields).stream()
+                    .map(field -> formatValue(row.path(field)))
+                    .toList());
         }
         return alignColumns(lines);
     }
@@ -103,7 +107,8 @@ public final class Text {
         StringBuilder text = new StringBuilder();
         for (List<String> cells : lines) {
             for (int column = 0; column < widths.length - 1; column++) {
-                text.append(cells.get(column)).repeat(' ', widths[column] - cells.get(column).length() + 2);
+                text.append(cells.get(column))
+                        .repeat(' ', widths[column] - cells.get(column).length() + 2);
             }
             text.append(cells.getLast()).append('\n');
         }

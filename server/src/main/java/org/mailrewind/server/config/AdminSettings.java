@@ -6,14 +6,24 @@ import org.mailrewind.rpc.NodeAddress;
 
 /** The {@code admin} section. */
 public record AdminSettings(
-        @Setting(value = "The address to bind. It serves HTTPS when the `tls` section is present, which a non-loopback"
-                + " address requires.", defaultValue = "127.0.0.1:7101")
+        @Setting(
+                value = "The address to bind. It serves HTTPS when the `tls` section is present, which a non-loopback"
+                        + " address requires.",
+                defaultValue = "127.0.0.1:7101")
         NodeAddress listen,
-        @Setting("The bearer tokens, which everything but `/healthz` and `/readyz` needs. Required on a storage node and on a non-loopback address.") List<Token> tokens) {
+
+        @Setting(
+                "The bearer tokens, which everything but `/healthz` and `/readyz` needs. Required on a storage node and on a non-loopback address.")
+        List<Token> tokens) {
 
     /** One credential. */
     public record Token(
-            @Setting("The actor that the audit log records.") String name,
-            @Setting("A file with a secret of at least 16 characters.") Path tokenFile,
-            @Setting(value = "Whether the token can only read.", defaultValue = "false") boolean readOnly) {}
+            @Setting("The actor that the audit log records.")
+            String name,
+
+            @Setting("A file with a secret of at least 16 characters.")
+            Path tokenFile,
+
+            @Setting(value = "Whether the token can only read.", defaultValue = "false")
+            boolean readOnly) {}
 }

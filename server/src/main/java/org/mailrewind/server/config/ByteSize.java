@@ -14,7 +14,8 @@ public record ByteSize(long bytes) {
         Matcher matcher = SYNTAX.matcher(text.strip().toUpperCase(Locale.ROOT));
         if (matcher.matches()) {
             int exponent = matcher.group(2) == null ? 0 : PREFIXES.indexOf(matcher.group(2)) + 1;
-            BigDecimal unit = BigDecimal.valueOf("B".equals(matcher.group(3)) ? 1000 : 1024).pow(exponent);
+            BigDecimal unit = BigDecimal.valueOf("B".equals(matcher.group(3)) ? 1000 : 1024)
+                    .pow(exponent);
             BigDecimal bytes = new BigDecimal(matcher.group(1)).multiply(unit);
             if (bytes.toBigInteger().bitLength() < Long.SIZE) {
                 return new ByteSize(bytes.longValue());
@@ -34,6 +35,7 @@ public record ByteSize(long bytes) {
         int exponent = (63 - Long.numberOfLeadingZeros(bytes | 1)) / 10;
         return exponent == 0 || exponent > PREFIXES.length()
                 ? bytes + " B"
-                : String.format(Locale.ROOT, "%.1f %siB", bytes / Math.pow(1024, exponent), PREFIXES.charAt(exponent - 1));
+                : String.format(
+                        Locale.ROOT, "%.1f %siB", bytes / Math.pow(1024, exponent), PREFIXES.charAt(exponent - 1));
     }
 }

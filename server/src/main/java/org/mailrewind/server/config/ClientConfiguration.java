@@ -6,9 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The file that {@code --cluster} names: how the command line reaches the admin API. */
 public record ClientConfiguration(
-        @Setting("The admin ports of some storage nodes, as `https://HOST:PORT` or `http://HOST:PORT`.") List<String> adminUrls,
+        @Setting("The admin ports of some storage nodes, as `https://HOST:PORT` or `http://HOST:PORT`.")
+        List<String> adminUrls,
+
         @Setting("A file with the bearer token.") Path tokenFile,
-        @Setting("The PEM certificates to trust for HTTPS. Default: the JDK's trust store.") @Nullable Path authorityFile) {
+
+        @Setting("The PEM certificates to trust for HTTPS. Default: the JDK's trust store.") @Nullable
+        Path authorityFile) {
     public ClientConfiguration {
         if (adminUrls.isEmpty()) {
             throw new InvalidSettingException("admin_urls", "list at least one URL");

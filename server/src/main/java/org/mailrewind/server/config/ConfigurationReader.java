@@ -47,7 +47,8 @@ public final class ConfigurationReader {
             Node root = new Yaml().compose(new UnicodeReader(input));
             return type.cast(new ConfigurationReader(file).bindSection(type, root, ""));
         } catch (MarkedYAMLException e) {
-            throw new IOException(file + ": line " + (e.getProblemMark().getLine() + 1) + ": invalid YAML: " + e.getProblem(), e);
+            throw new IOException(
+                    file + ": line " + (e.getProblemMark().getLine() + 1) + ": invalid YAML: " + e.getProblem(), e);
         } catch (YAMLException e) {
             throw new IOException(file + " is not YAML text in UTF-8: " + e.getMessage(), e);
         }
@@ -66,19 +67,25 @@ public final class ConfigurationReader {
     }
 
     static List<String> listChoices(Class<?> enumType) {
-        return Arrays.stream(enumType.getEnumConstants()).map(value -> value.toString().toLowerCase(Locale.ROOT)).toList();
+        return Arrays.stream(enumType.getEnumConstants())
+                .map(value -> value.toString().toLowerCase(Locale.ROOT))
+                .toList();
     }
 
     private Object bindSection(Class<?> type, @Nullable Node node, String path) throws IOException {
         RecordComponent[] components = type.getRecordComponents();
-        List<String> keys = Arrays.stream(components).map(ConfigurationReader::getKey).toList();
+        List<String> keys =
+                Arrays.stream(components).map(ConfigurationReader::getKey).toList();
         Map<String, Node> values = node == null ? Map.of() : readMapping(node, path, keys);
         @Nullable Object[] arguments = new Object[components.length];
         for (int index = 0; index < components.length; index++) {
-            arguments[index] = bindComponent(components[index], values.get(keys.get(index)), joinPath(path, keys.get(index)));
+            arguments[index] =
+                    bindComponent(components[index], values.get(keys.get(index)), joinPath(path, keys.get(index)));
         }
         try {
-            return type.getConstructor(Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new))
+            return type.getConstructor(Arrays.stream(components)
+                            .map(RecordComponent::getType)
+                            .toArray(Class<?>[]::new))
                     .newInstance(arguments);
         } catch (InvocationTargetException e) {
             if (e.getCause() instanceof InvalidSettingException invalid) {
@@ -112,7 +119,8 @@ public final class ConfigurationReader {
         return values;
     }
 
-    private @Nullable Object bindComponent(RecordComponent component, @Nullable Node node, String path) throws IOException {
+    private @Nullable Object bindComponent(RecordComponent component, @Nullable Node node, String path)
+            throws IOException {
         Setting setting = component.getAnnotation(Setting.class);
         if (node != null) {
             return bindValue(component.getGenericType(), node, path, setting);

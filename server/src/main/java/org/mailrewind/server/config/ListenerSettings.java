@@ -11,13 +11,22 @@ import org.mailrewind.security.TlsMode;
 /** One entry of {@code listeners}. */
 public record ListenerSettings(
         @Setting("The protocol.") MailProtocol protocol,
-        @Setting("The address to bind. On a non-loopback address, IMAP login requires TLS.") NodeAddress listen,
-        @Setting("Default: `starttls` when the `tls` section is present, otherwise `none`.") @Nullable TlsMode tls,
-        @Setting("Addresses or CIDR networks that must send a PROXY header (version 1 or 2). No other peer may send one.")
+
+        @Setting("The address to bind. On a non-loopback address, IMAP login requires TLS.")
+        NodeAddress listen,
+
+        @Setting("Default: `starttls` when the `tls` section is present, otherwise `none`.") @Nullable
+        TlsMode tls,
+
+        @Setting(
+                "Addresses or CIDR networks that must send a PROXY header (version 1 or 2). No other peer may send one.")
         List<IpNetwork> trustedProxies,
+
         @Setting(value = "The limit on open connections.", defaultValue = "" + ListenerOptions.DEFAULT_MAX_CONNECTIONS)
         int maxConnections,
-        @Setting(value = "The limit for one IPv4 address or IPv6 /64. Loopback clients are exempt.",
+
+        @Setting(
+                value = "The limit for one IPv4 address or IPv6 /64. Loopback clients are exempt.",
                 defaultValue = "" + ListenerOptions.DEFAULT_MAX_CONNECTIONS_PER_CLIENT)
         int maxConnectionsPerClient) {
 

@@ -11,16 +11,28 @@ import org.mailrewind.security.TlsMode;
 
 /** The file that {@code mailrewind server --config} reads. The constructor refuses unsafe combinations. */
 public record NodeConfiguration(
-        @Setting("The node's name, unique in the cluster: letters, digits, `.`, `_` and `-`.") String name,
+        @Setting("The node's name, unique in the cluster: letters, digits, `.`, `_` and `-`.")
+        String name,
+
         @Setting("What the node runs.") Role role,
-        @Setting("All durable state of a storage node. A front-end spools large mail here.") Path dataDirectory,
-        @Setting("Settings that every node of the cluster shares.") ClusterSettings cluster,
+
+        @Setting("All durable state of a storage node. A front-end spools large mail here.")
+        Path dataDirectory,
+
+        @Setting("Settings that every node of the cluster shares.")
+        ClusterSettings cluster,
+
         @Setting("The internal port of a storage node.") RpcSettings rpc,
+
         @Setting("The HTTP port: health and metrics on every node, the admin API and console on storage nodes.")
         AdminSettings admin,
-        @Setting("The certificate of the mail and admin listeners. Changed files are reloaded.")
-        @Nullable CertificateFiles tls,
-        @Setting("Resources and retention of a storage node.") StorageSettings storage,
+
+        @Setting("The certificate of the mail and admin listeners. Changed files are reloaded.") @Nullable
+        CertificateFiles tls,
+
+        @Setting("Resources and retention of a storage node.")
+        StorageSettings storage,
+
         @Setting("The mail ports of a front-end.") List<ListenerSettings> listeners,
         @Setting("Protocol settings of a front-end.") MailSettings mail,
         @Setting("Logging, to standard error.") LogSettings log) {
@@ -33,14 +45,19 @@ public record NodeConfiguration(
 
     /** A certificate and its key. */
     public record CertificateFiles(
-            @Setting("The PEM certificate, followed by any intermediate certificates.") Path certificateFile,
+            @Setting("The PEM certificate, followed by any intermediate certificates.")
+            Path certificateFile,
+
             @Setting("The unencrypted PEM private key.") Path keyFile) {}
 
     /** The addresses of the internal port. */
     public record RpcSettings(
-            @Setting(value = "The address to bind.", defaultValue = "127.0.0.1:7100") NodeAddress listen,
+            @Setting(value = "The address to bind.", defaultValue = "127.0.0.1:7100")
+            NodeAddress listen,
+
             @Setting("The address that other nodes connect to, if it differs from `listen`. It identifies the node.")
-            @Nullable NodeAddress advertise) {
+            @Nullable
+            NodeAddress advertise) {
         public NodeAddress getAdvertisedAddress() {
             return advertise == null ? listen : advertise;
         }
@@ -48,8 +65,11 @@ public record NodeConfiguration(
 
     /** The log's format and threshold. */
     public record LogSettings(
-            @Setting(value = "The format of a line.", defaultValue = "json") Format format,
-            @Setting(value = "The lowest level that is written.", defaultValue = "info") Level level) {
+            @Setting(value = "The format of a line.", defaultValue = "json")
+            Format format,
+
+            @Setting(value = "The lowest level that is written.", defaultValue = "info")
+            Level level) {
         /** One JSON object or one line of text per event. */
         public enum Format {
             JSON,
@@ -97,12 +117,18 @@ public record NodeConfiguration(
     }
 
     public List<NodeAddress> listBoundAddresses() {
-        Stream<NodeAddress> serviceAddresses = role == Role.STORAGE ? Stream.of(rpc.listen()) : listeners.stream().map(ListenerSettings::listen);
+        Stream<NodeAddress> serviceAddresses = role == Role.STORAGE
+                ? Stream.of(rpc.listen())
+                : listeners.stream().map(ListenerSettings::listen);
         return Stream.concat(Stream.of(admin.listen()), serviceAddresses).toList();
     }
 
     private static void validateStorageNode(
-            String name, ClusterSettings cluster, RpcSettings rpc, AdminSettings admin, List<ListenerSettings> listeners) {
+            String name,
+            ClusterSettings cluster,
+            RpcSettings rpc,
+            AdminSettings admin,
+            List<ListenerSettings> listeners) {
         if (!listeners.isEmpty()) {
             throw new InvalidSettingException("listeners", "only a node with `role: frontend` serves mail ports");
         }
@@ -113,7 +139,8 @@ public record NodeConfiguration(
         }
         NodeAddress advertised = rpc.getAdvertisedAddress();
         if (Addresses.isWildcard(advertised)) {
-            throw new InvalidSettingException("rpc.advertise", "set the address that other nodes connect to, not " + advertised);
+            throw new InvalidSettingException(
+                    "rpc.advertise", "set the address that other nodes connect to, not " + advertised);
         }
         for (ClusterSettings.StorageNodeEntry entry : cluster.storageNodes()) {
             if (entry.name().equals(name) != entry.address().equals(advertised)) {

@@ -1,22 +1,35 @@
 package org.mailrewind.server.config;
 
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /** The {@code storage} section. */
 public record StorageSettings(
-        @Setting(value = "Memory outside the Java heap for the block cache and write buffers of all replicas.", defaultValue = "2GiB")
+        @Setting(
+                value = "Memory outside the Java heap for the block cache and write buffers of all replicas.",
+                defaultValue = "2GiB")
         ByteSize memory,
+
         @Setting(value = "How far back an undo can rewind. Use the same value on every node.", defaultValue = "7d")
         Duration retention,
-        @Setting(value = "The limit on one shard's history and removed mail. Reaching it shortens the retention window.", defaultValue = "1TiB")
+
+        @Setting(
+                value = "The limit on one shard's history and removed mail. Reaching it shortens the retention window.",
+                defaultValue = "1TiB")
         ByteSize retentionBudget,
-        @Setting(value = "The bytes per second that the node reads in the background to verify checksums.", defaultValue = "8MiB")
+
+        @Setting(
+                value = "The bytes per second that the node reads in the background to verify checksums.",
+                defaultValue = "8MiB")
         ByteSize scrubRate,
-        @Setting(value = "The free disk space below which writes are refused with a retryable error.", defaultValue = "512MiB")
+
+        @Setting(
+                value = "The free disk space below which writes are refused with a retryable error.",
+                defaultValue = "512MiB")
         ByteSize diskReserve,
+
         @Setting(value = "The bytes per second that the node spends on copying replicas.", defaultValue = "200MiB")
         ByteSize transferRate,
+
         @Setting(value = "The growth of one shard's Raft log that triggers a checkpoint.", defaultValue = "128MiB")
         ByteSize checkpointLogSize) {
     private static final long MIN_MEMORY_BYTES = 32L << 20;

@@ -1,0 +1,198 @@
+package org.mailrewind.cli.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.cli.api.Json;
+import org.mailrewind.security.PasswordHashes;
+
+/** Runs commands against a mock admin API. */
+class CommandLineTest {
+    private record Reply(int status, String body) {}
+
+    private record Request(String target, String idempotencyKey, String body) {}
+
+    private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+    private final List<Request> requests = new CopyOnWriteArrayList<>();
+    private final StringWriter output = new StringWriter();
+    private final StringWriter errorOutput = new StringWriter();
+    private HttpServer server;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/api", this::answerRequest);
+        server.createContext("/healthz", exchange -> sendReply(exchange, new Reply(200, "ok")));
+        server.start();
+        Files.writeString(directory.resolve("token"), "a-token-for-the-mock\n");
+        writeClientFile("");
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--json snapshot create a", "snapshot --json create a", "snapshot create a --json"})
+    void jsonCanStandAnywhere(String command) throws IOException {
+        addReply(200, "{'name': 'a'}");
+        assertThat(execute(command.split(" "))).isZero();
+        assertThat(parseOutput().get("name").asText()).isEqualTo("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "undo",
+                "undo rewind",
+                "undoo",
+                "cluster up --storage-nodes 0",
+                "mailbox purge --folder Trash --older-than soon",
+                "mailbox import a@b"
+            })
+    void aUsageErrorExitsWithStatus2(String command) throws IOException {
+        assertThat(execute((command + " --json").split(" "))).isEqualTo(2);
+        assertThat(errorOutput.toString()).startsWith("mailrewind: ");
+        assertThat(parseOutput().has("error")).isTrue();
+        assertThat(requests).isEmpty();
+    }
+
+    @Test
+    void aRefusalIsReportedWithoutARetry() throws IOException {
+        addReply(400, "{'error': 'line 2, column 1: unknown command', 'line': 2}");
+        Path script = Files.writeString(directory.resolve("script"), "\uFEFFkeep;");
+        assertThat(execute("filter", "set", script.toString(), "--json")).isEqualTo(1);
+        assertThat(errorOutput.toString()).contains("line 2, column 1");
+        assertThat(parseOutput().get("line").asInt()).isEqualTo(2);
+        assertThat(requests).extracting(Request::body).containsExactly("{\"source\":\"keep;\"}");
+    }
+
+    @Test
+    void anUnavailableClusterIsRetriedWithOneIdempotencyKey() {
+        addReply(503, "{'error': 'no leader'}");
+        addReply(503, "{'error': 'no leader'}");
+        addReply(200, "{'name': 'a'}");
+        assertThat(execute("snapshot", "create", "a")).isZero();
+        assertThat(requests).hasSize(3).containsOnly(requests.getFirst());
+    }
+
+    @Test
+    void aFrozenNodeIsSkipped() throws IOException {
+        try (ServerSocket frozen = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            writeClientFile("'http://127.0.0.1:" + frozen.getLocalPort() + "', ");
+            addReply(200, "{'snapshots': []}");
+            assertThat(execute("snapshot", "list")).isZero();
+        }
+    }
+
+    @Test
+    void undoRunFollowsItsOwnUndoAndFailsIfItAborts() throws IOException {
+        addReply(
+                200,
+                "{'id': 'u4', 'state': 'replaying', 'running': true, 'verbs_per_second': 1200, 'seconds_left': 3}");
+        addReply(200, "{'id': 'u4', 'state': 'aborted', 'running': false, 'error': 'a cause'}");
+        assertThat(execute("undo", "run", "--to", "6h", "--yes", "--json")).isEqualTo(1);
+        assertThat(requests.getLast().target()).startsWith("/api/v1/undo?id=u4");
+        assertThat(errorOutput.toString()).contains("1,200 verbs/s, 3.0 s left", "a cause");
+        assertThat(parseOutput().get("state").asText()).isEqualTo("aborted");
+    }
+
+    @Test
+    void pagesAreJoinedAndUserTextStaysText() {
+        addReply(200, "{'verbs': [{'description': 'first\\u001b[2J\\nline'}], 'next_page': 'p 2'}");
+        addReply(200, "{'verbs': [{'description': 'second\\u202e'}], 'next_page': null}");
+        assertThat(execute("mailbox", "history", "a+b/c@example.com")).isZero();
+        assertThat(requests.getLast().target())
+                .isEqualTo("/api/v1/mailboxes/a%2Bb%2Fc%40example.com/history?page=p%202");
+        assertThat(output.toString()).hasLineCount(3).contains("first\\u001b[2J\\u000aline", "second\\u202e");
+    }
+
+    @Test
+    void plaintextPasswordsAreHashedBeforeTheyAreSent() throws IOException {
+        addReply(200, "{'created': 1}");
+        Path file = Files.writeString(directory.resolve("passwd"), "Ann@Example.com:{PLAIN}hunter2\n");
+        assertThat(execute("mailbox", "create", "--passwd-file", file.toString()))
+                .isZero();
+        JsonNode sent =
+                Json.parseObject(requests.getFirst().body().getBytes(UTF_8)).at("/mailboxes/0");
+        assertThat(sent.get("address").asText()).isEqualTo("ann@example.com");
+        assertThat(PasswordHashes.verifyPassword("hunter2", sent.get("password").asText()))
+                .isTrue();
+    }
+
+    @Test
+    void oneInvalidLineCreatesNoMailbox() throws IOException {
+        Path file = Files.writeString(directory.resolve("passwd"), "ann@example.com:{PLAIN}a\nbob:{PLAIN}b\n");
+        assertThat(execute("mailbox", "create", "--passwd-file", file.toString()))
+                .isEqualTo(1);
+        assertThat(errorOutput.toString()).contains("line 2");
+        assertThat(requests).isEmpty();
+    }
+
+    private int execute(String... arguments) {
+        List<String> command = new ArrayList<>(
+                List.of("--cluster", directory.resolve("client.yaml").toString()));
+        command.addAll(List.of(arguments));
+        return RootCommand.createCommandLine()
+                .setOut(new PrintWriter(output, true))
+                .setErr(new PrintWriter(errorOutput, true))
+                .execute(command.toArray(String[]::new));
+    }
+
+    private void writeClientFile(String otherUrls) throws IOException {
+        Files.writeString(
+                directory.resolve("client.yaml"),
+                "token_file: token\nadmin_urls: [" + otherUrls + "'http://127.0.0.1:"
+                        + server.getAddress().getPort() + "']");
+    }
+
+    private JsonNode parseOutput() throws IOException {
+        assertThat(output.toString()).hasLineCount(1);
+        return Json.parseObject(output.toString().getBytes(UTF_8));
+    }
+
+    private void addReply(int status, String singleQuotedJson) {
+        replies.add(new Reply(status, singleQuotedJson.replace('\'', '"')));
+    }
+
+    private void answerRequest(HttpExchange exchange) throws IOException {
+        requests.add(new Request(
+                exchange.getRequestURI().toString(),
+                exchange.getRequestHeaders().getFirst("Idempotency-Key"),
+                new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+        sendReply(exchange, replies.remove());
+    }
+
+    private static void sendReply(HttpExchange exchange, Reply reply) throws IOException {
+        try (exchange) {
+            exchange.sendResponseHeaders(reply.status(), 0);
+            exchange.getResponseBody().write(reply.body().getBytes(UTF_8));
+        }
+    }
+}
