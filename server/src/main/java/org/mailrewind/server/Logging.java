@@ -52,6 +52,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
         loggers.getLogger("org.mailrewind").setLevel(level);
         // Libraries describe every election step at INFO, and Netty dumps payloads at DEBUG.
         root.setLevel(level == Level.DEBUG ? Level.INFO : level == Level.ERROR ? Level.ERROR : Level.WARN);
+        // JRaft warns on every attempt to reach a node that is down.
+        loggers.getLogger("com.alipay.sofa.jraft").setLevel(level == Level.DEBUG ? Level.INFO : Level.ERROR);
     }
 
     /** Writes the queued events. Nothing is logged afterwards. */

@@ -24,7 +24,8 @@ public record NodeRoutes(BooleanSupplier ready, Supplier<String> scrapeMetrics) 
             "svg", "image/svg+xml",
             "yaml", "application/yaml");
 
-    public void register(Router router) {
+    /** Adds only the probes and the metrics, which front-ends serve too. */
+    public void registerMonitoring(Router router) {
         router.addRoute("GET", "/healthz", Router.Access.PUBLIC, _ -> Response.ofText(200, "ok\n"));
         router.addRoute(
                 "GET",
@@ -37,6 +38,10 @@ public record NodeRoutes(BooleanSupplier ready, Supplier<String> scrapeMetrics) 
                 Router.Access.READ,
                 _ -> new Response(
                         200, "text/plain; version=0.0.4; charset=utf-8", ByteString.copyFromUtf8(scrapeMetrics.get())));
+    }
+
+    public void register(Router router) {
+        registerMonitoring(router);
         router.addQuery(
                 "/identity",
                 request -> Json.createObject()
