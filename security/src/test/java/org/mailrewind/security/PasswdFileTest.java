@@ -19,7 +19,13 @@ class PasswdFileTest {
 
     @Test
     void readsAFileAsUsersSaveIt() throws IOException {
-        String text = String.join("\r\n", "\uFEFFAnn@Example.com:{PLAIN}one two", "", "  # comment", "bob@example.com : {PLAIN}b#b:1000:1000::/home/bob::userdb_mail=maildir:~/Maildir", "ann@example.com:{PLAIN}one two  ");
+        String text = String.join(
+                "\r\n",
+                "\uFEFFAnn@Example.com:{PLAIN}one two",
+                "",
+                "  # comment",
+                "bob@example.com : {PLAIN}b#b:1000:1000::/home/bob::userdb_mail=maildir:~/Maildir",
+                "ann@example.com:{PLAIN}one two  ");
         assertThat(readEntries(text.getBytes(UTF_8)))
                 .containsExactly(
                         new PasswdFile.Entry(1, "ann@example.com", "{PLAIN}one two"),

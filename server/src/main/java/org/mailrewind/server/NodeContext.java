@@ -45,6 +45,7 @@ final class NodeContext implements AutoCloseable {
     NodeContext(NodeConfiguration configuration, Credentials credentials) {
         this.configuration = configuration;
         this.credentials = credentials;
+        registry.config().meterFilter(new LatencyBuckets());
         credentials.registerMetrics(registry);
         List.of(
                         new JvmMemoryMetrics(),

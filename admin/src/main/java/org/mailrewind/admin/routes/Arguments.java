@@ -1,15 +1,14 @@
 package org.mailrewind.admin.routes;
 
-import static java.util.Objects.requireNonNull;
-
 import java.net.InetAddress;
+import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.mailrewind.admin.Durations;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.model.Address;
@@ -18,10 +17,6 @@ import org.mailrewind.sieve.SieveSyntaxException;
 
 /** Parses the values that operators type. Every method throws {@link ApiException} with the accepted forms. */
 final class Arguments {
-    private static final Pattern DURATION_PART = Pattern.compile("([0-9]{1,9}) ?(ms|[smhdw])");
-    private static final Pattern DURATION = Pattern.compile("(?:" + DURATION_PART + " ?){1,6}");
-    private static final Map<String, Long> UNIT_MS =
-            Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L, "w", 604_800_000L);
     private static final int MAX_YEAR = 9999;
 
     private Arguments() {}
@@ -96,15 +91,7 @@ final class Arguments {
     }
 
     private static Optional<Long> findDurationMs(String text) {
-        String normalized = text.strip().toLowerCase(Locale.ROOT);
-        if (!DURATION.matcher(normalized).matches()) {
-            return Optional.empty();
-        }
-        return Optional.of(DURATION_PART
-                .matcher(normalized)
-                .results()
-                .mapToLong(part -> Long.parseLong(part.group(1)) * requireNonNull(UNIT_MS.get(part.group(2))))
-                .sum());
+        return Durations.findDuration(text).map(Duration::toMillis);
     }
 
     private static Optional<Long> findTimeMs(String text, long nowMs) {

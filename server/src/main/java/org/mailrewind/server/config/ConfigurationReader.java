@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.admin.Durations;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.security.IpNetwork;
 import org.yaml.snakeyaml.Yaml;

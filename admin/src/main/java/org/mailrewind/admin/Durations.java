@@ -1,7 +1,8 @@
-package org.mailrewind.server.config;
+package org.mailrewind.admin;
 
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -9,13 +10,21 @@ import java.util.regex.Pattern;
 public final class Durations {
     private static final Pattern PART = Pattern.compile("\\G(\\d{1,9}) *(ms|s|m|h|d|w) *");
 
+    private static final int MAX_PART_COUNT = 6;
+
     private Durations() {}
 
     public static Duration parseDuration(String text) {
+        return findDuration(text)
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "'" + text + "' is not a duration; write it like 500ms, 90s, 1h30m or 7d"));
+    }
+
+    public static Optional<Duration> findDuration(String text) {
         String normalized = text.strip().toLowerCase(Locale.ROOT);
         Matcher matcher = PART.matcher(normalized);
         Duration total = Duration.ZERO;
-        while (matcher.find()) {
+        for (int partCount = 0; partCount < MAX_PART_COUNT && matcher.find(); partCount++) {
             long count = Long.parseLong(matcher.group(1));
             total = total.plus(
                     switch (matcher.group(2)) {
@@ -27,9 +36,9 @@ public final class Durations {
                         default -> Duration.ofDays(7 * count);
                     });
             if (matcher.end() == normalized.length()) {
-                return total;
+                return Optional.of(total);
             }
         }
-        throw new IllegalArgumentException("'" + text + "' is not a duration; write it like 500ms, 90s, 1h30m or 7d");
+        return Optional.empty();
     }
 }

@@ -1,0 +1,63 @@
+# Prometheus alert rules. They assume the scrape job of prometheus.yaml.
+groups:
+  - name: mailrewind
+    rules:
+      - alert: MailrewindNodeDown
+        expr: up{job="mailrewind"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Run `mailrewind cluster status`."
+      - alert: MailrewindNoCoordinator
+        expr: sum(mailrewind_coordinator_leader) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The coordinator has no leader. Mail flows, but no undo or filter change can run."
+      - alert: MailrewindDeliveriesDeferred
+        expr: sum(rate(mailrewind_smtp_deliveries_seconds_count{outcome=~"not_stored|unknown"}[5m]))
+          > 0.01 * sum(rate(mailrewind_smtp_deliveries_seconds_count[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of deliveries fail temporarily. Run `mailrewind cluster status`."
+      - alert: MailrewindSlowDeliveries
+        expr: histogram_quantile(0.99, sum by (le) (rate(mailrewind_smtp_deliveries_seconds_bucket[5m]))) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of delivery latency exceeds 500 ms."
+      - alert: MailrewindUndoBlocked
+        expr: sum(mailrewind_coordinator_blocked_shards) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "An undo waits for shards. Run `mailrewind undo status`."
+      - alert: MailrewindRetentionShortened
+        expr: mailrewind_shard_over_budget > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "storage.retention_budget has shortened the undo window on {{ $labels.instance }}."
+      - alert: MailrewindCorruptData
+        expr: increase(mailrewind_shard_corruptions_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt data and rebuilds the replica. Check its disk."
+      - alert: MailrewindDiskFilling
+        expr: disk_free_bytes{job="mailrewind"} / disk_total_bytes < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 15% of its disk free."
+      - alert: MailrewindClockSkew
+        expr: abs(mailrewind_clock_offset_seconds) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is off by more than 1 s, which widens rewind points given as times."
+      - alert: MailrewindCertificateExpiring
+        expr: mailrewind_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 14 days."
