@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.security.Identity;
@@ -59,8 +60,13 @@ public final class AdminClient {
                 .connectTimeout(PROBE_TIMEOUT);
         if (configuration.authorityFile() != null) {
             builder.sslContext(createTlsContext(configuration.authorityFile()));
+        } else if (endpoints.stream().noneMatch(endpoint -> endpoint.getScheme().equals("https"))) {
+            // The default context would load the JDK's trust store, which takes longer than the request.
+            builder.sslContext(createUnusedTlsContext()).sslParameters(new SSLParameters());
         }
         http = builder.build();
+        // The JVM's exit waits 300 ms for a selector thread that is still running.
+        Runtime.getRuntime().addShutdownHook(new Thread(http::shutdownNow));
     }
 
     public ObjectNode get(Resource resource) throws IOException, InterruptedException {
@@ -186,6 +192,14 @@ public final class AdminClient {
                             "error",
                             response.uri() + " answered with HTTP status " + response.statusCode()
                                     + "; check that admin_urls names storage nodes"));
+        }
+    }
+
+    private static SSLContext createUnusedTlsContext() {
+        try {
+            return SSLContext.getInstance("TLS");
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError("every JDK provides TLS", e);
         }
     }
 
