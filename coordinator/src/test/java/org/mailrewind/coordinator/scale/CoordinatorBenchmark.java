@@ -56,6 +56,7 @@ import org.mailrewind.rpc.RpcServer;
 @EnabledIfSystemProperty(named = "coordinator.nodes", matches = "[0-9]+")
 class CoordinatorBenchmark {
     private static final int SHARDS_PER_NODE = 8;
+    private static final int MAX_DRAIN_POLL_COUNT = 300;
     private static final int REPEAT_COUNT = 5;
     private static final int STEP_DURATION_MS = 5_000;
     private static final byte[] SECRET = UUID.randomUUID().toString().getBytes(UTF_8);
@@ -121,14 +122,26 @@ class CoordinatorBenchmark {
         long epochBefore = getTopology().getEpoch();
         measureLoad("drain one node, moves instant", () -> {
             runCommand(Command.newBuilder().setDrainNode("storage5"), Subject.SUBJECT_TOPOLOGY);
-            while (!Topologies.listHostedGroups(getTopology(), 6).isEmpty()) {
+            for (int poll = 0; poll < MAX_DRAIN_POLL_COUNT && countDrainingReplicas() > 0; poll++) {
                 Thread.sleep(100);
             }
             return null;
         });
         print(
-                "drain: %d epochs, %d MB of topology sent",
-                getTopology().getEpoch() - epochBefore, (nodes.getTopologyBytes() - bytesBefore) / 1_000_000);
+                "drain: %d replicas left, %d epochs, %d MB of topology received",
+                countDrainingReplicas(),
+                getTopology().getEpoch() - epochBefore,
+                (nodes.getTopologyBytes() - bytesBefore) / 1_000_000);
+    }
+
+    private int countDrainingReplicas() {
+        Topology topology = getTopology();
+        return Topologies.listHostedGroups(
+                        topology,
+                        Topologies.findByName(topology, "storage5")
+                                .orElseThrow()
+                                .getId())
+                .size();
     }
 
     private Topology getTopology() {
