@@ -1,5 +1,6 @@
 package org.mailrewind.shard;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,6 +40,8 @@ import org.mailrewind.store.kv.Database;
  */
 public final class ShardHost implements AutoCloseable {
 
+    private static final long TICK_MS = 200;
+
     private final NodeResources resources;
     private final RaftNode raftNode;
     private final ShardExtension.Factory<?> extensionFactory;
@@ -57,6 +61,24 @@ public final class ShardHost implements AutoCloseable {
         resources = new NodeResources(options, registry);
         rpcServer.register(ShardMethods.MAILBOX, this::handle);
         rpcServer.register(ShardMethods.CONTROL, this::handle);
+        Gauge.builder("mailrewind.shard.over.budget", replicas, ShardHost::countShardsOverBudget)
+                .description("Led shards whose byte budget has shortened the retention window")
+                .register(registry);
+        timer.scheduleWithFixedDelay(
+                () -> replicas.values()
+                        .forEach(replica -> replica.getMaintenance().runDueSteps()),
+                TICK_MS,
+                TICK_MS,
+                TimeUnit.MILLISECONDS);
+        Scrubber scrubber = new Scrubber(replicas.values(), options.scrubBytesPerSecond() * TICK_MS / 1000);
+        timer.scheduleWithFixedDelay(
+                scrubber::verifyNextSlice, Scrubber.START_DELAY.toMillis(), TICK_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private static double countShardsOverBudget(Map<Integer, ShardReplica> replicas) {
+        return (double) replicas.values().stream()
+                .filter(replica -> replica.getMaintenance().isOverBudget())
+                .count();
     }
 
     /**

@@ -34,6 +34,7 @@ final class ShardReplica implements AutoCloseable {
     private final ShardStateMachine stateMachine;
     private final MailboxService mailboxService;
     private final ControlService controlService;
+    private final Maintenance maintenance;
     private volatile ActiveFilter activeFilter = new ActiveFilter(0, "");
     private volatile boolean leading;
 
@@ -50,6 +51,7 @@ final class ShardReplica implements AutoCloseable {
         stateMachine = openStateMachine(extension);
         mailboxService = new MailboxService(this, resources);
         controlService = new ControlService(this, extension, resources.scanPool);
+        maintenance = new Maintenance(this, resources);
     }
 
     private <R> ShardExtension<R> createExtension(ShardExtension.Factory<R> factory) {
@@ -160,6 +162,10 @@ final class ShardReplica implements AutoCloseable {
 
     ControlService getControlService() {
         return controlService;
+    }
+
+    Maintenance getMaintenance() {
+        return maintenance;
     }
 
     /** Stops the group, then flushes and closes the database. */

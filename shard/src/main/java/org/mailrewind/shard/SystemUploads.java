@@ -15,7 +15,8 @@ import org.mailrewind.shard.proto.MailboxCommand;
 final class SystemUploads {
     private SystemUploads() {}
 
-    static CompletableFuture<EmailContent> upload(Proposer proposer, MailboxId mailbox, ByteString email) {
+    static CompletableFuture<EmailContent> upload(
+            Proposer proposer, MailboxId mailbox, String address, ByteString email) {
         MailboxClient log = request -> proposer.submit(Command.newBuilder()
                         .setMailbox(MailboxCommand.newBuilder()
                                 .setMailboxId(mailbox.value())
@@ -27,6 +28,6 @@ final class SystemUploads {
                     }
                     return response;
                 });
-        return EmailUploader.upload(log, "with id " + mailbox, email.asReadOnlyByteBuffer());
+        return EmailUploader.upload(log, address, email.asReadOnlyByteBuffer());
     }
 }

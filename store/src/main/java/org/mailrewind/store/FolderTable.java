@@ -225,12 +225,12 @@ public final class FolderTable {
         updateChunk(folder, UidChunk.getIndex(uid), chunk -> chunk.set(uid, after.flags()));
         for (String keyword : after.flags().getKeywordsList()) {
             if (before == null || !Flags.hasKeyword(before.flags(), keyword)) {
-                putKeyword(folder.id, keyword);
+                putKeyword(rows, mailbox, folder.id, keyword);
             }
         }
     }
 
-    void putKeyword(long folderId, String keyword) {
+    static void putKeyword(Rows rows, MailboxId mailbox, long folderId, String keyword) {
         byte[] key = Keys.start(mailbox, Keys.KEYWORD)
                 .putOrdered(folderId)
                 .putRaw(keyword.toLowerCase(Locale.ROOT).getBytes(UTF_8))

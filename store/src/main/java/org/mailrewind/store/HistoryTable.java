@@ -132,9 +132,9 @@ public final class HistoryTable {
 
     HistoryRecord decodeRecord(byte[] value) {
         Decoder in = new Decoder(value);
-        in.readVarint();
+        long stageId = in.readVarint();
         in.skip(in.readInt());
         HistoryRecord record = in.readMessage(HistoryRecord.parser());
-        return record;
+        return stageId == 0 ? record : new StagedRecords(rows, mailbox, stageId).addTo(record);
     }
 }

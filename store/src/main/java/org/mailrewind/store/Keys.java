@@ -37,10 +37,12 @@ final class Keys {
     static final char DISCARD_MARK = 'N'; // email id
     static final char UPLOAD = 'O'; // upload id
     static final char LAYOUT = 'P'; // position
-    static final char STAGING = 'Q';
+    static final char STAGE = 'Q';
     static final char STAGED_CHUNK = 'R'; // folder id, chunk index
     static final char OVERLAY = 'S'; // the tag and fields of another STATE row
-    static final char STAGED_CHANGE = 'T'; // undo, message id
+    static final char STAGED_RECORD = 'T'; // stage id, kind, message or email id
+    /** Above every tag. */
+    static final char LAST = '~';
 
     // BODIES: the mailbox id, a tag, then the fields.
     static final char BODY = 'b'; // email id

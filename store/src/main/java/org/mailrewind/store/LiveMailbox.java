@@ -38,10 +38,14 @@ public final class LiveMailbox extends StoredMailbox {
     private final Map<MessageId, @Nullable StoredMessage> cachedMessages = new HashMap<>();
 
     private final Map<Long, FolderChange> verbChanges = new LinkedHashMap<>();
+    private final Placer placer = new Placer();
+    private @Nullable Stage stage;
     private Set<MessageId> forwardedIds = Set.of();
     private long position;
     /** The undo whose Cutover is being applied, or zero. */
     private long cutoverUndo;
+    /** The stage that this command publishes, or zero. */
+    private long publishedStageId;
 
     LiveMailbox(ShardWriter shard, MailboxId id, MailboxHead head) {
         super(shard.rows, id, head);
@@ -112,12 +116,43 @@ public final class LiveMailbox extends StoredMailbox {
     public HistoryRecord applyVerb(HistoryRecord.Builder record, Set<MessageId> forwardedIds) {
         this.forwardedIds = forwardedIds;
         position = shard.allocatePosition();
+        return finishVerb(record);
+    }
+
+    /** Applies a Cutover whose message and discard records are those of the stage, which must be publishable. */
+    public void publishStage(Verb cutover) {
+        position = shard.allocatePosition();
+        publishedStageId = getStage().publish();
+        finishVerb(HistoryRecord.newBuilder().setVerb(cutover));
+        getStage().finishPublishing();
+        flush();
+    }
+
+    public Stage getStage() {
+        if (stage == null) {
+            stage = new Stage(shard, this);
+        }
+        return stage;
+    }
+
+    /** Discards the stage if one is open, without reading any row otherwise. */
+    public void discardStage() {
+        if (hasOpenStage()) {
+            getStage().discard();
+        }
+    }
+
+    private boolean hasOpenStage() {
+        return head.stageState == MailboxHead.STAGE_OPEN;
+    }
+
+    private HistoryRecord finishVerb(HistoryRecord.Builder record) {
         Verb verb = record.getVerb();
         cutoverUndo = verb.getCutover().getUndo();
         HistoryRecord completed =
                 HistoryRecorder.apply(new State(), record.setPosition(position).setTimeMs(shard.getTimeMs()));
         applyUnrewoundEffects(verb);
-        shard.counters.retainedBytes += history.append(completed, verbChanges.values(), 0);
+        shard.counters.retainedBytes += history.append(completed, verbChanges.values(), publishedStageId);
         verbChanges.clear();
         head.version = position;
         head.verbCount++;
@@ -140,7 +175,7 @@ public final class LiveMailbox extends StoredMailbox {
                 StoredMessage message = getStoredMessage(named.getMessageId());
                 if (!forwardedIds.contains(message.id())
                         && named.getObservedFolder().equals(verb.getMove().getDestination())) {
-                    replaceMessage(message, allocateUid(message, folders.get(message.folderId()), 0));
+                    replaceMessage(message, placer.relocate(message, message.folderId(), 0));
                 }
             }
         } else if (verb.hasCutover()) {
@@ -180,6 +215,9 @@ public final class LiveMailbox extends StoredMailbox {
     }
 
     void flush() {
+        if (stage != null) {
+            stage.flush();
+        }
         folders.flush();
         rows.put(STATE, Keys.of(id, Keys.HEAD), head.encode());
     }
@@ -194,51 +232,21 @@ public final class LiveMailbox extends StoredMailbox {
 
     private void putMessage(Message message) {
         StoredMessage before = findMessage(message.id());
-        Folder folder = folders.get(message.folder());
         if (before == null) {
-            StoredMessage created = StoredMessage.create(message, emails.get(message.emailId()));
             updateUsage(message.emailId(), EmailTable.addMessage(message.id()));
-            replaceMessage(null, allocateUid(created, folder, 0));
-        } else if (before.folderId() != folder.id) {
-            replaceMessage(before, allocateUid(before.withState(message, 0), folder, retireUid(before)));
-        } else if (Flags.areEqual(before.flags(), message.flags())) {
-            replaceMessage(before, before.withState(message, before.modseq()));
-        } else {
-            replaceMessage(before, before.withState(message, getVerbModseq(folder)));
         }
-    }
-
-    /** Forwards the UID if a cutover moves the message, and returns the message's next {@code forwardedSinceUndo}. */
-    private long retireUid(StoredMessage message) {
-        if (cutoverUndo == 0 || !message.isKnownToClients()) {
-            return forwardedIds.contains(message.id()) ? message.forwardedSinceUndo() : 0;
-        }
-        Folder folder = folders.get(message.folderId());
-        folder.hasForwards = true;
-        messages.putForward(
-                folder.id,
-                new Forward(
-                        message.uid(),
-                        shard.getTimeMs(),
-                        message.id(),
-                        cutoverUndo,
-                        folder.name,
-                        getVerbModseq(folder)));
-        return message.forwardedSinceUndo() != 0 ? message.forwardedSinceUndo() : cutoverUndo;
-    }
-
-    private StoredMessage allocateUid(StoredMessage message, Folder folder, long forwardedSinceUndo) {
-        if (folder.uidNext > Folder.MAX_UID) {
-            throw new IllegalStateException(
-                    "folder " + folder.name + " has used all its UIDs; move its messages to a new folder");
-        }
-        return message.withLocation(folder.id, folder.uidNext++, getVerbModseq(folder), forwardedSinceUndo);
+        replaceMessage(before, placer.place(before, message, emails));
     }
 
     private void replaceMessage(@Nullable StoredMessage before, @Nullable StoredMessage after) {
-        messages.replace(before, after);
-        cachedMessages.put(
-                Objects.requireNonNull(after != null ? after : before).id(), after);
+        MessageId messageId =
+                Objects.requireNonNull(after != null ? after : before).id();
+        if (hasOpenStage()) {
+            getStage().restageAround(messageId, () -> messages.replace(before, after));
+        } else {
+            messages.replace(before, after);
+        }
+        cachedMessages.put(messageId, after);
         if (before != null && after != null && MessageTable.hasSameUid(before, after)) {
             if (!Flags.areEqual(before.flags(), after.flags())) {
                 recordChange(after, before, after);
@@ -259,7 +267,7 @@ public final class LiveMailbox extends StoredMailbox {
         getVerbChange(folder).uids().add(location.uid());
     }
 
-    private long getVerbModseq(Folder folder) {
+    long getVerbModseq(Folder folder) {
         getVerbChange(folder);
         return folder.highestModseq;
     }
@@ -276,7 +284,53 @@ public final class LiveMailbox extends StoredMailbox {
     }
 
     private void updateUsage(EmailId emailId, UnaryOperator<Usage> change) {
-        shard.counters.retainedBytes += emails.updateUsage(emailId, change);
+        long addedBytes = emails.updateUsage(emailId, change);
+        shard.counters.retainedBytes += addedBytes;
+        if (hasOpenStage()) {
+            getStage().mirrorUsage(emailId, change, addedBytes);
+        }
+    }
+
+    private final class Placer extends MessagePlacer {
+        @Override
+        long getFolderId(String name) {
+            return folders.get(name).id;
+        }
+
+        @Override
+        long allocateUid(long folderId) {
+            return folders.get(folderId).uidNext++;
+        }
+
+        @Override
+        long getModseq(long folderId) {
+            return getVerbModseq(folders.get(folderId));
+        }
+
+        @Override
+        long getCutoverUndo() {
+            return cutoverUndo;
+        }
+
+        @Override
+        boolean isForwarded(StoredMessage message) {
+            return forwardedIds.contains(message.id());
+        }
+
+        @Override
+        void forwardUid(StoredMessage message) {
+            Folder folder = folders.get(message.folderId());
+            folder.hasForwards = true;
+            messages.putForward(
+                    folder.id,
+                    new Forward(
+                            message.uid(),
+                            shard.getTimeMs(),
+                            message.id(),
+                            cutoverUndo,
+                            folder.name,
+                            getVerbModseq(folder)));
+        }
     }
 
     /** The mailbox as the model sees it. Only {@link #applyVerb} may use it, because every change needs a position. */
@@ -313,16 +367,24 @@ public final class LiveMailbox extends StoredMailbox {
 
         @Override
         public void createFolder(String name) {
-            folders.create(head.nextFolderId++, name, shard.getTimeMs());
+            // An open stage has resolved folder names to ids, which a change of the layout invalidates.
+            discardStage();
+            long stagedId = publishedStageId == 0 ? 0 : getStage().findFolderId(name);
+            Folder folder = folders.create(stagedId != 0 ? stagedId : head.nextFolderId++, name, shard.getTimeMs());
+            if (stagedId != 0) {
+                getStage().publishFolder(folder);
+            }
         }
 
         @Override
         public void renameFolder(String source, String destination) {
+            discardStage();
             folders.rename(folders.get(source), destination);
         }
 
         @Override
         public void removeFolder(String name) {
+            discardStage();
             Folder folder = folders.get(name);
             folders.remove(folder);
             shard.listener.onFolderChanged(id, folder.id);
@@ -356,6 +418,7 @@ public final class LiveMailbox extends StoredMailbox {
         @Override
         public void setDeleted(boolean deleted) {
             head.deleted = deleted;
+            head.deletionPosition = position;
             shard.listener.onFolderChanged(id, ChangeListener.ALL_FOLDERS);
         }
 

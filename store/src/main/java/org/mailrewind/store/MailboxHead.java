@@ -6,11 +6,11 @@ import org.mailrewind.store.kv.Encoder;
 /** A mailbox's scalar state, written with every verb. It outlives the mailbox, so that no folder id is used twice. */
 final class MailboxHead {
     /** The life cycle of a staged cutover's rows. Stored by number. */
-    static final int STAGING_NONE = 0;
+    static final int STAGE_NONE = 0;
 
-    static final int STAGING_OPEN = 1;
-    static final int STAGING_PUBLISHED = 2;
-    static final int STAGING_DISCARDED = 3;
+    static final int STAGE_OPEN = 1;
+    static final int STAGE_PUBLISHED = 2;
+    static final int STAGE_DISCARDED = 3;
 
     long version;
     long verbCount;
@@ -26,8 +26,9 @@ final class MailboxHead {
     int folderCount;
     int subscriptionCount;
     long lastUndo;
-    int stagingState;
+    int stageState;
     boolean deleted;
+    long deletionPosition;
     /** The mailbox's deletion can no longer be undone, and its rows are being or have been deleted. */
     boolean reclaimed;
 
@@ -46,8 +47,9 @@ final class MailboxHead {
         head.folderCount = in.readInt();
         head.subscriptionCount = in.readInt();
         head.lastUndo = in.readVarint();
-        head.stagingState = in.readByte();
+        head.stageState = in.readByte();
         head.deleted = in.readBoolean();
+        head.deletionPosition = in.readVarint();
         head.reclaimed = in.readBoolean();
         return head;
     }
@@ -66,8 +68,9 @@ final class MailboxHead {
                 .putVarint(folderCount)
                 .putVarint(subscriptionCount)
                 .putVarint(lastUndo)
-                .putByte(stagingState)
+                .putByte(stageState)
                 .putBoolean(deleted)
+                .putVarint(deletionPosition)
                 .putBoolean(reclaimed)
                 .build();
     }

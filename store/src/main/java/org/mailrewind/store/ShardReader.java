@@ -109,6 +109,13 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return findFirstPosition(Keys.TIME, Math.max(0, timeMs)).orElse(getPosition());
     }
 
+    /** Returns the time of the oldest verb after the horizon, or of the latest entry if there is none. */
+    public long getOldestVerbTimeMs() {
+        try (Cursor cursor = rows.scan(META, Keys.of(Keys.TIME, getHorizonMs()), Keys.getEnd(Keys.TIME))) {
+            return cursor.next() ? new Decoder(cursor.key(), 1).readOrdered() : getTimeMs();
+        }
+    }
+
     private OptionalLong findFirstPosition(char tag, long from) {
         try (Cursor cursor = rows.scan(META, Keys.of(tag, from), Keys.getEnd(tag))) {
             return cursor.next() ? OptionalLong.of(new Decoder(cursor.value()).readVarint()) : OptionalLong.empty();

@@ -81,6 +81,16 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         return head == null || head.reclaimed ? null : new LiveMailbox(this, id, head);
     }
 
+    /** Folds or deletes some rows of a mailbox's closed stage, and returns whether none remain. */
+    public boolean settleStage(MailboxId id) {
+        LiveMailbox mailbox = findLiveMailbox(id);
+        return mailbox == null || mailbox.getStage().settle();
+    }
+
+    public void cancelTask(PendingTask task) {
+        buffer.delete(META, task.getKey());
+    }
+
     /** Creates an empty mailbox, whose id must have no account. */
     public void createMailbox(StoredAccount account, long quotaBytes) {
         MailboxHead head = new MailboxHead();

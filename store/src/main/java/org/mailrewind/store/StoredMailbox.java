@@ -27,7 +27,7 @@ public sealed class StoredMailbox permits LiveMailbox {
     final HistoryTable history;
 
     StoredMailbox(Rows baseRows, MailboxId id, MailboxHead head) {
-        this.rows = head.stagingState == MailboxHead.STAGING_PUBLISHED ? new OverlayRows(baseRows, true) : baseRows;
+        this.rows = head.stageState == MailboxHead.STAGE_PUBLISHED ? new OverlayRows(baseRows, true) : baseRows;
         this.id = id;
         this.head = head;
         folders = new FolderTable(rows, id, head);

@@ -52,7 +52,7 @@ public interface ShardTransaction {
      * Writes part of a large diff as invisible rows. A record replaces an earlier one of the same message. Any other
      * {@code stageId} of the mailbox is discarded.
      *
-     * @param stageId unique within the mailbox
+     * @param stageId nonzero, and unique within the mailbox
      * @param part its {@code folders} and {@code hidden_folders} are ignored
      * @param withdrawnMessageIds messages whose staged records no longer apply
      * @param withdrawnEmailIds emails whose staged discard marks no longer apply

@@ -16,6 +16,7 @@ import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.Reclaimer;
 import org.mailrewind.store.ReplyTable;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.kv.StorageException;
@@ -66,7 +67,10 @@ final class CommandApplier {
             case EXTENSION -> new ExtensionResult(extension.apply(command.getExtension(), new Transaction(shard)));
             case PURGE -> new ControlCommands(shard).purge(command.getPurge());
             case ADVANCE_HORIZON -> advanceHorizon(command.getAdvanceHorizon());
-            case RECLAIM, SETTLE_STAGE -> throw new UnsupportedOperationException("not implemented");
+            case RECLAIM ->
+                new Reclaimer(shard, command.getReclaim().getWindowMs())
+                        .reclaim(command.getReclaim().getCandidatesList());
+            case SETTLE_STAGE -> shard.settleStage(new MailboxId(command.getSettleStage()));
             case FOLLOW_UP -> FollowUps.deliver(shard, command.getFollowUp());
             case KIND_NOT_SET -> true;
         };

@@ -23,6 +23,7 @@ import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.FollowUpTable;
 import org.mailrewind.store.Forward;
 import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.PendingTask;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredMailbox;
@@ -82,13 +83,16 @@ public final class FollowUps {
     /** Returns whether the notice was newer than the one that the mailbox had. */
     static boolean deliver(ShardWriter shard, DeliverFollowUp command) {
         LiveMailbox mailbox = shard.findLiveMailbox(new MailboxId(command.getMailboxId()));
-        if (mailbox == null
-                || command.getRevision()
-                        <= mailbox.getFollowUps(command.getUndo()).getStatus().noticeRevision()) {
+        if (mailbox == null || mailbox.isDeleted()) {
+            shard.cancelTask(new PendingTask(new MailboxId(command.getMailboxId()), command.getUndo()));
             return false;
         }
-        fileNotice(shard, mailbox, command.getUndo(), command.getRevision(), command.getNotice());
-        return true;
+        boolean newer = command.getRevision()
+                > mailbox.getFollowUps(command.getUndo()).getStatus().noticeRevision();
+        if (newer) {
+            fileNotice(shard, mailbox, command.getUndo(), command.getRevision(), command.getNotice());
+        }
+        return newer;
     }
 
     private static void fileNotice(

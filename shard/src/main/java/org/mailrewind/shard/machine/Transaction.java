@@ -62,6 +62,7 @@ final class Transaction implements ShardTransaction {
     public long cutOver(MailboxId id, long undo, MailboxDiff diff, @Nullable EmailContent notice) {
         LiveMailbox mailbox = getMailbox(id);
 
+        mailbox.discardStage();
         return VerbLog.ofSystem(shard, mailbox)
                 .apply(prepareCutover(mailbox, undo, diff, notice))
                 .getPosition();
@@ -75,21 +76,28 @@ final class Transaction implements ShardTransaction {
             MailboxDiff part,
             List<Long> withdrawnMessageIds,
             List<Long> withdrawnEmailIds) {
-        throw new UnsupportedOperationException("staged cutovers are not implemented");
+        return getMailbox(id).getStage().addChanges(undo, stageId, part, withdrawnMessageIds, withdrawnEmailIds);
     }
 
     @Override
     public boolean isStaged(MailboxId id, long messageId) {
-        throw new UnsupportedOperationException("staged cutovers are not implemented");
+        return getMailbox(id).getStage().contains(messageId);
     }
 
     @Override
     public boolean publishStage(MailboxId id, long stageId, MailboxDiff rest, @Nullable EmailContent notice) {
-        throw new UnsupportedOperationException("staged cutovers are not implemented");
+        LiveMailbox mailbox = getMailbox(id);
+        long undo = mailbox.getStage().findPublishableUndo(stageId);
+        if (undo != 0) {
+            mailbox.publishStage(prepareCutover(mailbox, undo, rest, notice).build());
+        }
+        return undo != 0;
     }
 
     @Override
-    public void discardStage(MailboxId id) {}
+    public void discardStage(MailboxId id) {
+        getMailbox(id).discardStage();
+    }
 
     @Override
     public void putUploadChunk(MailboxId id, long uploadId, int index, ByteString data) {

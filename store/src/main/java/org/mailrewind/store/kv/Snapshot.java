@@ -35,7 +35,7 @@ public final class Snapshot implements RowReader, AutoCloseable {
     }
 
     /** Scans without adding any block to the cache, if this snapshot was opened for bulk reads. */
-    public Cursor scanUncached(Family family, byte[] from, byte[] to) {
+    Cursor scanUncached(Family family, byte[] from, byte[] to) {
         checkOpen();
         return generation.scan(scanOptions, family, from, to);
     }

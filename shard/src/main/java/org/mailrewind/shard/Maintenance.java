@@ -1,0 +1,132 @@
+package org.mailrewind.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.shard.machine.FollowUps;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.DeliverFollowUp;
+import org.mailrewind.store.PendingTask;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A leader's background work: settling staged cutovers, long follow-up notices and retention. It logs one small
+ * command at a time and waits for it, which leaves the apply thread to the clients.
+ */
+final class Maintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
+
+    private final ShardReplica replica;
+    private final NodeResources resources;
+    private final AtomicBoolean running = new AtomicBoolean();
+    private volatile @Nullable RetentionSchedule retention;
+    private volatile boolean overBudget;
+
+    Maintenance(ShardReplica replica, NodeResources resources) {
+        this.replica = replica;
+        this.resources = resources;
+    }
+
+    boolean isOverBudget() {
+        return overBudget && replica.isLeading();
+    }
+
+    /** Starts the steps that are due, unless earlier ones still run. It does not block. */
+    void runDueSteps() {
+        if (running.compareAndSet(false, true)) {
+            runStep();
+        }
+    }
+
+    private void runStep() {
+        if (!replica.isLeading()) {
+            retention = null;
+            running.set(false);
+            return;
+        }
+        CompletableFuture.supplyAsync(() -> replica.scan(this::startStep), resources.scanPool)
+                .thenCompose(Function.identity())
+                .whenComplete((hasMore, failure) -> {
+                    if (failure != null) {
+                        handleFailure(failure);
+                    }
+                    if (failure == null && hasMore) {
+                        runStep();
+                    } else {
+                        running.set(false);
+                    }
+                });
+    }
+
+    private void handleFailure(Throwable failure) {
+        replica.reportIfCorrupt(failure);
+        if (Failures.classify(failure).getCode() == FailureCode.FAILURE_CODE_INTERNAL) {
+            LOG.error("The maintenance of shard {} failed, and will be attempted again", replica.getShard());
+        }
+    }
+
+    /** Returns a future that tells whether another step should follow at once. */
+    private CompletableFuture<Boolean> startStep(ShardView view) {
+        List<PendingTask> tasks = view.listPendingTasks(1);
+        if (tasks.isEmpty()) {
+            return startRetentionStep(view);
+        }
+        PendingTask task = tasks.getFirst();
+        return task.followUpUndo() == 0
+                ? submit(Command.newBuilder().setSettleStage(task.mailbox().value()), true)
+                : deliverFollowUp(view, task);
+    }
+
+    /** Pauses afterwards: a client that is still deleting would otherwise cause one long notice per page. */
+    private CompletableFuture<Boolean> deliverFollowUp(ShardView view, PendingTask task) {
+        DeliverFollowUp.Builder command = DeliverFollowUp.newBuilder()
+                .setMailboxId(task.mailbox().value())
+                .setUndo(task.followUpUndo());
+        StoredMailbox mailbox = view.findMailbox(task.mailbox());
+        if (mailbox == null || mailbox.isDeleted()) {
+            return submit(Command.newBuilder().setFollowUp(command), true);
+        }
+        command.setRevision(
+                mailbox.getFollowUps(task.followUpUndo()).getStatus().revision());
+        ByteString notice = FollowUps.writeNotice(view, mailbox, task.followUpUndo());
+        String address =
+                Objects.requireNonNull(view.findAccount(task.mailbox())).address();
+        return SystemUploads.upload(replica.getProposer(), task.mailbox(), address, notice)
+                .thenCompose(content -> submit(Command.newBuilder().setFollowUp(command.setNotice(content)), false));
+    }
+
+    private CompletableFuture<Boolean> startRetentionStep(ShardView view) {
+        if (view.isOverBudget() && !overBudget) {
+            LOG.warn(
+                    "Shard {} retains {} bytes of history and removed mail; its budget of {} bytes shortens the undo window",
+                    replica.getShard(),
+                    view.getRetainedBytes(),
+                    resources.options.retentionBudgetBytes());
+        }
+        overBudget = view.isOverBudget();
+        long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        RetentionSchedule schedule = retention;
+        if (schedule == null) {
+            schedule = new RetentionSchedule(
+                    resources.options.retentionWindow(), resources.options.retentionBudgetBytes(), nowMs);
+            retention = schedule;
+        }
+        Command.Builder command = schedule.nextCommand(view, nowMs);
+        return command == null ? completedFuture(schedule.isSweeping()) : submit(command, schedule.isSweeping());
+    }
+
+    private CompletableFuture<Boolean> submit(Command.Builder command, boolean hasMore) {
+        return replica.getProposer().submit(command).thenApply(_ -> hasMore);
+    }
+}

@@ -1,0 +1,84 @@
+package org.mailrewind.shard;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.shard.proto.AdvanceHorizon;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.Reclaim;
+import org.mailrewind.store.RetentionSweep;
+import org.mailrewind.store.ShardReader;
+
+/** Decides when one leader advances the retention horizon, and when it sweeps. One thread at a time uses it. */
+final class RetentionSchedule {
+    /** The retention clock stands still while there is no leader. This margin lets it make up for that. */
+    private static final double CATCH_UP_FACTOR = 1.1;
+
+    /** However full the budget is, this much history stays. */
+    private static final long MIN_WINDOW_MS = Duration.ofMinutes(1).toMillis();
+
+    private final long windowMs;
+    private final long budgetBytes;
+    private final long advanceIntervalMs;
+    private final long sweepIntervalMs;
+    private long lastAdvanceMs;
+    private long nextSweepMs;
+    private long sweptHorizonPosition;
+    private @Nullable RetentionSweep sweep;
+
+    /** Every {@code nowMs} is a reading of a monotonic clock. */
+    RetentionSchedule(Duration window, long budgetBytes, long nowMs) {
+        windowMs = window.toMillis();
+        this.budgetBytes = budgetBytes;
+        advanceIntervalMs =
+                Math.clamp(windowMs / 100, 100, Duration.ofMinutes(1).toMillis());
+        sweepIntervalMs = Math.clamp(windowMs / 24, 500, Duration.ofHours(6).toMillis());
+        lastAdvanceMs = nowMs;
+        // Early, so that a shard whose leaders change often is still swept.
+        nextSweepMs = nowMs + Math.min(sweepIntervalMs, 15 * advanceIntervalMs);
+    }
+
+    boolean isSweeping() {
+        return sweep != null;
+    }
+
+    /** Returns the next command to log, or null if this step has none. The view must hold the previous command. */
+    Command.@Nullable Builder nextCommand(ShardReader shard, long nowMs) {
+        // The budget is judged only after a sweep, because expired rows count until they are deleted.
+        boolean budgetNeedsSweep =
+                shard.getRetainedBytes() > budgetBytes && shard.getHorizonPosition() > sweptHorizonPosition;
+        if (sweep == null && (nowMs >= nextSweepMs || budgetNeedsSweep)) {
+            sweep = new RetentionSweep(windowMs);
+            sweptHorizonPosition = shard.getHorizonPosition();
+        }
+        if (sweep != null) {
+            Reclaim.Builder reclaim =
+                    Reclaim.newBuilder().setWindowMs(windowMs).addAllCandidates(sweep.findCandidates(shard));
+            if (sweep.isDone()) {
+                sweep = null;
+                nextSweepMs = nowMs + sweepIntervalMs;
+            }
+            return reclaim.getCandidatesCount() == 0
+                    ? null
+                    : Command.newBuilder().setReclaim(reclaim);
+        }
+        if (nowMs - lastAdvanceMs < advanceIntervalMs) {
+            return null;
+        }
+        long elapsedMs = (long) (CATCH_UP_FACTOR * (double) (nowMs - lastAdvanceMs));
+        lastAdvanceMs = nowMs;
+        return Command.newBuilder().setAdvanceHorizon(planAdvance(shard).setElapsedMs(elapsedMs));
+    }
+
+    private AdvanceHorizon.Builder planAdvance(ShardReader shard) {
+        AdvanceHorizon.Builder advance = AdvanceHorizon.newBuilder();
+        if (shard.getRetainedBytes() <= budgetBytes) {
+            boolean stillShortened = shard.getRetentionClockMs() - shard.getHorizonMs() < windowMs;
+            return advance.setWindowMs(windowMs).setOverBudget(shard.isOverBudget() && stillShortened);
+        }
+        // Assumes that the bytes are spread evenly over the retained time, and aims a tenth below the budget.
+        double retainedMs = (double) (shard.getRetentionClockMs() - shard.getOldestVerbTimeMs());
+        long affordableMs = (long) (0.9 * retainedMs * (double) budgetBytes / (double) shard.getRetainedBytes());
+        return advance.setWindowMs(Math.clamp(affordableMs, Math.min(MIN_WINDOW_MS, windowMs), windowMs))
+                .setOverBudget(true);
+    }
+}

@@ -1,0 +1,66 @@
+package org.mailrewind.store;
+
+import java.time.Duration;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Family;
+
+/**
+ * Decides which rows nothing needs any more. What a rewind needs expires by the horizon, which pins hold back; the
+ * rest expires by the retention clock.
+ *
+ * @param windowMs the configured retention window
+ */
+record ExpiryPolicy(ShardReader shard, long windowMs) {
+    /** Senders retry for up to five days (RFC 5321 4.5.4.1). */
+    private static final long DUPLICATE_WINDOW_MS = Duration.ofDays(7).toMillis();
+
+    private static final long UPLOAD_TIMEOUT_MS = Duration.ofHours(1).toMillis();
+
+    /** Returns whether the mailbox is deleted at every point that an undo can rewind to. */
+    boolean isMailboxExpired(MailboxHead head) {
+        return head.deleted && head.deletionPosition <= shard.getHorizonPosition() && isSettled(head);
+    }
+
+    /** While there is an overlay, a base row does not tell the whole truth. */
+    static boolean isSettled(MailboxHead head) {
+        return head.stageState == MailboxHead.STAGE_NONE;
+    }
+
+    boolean isShardRowExpired(byte[] key) {
+        long timeMs = new Decoder(key, 1).readOrdered();
+        return switch (key[0]) {
+            case Keys.TIME -> timeMs < shard.getHorizonMs();
+            case Keys.DELIVERY_COUNT -> timeMs + ShardReader.DELIVERY_BUCKET_MS <= shard.getHorizonMs();
+            default -> false;
+        };
+    }
+
+    boolean isMailboxRowExpired(MailboxHead head, Family family, byte[] key, byte[] value) {
+        if (isMailboxExpired(head)) {
+            return true;
+        }
+        long horizon = shard.getHorizonPosition();
+        if (family == Family.HISTORY) {
+            return Keys.readPosition(key) <= horizon;
+        }
+        return isSettled(head)
+                && switch (key[Long.BYTES]) {
+                    case Keys.EMAIL -> {
+                        StoredEmail.Usage usage = StoredEmail.decode(value).usage();
+                        yield usage.messageCount() == 0 && usage.releasePosition() <= horizon;
+                    }
+                    case Keys.FORWARD, Keys.FOLLOW_UP -> isOlderThan(value, windowMs);
+                    case Keys.DUPLICATE, Keys.DISCARD_MARK -> isOlderThan(value, DUPLICATE_WINDOW_MS);
+                    case Keys.UPLOAD ->
+                        !EmailTable.Upload.decode(value).published() && isOlderThan(value, UPLOAD_TIMEOUT_MS);
+                    case Keys.LAYOUT -> Keys.decode(key).readOrdered() <= horizon;
+                    // The horizon crosses an undo only whole, so the Cutover has expired too.
+                    case Keys.STAGED_RECORD -> new Decoder(value).readVarint() < horizon;
+                    default -> false;
+                };
+    }
+
+    private boolean isOlderThan(byte[] value, long ageMs) {
+        return new Decoder(value).readVarint() + ageMs < shard.getRetentionClockMs();
+    }
+}

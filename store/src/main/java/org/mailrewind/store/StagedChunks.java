@@ -1,0 +1,90 @@
+package org.mailrewind.store;
+
+import static org.mailrewind.store.kv.Family.STATE;
+
+import java.util.BitSet;
+import java.util.function.Consumer;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.store.kv.Cursor;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.kv.Rows;
+
+/**
+ * A stage's changes to the UID indexes. Live writes share those rows with the stage, so it keeps differences instead
+ * of overlay rows. Publishing them also yields the folder's counters.
+ */
+final class StagedChunks {
+    /** The UIDs whose bits are cleared, and the bits that are then set. */
+    private record Delta(BitSet cleared, UidChunk added) {
+        static Delta decode(byte[] value) {
+            Decoder in = new Decoder(value);
+            return new Delta(BitSet.valueOf(in.readBytes()), UidChunk.decode(in));
+        }
+    }
+
+    private final Rows rows;
+    private final MailboxId mailbox;
+
+    StagedChunks(Rows rows, MailboxId mailbox) {
+        this.rows = rows;
+        this.mailbox = mailbox;
+    }
+
+    /** Stages, or withdraws, the removal of a live message's UID. */
+    void setRemoved(StoredMessage message, boolean removed) {
+        update(message, delta -> delta.cleared().set(UidChunk.getBit(message.uid()), removed));
+    }
+
+    /** Stages, or withdraws, a message's new UID and flags. */
+    void setAdded(StoredMessage message, boolean added) {
+        update(message, delta -> {
+            if (added) {
+                delta.added().set(message.uid(), message.flags());
+            } else {
+                delta.added().clear(message.uid());
+            }
+        });
+    }
+
+    private void update(StoredMessage message, Consumer<Delta> change) {
+        byte[] key = Keys.of(mailbox, Keys.STAGED_CHUNK, message.folderId(), UidChunk.getIndex(message.uid()));
+        byte[] value = rows.get(STATE, key);
+        Delta delta = value == null ? new Delta(new BitSet(), new UidChunk()) : Delta.decode(value);
+        change.accept(delta);
+        Encoder out = new Encoder(520).putBytes(delta.cleared().toByteArray());
+        rows.put(STATE, key, delta.added().encode(out).build());
+    }
+
+    /** Applies a folder's differences to its indexes and counts. */
+    void publish(FolderTable folders, Folder folder) {
+        try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.STAGED_CHUNK, folder.id))) {
+            while (cursor.next()) {
+                Delta delta = Delta.decode(cursor.value());
+                if (delta.cleared().isEmpty() && delta.added().present().isEmpty()) {
+                    continue;
+                }
+                Decoder key = Keys.decode(cursor.key());
+                key.readOrdered();
+                long chunkIndex = key.readOrdered();
+                folders.updateChunk(folder, chunkIndex, chunk -> {
+                    addToCounts(folder, chunkIndex, chunk, -1);
+                    for (UidIndex index : UidIndex.values()) {
+                        chunk.get(index).andNot(delta.cleared());
+                        chunk.get(index).or(delta.added().get(index));
+                    }
+                    addToCounts(folder, chunkIndex, chunk, 1);
+                });
+            }
+        }
+    }
+
+    private static void addToCounts(Folder folder, long chunkIndex, UidChunk chunk, int sign) {
+        int firstRecentBit = Math.clamp(folder.firstRecentUid - chunkIndex * UidChunk.UID_COUNT, 0, UidChunk.UID_COUNT);
+        folder.messageCount += sign * chunk.present().cardinality();
+        folder.unseenCount += sign * chunk.unseen().cardinality();
+        folder.deletedCount += sign * chunk.deleted().cardinality();
+        folder.recentCount +=
+                sign * chunk.present().get(firstRecentBit, UidChunk.UID_COUNT).cardinality();
+    }
+}

@@ -1,0 +1,47 @@
+package org.mailrewind.store.kv;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+
+/** One pass that reads every row of a database, and so verifies the checksum of every live block and blob. */
+public final class ChecksumScan {
+    /** Small rows cost CPU time rather than bandwidth. */
+    private static final int MIN_ROW_COST_BYTES = 256;
+
+    private static final byte[] LAST_KEY = createLastKey();
+
+    private final Queue<Family> families = new ArrayDeque<>(List.of(Family.values()));
+    private byte[] nextKey = new byte[0];
+
+    private static byte[] createLastKey() {
+        byte[] key = new byte[16];
+        Arrays.fill(key, (byte) 0xFF);
+        return key;
+    }
+
+    /**
+     * Reads about {@code byteCount} further bytes, and returns whether the pass is complete.
+     *
+     * @throws StorageException if a checksum does not match
+     */
+    public boolean advance(Database database, long byteCount) {
+        long remainingBytes = byteCount;
+        try (Snapshot snapshot = database.openBulkSnapshot()) {
+            for (; !families.isEmpty(); families.remove()) {
+                try (Cursor cursor = snapshot.scanUncached(families.element(), nextKey, LAST_KEY)) {
+                    while (cursor.next()) {
+                        if (remainingBytes < 0) {
+                            nextKey = cursor.key();
+                            return false;
+                        }
+                        remainingBytes -= Math.max(MIN_ROW_COST_BYTES, cursor.value().length);
+                    }
+                }
+                nextKey = new byte[0];
+            }
+        }
+        return true;
+    }
+}
