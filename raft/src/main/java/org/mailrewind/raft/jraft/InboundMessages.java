@@ -107,7 +107,7 @@ final class InboundMessages {
             if (context.disk().isExhausted() && !request.getData().isEmpty()) {
                 return DISK_FULL;
             }
-            return replica.node.handleAppendEntriesRequest(request, done);
+            return replica.node.handleAppendEntriesRequest(replica.applyPacer.pace(request), done);
         });
     }
 

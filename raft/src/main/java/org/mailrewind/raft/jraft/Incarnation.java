@@ -26,6 +26,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
 
     final LibraryNode node;
     final Elector elector;
+    final ApplyPacer applyPacer = new ApplyPacer();
     final WalLogStorage logStorage;
 
     private final NodeContext context;

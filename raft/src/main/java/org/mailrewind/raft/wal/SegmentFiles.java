@@ -7,27 +7,39 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
- * The directory of segment files. A segment starts as a spare file that is already written in full, with zeros or as an
- * earlier segment. Appends therefore cannot run out of space, and their sync needs no file system journal commit.
+ * The directory of segment files. A segment starts as a spare file that was written beforehand, with zeros or as an
+ * earlier segment. Appends to that part cannot run out of space, and their sync needs no file system journal commit.
  */
 final class SegmentFiles {
     private static final String SUFFIX = ".wal";
     private static final int ZERO_FILL_BYTES = 256 << 10;
+    private static final int FILL_STEP_BYTES = 2 << 20;
+    private static final int AMPLE_SEGMENT_COUNT = 16;
+    private static final int MAX_RECYCLED_COUNT = 8;
 
     private final Path directory;
     private final Path spare;
     private final int segmentBytes;
+    private final List<Path> recycled = new ArrayList<>();
 
     SegmentFiles(Path directory, int segmentBytes) throws IOException {
         this.directory = directory;
         this.spare = directory.resolve("spare");
         this.segmentBytes = segmentBytes;
         DurableFiles.createDirectories(directory);
+        while (Files.exists(getRecycledPath(recycled.size()))) {
+            recycled.add(getRecycledPath(recycled.size()));
+        }
+    }
+
+    private Path getRecycledPath(int number) {
+        return directory.resolve("recycled-" + number);
     }
 
     Path getPath(long sequence) {
@@ -44,17 +56,36 @@ final class SegmentFiles {
         }
     }
 
-    /** Ensures that the spare file exists and has its full size. */
-    synchronized void prepareSpare() throws IOException {
-        if (Files.exists(spare) && Files.size(spare) >= segmentBytes) {
+    /** Brings the spare file to its full size. */
+    synchronized void fillSpare() throws IOException {
+        fillSpare(segmentBytes);
+    }
+
+    /** Grows the spare file by a bounded step, so that filling it never takes much bandwidth from the log. */
+    synchronized void extendSpare() throws IOException {
+        fillSpare(FILL_STEP_BYTES);
+    }
+
+    /** Ensures that the next segment will not run out of space. With ample free space, a short spare file will do. */
+    synchronized void reserveSpace() throws IOException {
+        fillSpare(directory.toFile().getUsableSpace() > (long) AMPLE_SEGMENT_COUNT * segmentBytes ? 0 : segmentBytes);
+    }
+
+    private void fillSpare(int maxBytes) throws IOException {
+        long size = spare.toFile().length();
+        if (size < segmentBytes && !recycled.isEmpty()) {
+            Files.move(recycled.removeLast(), spare, StandardCopyOption.ATOMIC_MOVE);
+            size = Files.size(spare);
+        }
+        if (size >= segmentBytes) {
             return;
         }
         try (FileChannel channel = FileChannel.open(spare, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
             ByteBuffer zeros = ByteBuffer.allocate(ZERO_FILL_BYTES);
-            for (long missing = segmentBytes - channel.size(); missing > 0; ) {
+            for (long missing = Math.min(maxBytes, segmentBytes - size); missing > 0; ) {
                 missing -= channel.write(zeros.clear().limit((int) Math.min(missing, ZERO_FILL_BYTES)));
             }
-            channel.force(true);
+            channel.force(false);
         }
     }
 
@@ -76,8 +107,8 @@ final class SegmentFiles {
         segment.close();
         Path file = getPath(segment.sequence);
         synchronized (this) {
-            if (!Files.exists(spare)) {
-                Files.move(file, spare, StandardCopyOption.ATOMIC_MOVE);
+            if (recycled.size() < MAX_RECYCLED_COUNT) {
+                recycled.add(Files.move(file, getRecycledPath(recycled.size()), StandardCopyOption.ATOMIC_MOVE));
             }
         }
         Files.deleteIfExists(file);

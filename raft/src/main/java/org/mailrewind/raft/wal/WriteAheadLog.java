@@ -45,13 +45,15 @@ public final class WriteAheadLog implements Closeable {
     private final Deque<Segment> segments;
 
     private final ReentrantLock lock = new ReentrantLock();
-    private final Condition syncFinished = lock.newCondition();
+    private Condition currentSyncEnded = lock.newCondition();
+    private Condition nextSyncEnded = lock.newCondition();
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     private int firstDataOffset;
     private int writtenOffset;
     private int syncedOffset;
     private long appendedRecordCount;
     private long syncedRecordCount;
+    private long syncingRecordCount;
     private boolean syncInProgress;
     private @Nullable IOException failure;
 
@@ -71,8 +73,13 @@ public final class WriteAheadLog implements Closeable {
         LogRecovery recovery = new LogRecovery(files, damageListener);
         recovery.run();
         WriteAheadLog log = new WriteAheadLog(files, segmentBytes, recovery, registry);
-        files.prepareSpare();
-        log.startSegment();
+        files.fillSpare();
+        log.lock.lock();
+        try {
+            log.startSegment();
+        } finally {
+            log.lock.unlock();
+        }
         for (Map.Entry<String, GroupIndex> group : log.groups.entrySet()) {
             long lastIndex = group.getValue().getLastContiguousIndex();
             if (lastIndex != group.getValue().getLastIndex()) {
@@ -124,11 +131,11 @@ public final class WriteAheadLog implements Closeable {
         while (getEndOffset() > firstDataOffset
                 && (long) getEndOffset() + recordBytes + LogRecord.SEAL.size() > segmentBytes) {
             if (syncInProgress) {
-                syncFinished.awaitUninterruptibly();
+                currentSyncEnded.awaitUninterruptibly();
                 checkUsable();
                 continue;
             }
-            files.prepareSpare();
+            files.reserveSpace();
             try {
                 append(LogRecord.SEAL);
                 flushBuffer();
@@ -184,33 +191,43 @@ public final class WriteAheadLog implements Closeable {
         writtenOffset += bytes.limit();
     }
 
-    /** Returns once every record appended so far is durable. Releases the lock while it waits or syncs. */
+    /**
+     * Returns once every record appended so far is durable. Releases the lock while it waits or syncs. Context switches
+     * are most of the cost of a small entry, so a writer sleeps until the one sync that covers its records has ended.
+     */
     private void awaitSync() throws IOException {
         long requiredCount = appendedRecordCount;
         while (syncedRecordCount < requiredCount) {
             checkUsable();
-            if (syncInProgress) {
-                syncFinished.awaitUninterruptibly();
+            if (!syncInProgress) {
+                syncAppendedRecords();
             } else {
-                flushBuffer();
-                syncWrittenRecords();
+                (requiredCount <= syncingRecordCount ? currentSyncEnded : nextSyncEnded).awaitUninterruptibly();
             }
         }
     }
 
-    private void syncWrittenRecords() throws IOException {
-        long recordCount = appendedRecordCount;
+    private void syncAppendedRecords() throws IOException {
+        flushBuffer();
+        Segment segment = segments.getLast();
         int offset = writtenOffset;
-        IOException syncFailure = syncWithoutLock(segments.getLast());
+        Condition coveredWriters = nextSyncEnded;
+        nextSyncEnded = currentSyncEnded;
+        currentSyncEnded = coveredWriters;
+        syncingRecordCount = appendedRecordCount;
+        syncInProgress = true;
+        IOException syncFailure = syncWithoutLock(segment);
+        syncInProgress = false;
         if (syncFailure != null) {
             throw recordFailure(syncFailure);
         }
-        syncedRecordCount = recordCount;
+        syncedRecordCount = syncingRecordCount;
         syncedOffset = offset;
+        nextSyncEnded.signal(); // One of the later writers performs the next sync.
+        currentSyncEnded.signalAll();
     }
 
     private @Nullable IOException syncWithoutLock(Segment segment) {
-        syncInProgress = true;
         lock.unlock();
         try {
             long startNanos = System.nanoTime();
@@ -221,13 +238,13 @@ public final class WriteAheadLog implements Closeable {
             return e;
         } finally {
             lock.lock();
-            syncInProgress = false;
-            syncFinished.signalAll();
         }
     }
 
     private IOException recordFailure(IOException cause) {
         failure = cause;
+        currentSyncEnded.signalAll();
+        nextSyncEnded.signalAll();
         return cause;
     }
 
@@ -262,7 +279,7 @@ public final class WriteAheadLog implements Closeable {
             }
             files.recycle(oldest);
         }
-        files.prepareSpare();
+        files.extendSpare();
     }
 
     private boolean isMostlyGarbage() {

@@ -34,7 +34,7 @@ import org.mailrewind.rpc.RpcServer;
 /** One process of {@link RaftBenchmark}. It takes commands on standard input and reports on standard output. */
 final class BenchmarkNode {
     static final int NODE_COUNT = 3;
-    static final int GROUP_COUNT = 24;
+    static final int GROUP_COUNT = Integer.getInteger("groups", 24);
 
     private final List<RaftGroup<Void, Void>> groups = new ArrayList<>();
 

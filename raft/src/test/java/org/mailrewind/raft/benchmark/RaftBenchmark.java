@@ -11,8 +11,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 
 /**
- * Measures the Raft layer alone: three processes on loopback, 24 groups, real syncs and an empty state machine.
- * Arguments: an empty data directory, the first of three free ports, and {@code cost} or {@code failover}.
+ * Measures the Raft layer alone: three processes on loopback, 24 groups (or {@code -Dgroups}), real syncs and an empty state machine.
+ * Arguments: an empty data directory, the first of three free ports, and either {@code failover}, or {@code cost}
+ * followed by loads as {@code OPERATIONS_PER_SECOND:ENTRY_BYTES}, where size 0 means read barriers.
  */
 final class RaftBenchmark {
     private static final int LOAD_SECONDS = 8;
@@ -37,7 +38,7 @@ final class RaftBenchmark {
             benchmark.elections.acquire(BenchmarkNode.GROUP_COUNT);
             benchmark.waitForFences();
             if (arguments[2].equals("cost")) {
-                benchmark.measureCosts();
+                benchmark.measureCosts(List.of(arguments).subList(3, arguments.length));
             } else {
                 benchmark.measureFailover("KILL");
                 benchmark.measureFailover("STOP");
@@ -63,6 +64,7 @@ final class RaftBenchmark {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx1g",
+                        "-Dgroups=" + BenchmarkNode.GROUP_COUNT,
                         "-XX:ActiveProcessorCount=4",
                         "--sun-misc-unsafe-memory-access=allow",
                         "-cp",
@@ -107,20 +109,12 @@ final class RaftBenchmark {
                 / 1e3;
     }
 
-    private void measureCosts() throws IOException, InterruptedException {
-        int[][] ratesAndSizes = {
-            {9000, 200},
-            {30_000, 0},
-            {3000, 200},
-            {9000, 200},
-            {45_000, 200},
-            {1500, 75_000},
-            {3000, 0},
-            {30_000, 0},
-            {150_000, 0}
-        };
-        System.out.println("The first two runs warm up. Per node: failures/p50/p99 in microseconds.");
-        for (int[] load : ratesAndSizes) {
+    private void measureCosts(List<String> loads) throws IOException, InterruptedException {
+        System.out.println("Per node: failures/p50/p99 in microseconds.");
+        for (String rateAndSize : loads) {
+            int[] load = Arrays.stream(rateAndSize.split(":", -1))
+                    .mapToInt(Integer::parseInt)
+                    .toArray();
             double cpuBefore = getCpuSeconds();
             for (Child child : children) {
                 child.send("load " + load[0] / children.length + " " + load[1] + " " + LOAD_SECONDS);
