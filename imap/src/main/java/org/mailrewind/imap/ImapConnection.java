@@ -41,6 +41,9 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     /** How long a closing connection waits for the client to read the last responses. */
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
 
+    /** How long input is discarded before a close, which would otherwise reset the connection and lose the BYE. */
+    private static final Duration LINGER_TIME = Duration.ofSeconds(1);
+
     private final Connection connection;
     private final Channel channel;
     private final ImapOptions options;
@@ -218,14 +221,18 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     }
 
     private void closeAfterOutput() {
+        boolean lingers = input.hasUnconsumedBytes();
         input.end("Connection closed");
         input.clear();
         if (channel.isActive()) {
-            Future<?> forcedClose =
-                    channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-            channel.closeFuture().addListener(_ -> forcedClose.cancel(false));
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            scheduleClose(CLOSE_TIMEOUT);
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> scheduleClose(lingers ? LINGER_TIME : Duration.ZERO));
         }
+    }
+
+    private void scheduleClose(Duration delay) {
+        Future<?> task = channel.eventLoop().schedule(() -> channel.close(), delay.toNanos(), TimeUnit.NANOSECONDS);
+        channel.closeFuture().addListener(_ -> task.cancel(false));
     }
 
     private void endInput(String reason) {
@@ -242,8 +249,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
                     authenticated
                             ? "Logged out after " + options.inactivityTimeout().toSeconds() + " seconds of inactivity"
                             : "No login within " + options.loginTimeout().toSeconds() + " seconds");
-            timeoutTask =
-                    channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            scheduleClose(CLOSE_TIMEOUT);
         } else {
             channel.close();
         }

@@ -18,6 +18,7 @@ final class InputQueue {
     private final Channel channel;
     private final Queue<ByteBuffer> chunks = new ArrayDeque<>(2);
     private int queuedBytes;
+    private volatile boolean lineAbandoned;
     private @Nullable String endReason;
 
     InputQueue(Channel channel) {
@@ -48,6 +49,11 @@ final class InputQueue {
         updateAutoRead();
     }
 
+    /** Whether the client has sent bytes that no command consumed, so that more are likely on their way. */
+    synchronized boolean hasUnconsumedBytes() {
+        return !chunks.isEmpty() || lineAbandoned;
+    }
+
     /** Whether a read would make progress or fail, rather than block. */
     synchronized boolean isReadable() {
         return !chunks.isEmpty() || endReason != null;
@@ -61,6 +67,7 @@ final class InputQueue {
             piece = take(Integer.MAX_VALUE, true);
             line.write(piece.array(), piece.arrayOffset(), piece.limit());
             if (line.size() > maxBytes + 2) {
+ lineAbandoned = true;
                 throw ImapException.bye("[TOOBIG] Command is too long: its line may have " + maxBytes + " bytes");
             }
         } while (piece.get(piece.limit() - 1) != '\n');

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.imap.session.Session;
 
 /** A parsed command. Parsing needs no session and has no effect, so a syntax error never follows a write. */
-interface Command {
+public interface Command {
     /**
      * Writes the untagged responses, other than the selected folder's changes, which the dispatcher adds.
      *

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class CommandDispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(CommandDispatcher.class);
     private static final int MAX_COMMAND_BYTES = 1 << 20;
-    private static final int MAX_COMMAND_BYTES_BEFORE_LOGIN = 16 * 1024;
+    /** Holds the largest ID command that RFC 2971 permits. */
+    private static final int MAX_COMMAND_BYTES_BEFORE_LOGIN = 64 * 1024;
     private static final int MAX_DONE_LINE_BYTES = 1024;
 
     private record TimerKey(String command, String status) {}

@@ -10,7 +10,7 @@ import org.mailrewind.imap.syntax.ImapException;
 
 /** Every command, with the session state that it requires and its parser. */
 @SuppressWarnings("ImmutableEnumChecker") // The parsers are stateless method references.
-enum CommandType {
+public enum CommandType {
     CAPABILITY(State.ANY, GeneralCommands::parseCapability),
     NOOP(State.ANY, GeneralCommands::parseNoop),
     LOGOUT(State.ANY, GeneralCommands::parseLogout),
@@ -70,7 +70,7 @@ enum CommandType {
     }
 
     /** Reads the command name that follows the tag. */
-    static CommandType read(CommandReader reader) {
+    public static CommandType read(CommandReader reader) {
         String name = reader.readName();
         if (name.equals("UID") && reader.accept(' ')) {
             name += " " + reader.readName();
@@ -87,7 +87,7 @@ enum CommandType {
     }
 
     /** Reads the arguments that follow the name. */
-    Command parseArguments(CommandReader reader) {
+    public Command parseArguments(CommandReader reader) {
         Command command = parser.apply(reader);
         reader.expectEnd();
         return command;

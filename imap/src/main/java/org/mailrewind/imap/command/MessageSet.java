@@ -31,9 +31,13 @@ record MessageSet(SequenceSet set, boolean byUid) {
         return view.resolveForWrite(set, byUid);
     }
 
-    /** Returns the completion text, which tells whether {@code uids} had a message that is gone (RFC 5530). */
     String describeCompletion(Session session, UidSet uids) {
-        boolean skipped = !byUid && session.getSelectedFolder().hasPendingExpunge(uids);
+        return byUid ? "Done" : describeExpunges(session, uids);
+    }
+
+    /** Returns a completion text that tells whether an EXPUNGE among {@code uids} is held back (RFC 5530). */
+    static String describeExpunges(Session session, UidSet uids) {
+        boolean skipped = session.getSelectedFolder().hasPendingExpunge(uids);
         return skipped ? "[EXPUNGEISSUED] Some of the messages no longer exist" : "Done";
     }
 

@@ -95,7 +95,7 @@ record SearchCommand(
         } else if (!options.equals(Set.of(ReturnOption.SAVE))) {
             writeExtendedResponse(session.getWriter(), numbers, modseq, returnsAll);
         }
-        return "Done";
+        return allowsExpunges() ? "Done" : MessageSet.describeExpunges(session, UidSet.ALL);
     }
 
     private UidSet selectBounds(UidSet uids) {

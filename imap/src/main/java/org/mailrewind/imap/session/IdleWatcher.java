@@ -5,7 +5,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.Watch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +67,10 @@ public final class IdleWatcher {
         }
         try {
             session.getMailbox().poll();
-        } catch (UnavailableException e) {
+        } catch (RefusedException | UnavailableException e) {
+            if (e instanceof RefusedException refusal && refusal.getCode() == FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX) {
+                throw e;
+            }
             LOG.debug("Cannot poll during IDLE: {}", e.getMessage());
             retryLater();
             return;

@@ -109,13 +109,15 @@ public final class MailboxAccess {
             Consumer<MailboxResponse> responseConsumer) {
         UidSet uids = UidSet.fromProto(selection.getUids());
         UidSet unlistedRanges = UidSet.fromProto(selection.getUnlistedRanges());
+        boolean resumed = false;
         do {
             UidSet batch = UidSet.ofRange(1, Math.min(getBatchEnd(uids), getBatchEnd(unlistedRanges)));
-            MailboxResponse response = write(requestFactory.apply(selection.toBuilder()
+            MailboxResponse response = write(requestFactory.apply(selection.toBuilder().setResumed(resumed)
                     .setUids(uids.intersect(batch).toProto())
                     .setUnlistedRanges(unlistedRanges.intersect(batch).toProto())
                     .build()));
             responseConsumer.accept(response);
+ resumed = true;
             long resumeUid = getResumeUid(response, batch);
             uids = uids.startingAt(resumeUid);
             unlistedRanges = unlistedRanges.startingAt(resumeUid);

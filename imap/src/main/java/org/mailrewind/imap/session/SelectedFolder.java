@@ -220,7 +220,8 @@ public final class SelectedFolder {
                 if (e.getCode() != FailureCode.FAILURE_CODE_NO_SUCH_FOLDER) {
                     throw e;
                 }
-                pending.addPage(FolderChanges.getDefaultInstance());
+                // A refusal carries no changes. The poll reports every message as expunged.
+ session.getMailbox().poll();
                 return;
             }
             remaining = remaining.startingAt(MailboxAccess.getResumeUid(response, batch));

@@ -1,0 +1,71 @@
+package org.mailrewind.imap;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Emails, folders and commands that need several shard requests. */
+class LargeDataTest {
+    @AutoClose
+    private static final TestServer SERVER = new TestServer();
+
+    private final String address = SERVER.createMailbox();
+
+    @Test
+    void largeEmailIsServedIntact() throws IOException {
+        byte[] attachment = new byte[5_000_000];
+        new Random(1).nextBytes(attachment);
+        String header = "X-Long: " + "é".repeat(400_000) + "\nContent-Transfer-Encoding: base64\n\n";
+        byte[] email = (header + Base64.getMimeEncoder().encodeToString(attachment)).getBytes(UTF_8);
+        try (TestClient client = SERVER.logIn(address)) {
+            client.append("INBOX", email);
+            client.run("EXAMINE INBOX");
+            assertThat(client.fetchLiteral("FETCH 1 BODY[]")).isEqualTo(email);
+            assertThat(client.fetchLiteral("FETCH 1 RFC822.HEADER")).isEqualTo(header.getBytes(UTF_8));
+            assertThat(client.fetchLiteral("FETCH 1 BODY[]<3000000.2000000>")).isEqualTo(Arrays.copyOfRange(email, 3_000_000, 5_000_000));
+            assertThat(client.fetchLiteral("FETCH 1 BINARY[1]")).isEqualTo(attachment);
+            assertThat(client.run("FETCH 1 RFC822.SIZE")).contains("* 1 FETCH (RFC822.SIZE " + email.length + ")");
+        }
+    }
+
+    @Test
+    void pagedCommandsCoverEveryMessage() throws IOException {
+        int messageCount = 16_384;
+        String oddUids = IntStream.range(0, messageCount / 2).mapToObj(i -> Integer.toString(messageCount - 2 * i - 1)).collect(Collectors.joining(","));
+        try (TestClient client = SERVER.logIn(address); TestClient observer = SERVER.logIn(address)) {
+            client.appendMessages("INBOX", 1);
+            client.run("SELECT INBOX");
+            observer.run("EXAMINE INBOX");
+            for (int count = 1; count < messageCount; count *= 2) {
+                client.run("COPY 1:* INBOX");
+            }
+            assertThat(observer.run("NOOP")).contains("* " + messageCount + " EXISTS");
+
+            assertThat(client.run("UID STORE " + oddUids + " +FLAGS.SILENT \\Deleted")).containsExactly("t OK Done");
+            assertThat(observer.run("NOOP")).filteredOn(line -> line.contains("\\Deleted")).hasSize(messageCount / 2);
+            assertThat(client.run("EXPUNGE")).filteredOn(line -> line.endsWith(" EXPUNGE")).hasSize(messageCount / 2);
+            assertThat(observer.run("NOOP")).filteredOn(line -> line.endsWith(" EXPUNGE")).hasSize(messageCount / 2);
+
+            assertThat(client.run("FETCH 1:* BODY[TEXT]")).filteredOn("Body"::equals).hasSize(messageCount / 2);
+            assertThat(observer.run("SEARCH RETURN (COUNT) SEEN BODY body")).contains("* ESEARCH (TAG \"t\") COUNT " + messageCount / 2);
+            client.run("RENAME INBOX Old");
+            assertThat(client.run("STATUS Old (MESSAGES)")).contains("* STATUS Old (MESSAGES " + messageCount / 2 + ")");
+        }
+    }
+
+    @Test
+    void pipelinedCommandsAreAnsweredAfterClientShutsDownOutput() throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            client.send("t NOOP\r\n".repeat(10_000).getBytes(UTF_8));
+            client.shutDownOutput();
+            assertThat(client.readRemaining()).startsWith("t OK Done\r\n".repeat(10_000) + "* BYE");
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package org.mailrewind.imap;
+
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.MailboxRequest.OperationCase;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.Selection;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** What a session sends to its shard, and how it answers when the shard fails. */
+class ShardContractTest {
+    @AutoClose
+    private static final TestServer SERVER = new TestServer();
+
+    private final String address = SERVER.createMailbox();
+
+    @AutoClose
+    private TestClient client;
+
+    @BeforeEach
+    void selectInbox() throws IOException {
+        client = SERVER.logIn(address);
+        client.appendMessages("INBOX", 4);
+        client.run("SELECT INBOX");
+        SERVER.takeRequests();
+    }
+
+    @AfterEach
+    void removeFault() {
+        SERVER.failRequests(_ -> false, new IllegalStateException());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FETCH 1 FLAGS, METADATA NONE NONE NONE",
+        "FETCH 1:2 (ENVELOPE BODYSTRUCTURE BODY.PEEK[HEADER]), METADATA METADATA NONE NONE",
+        "FETCH 2 BODY.PEEK[TEXT]<0.1>, NONE BODY NONE NONE",
+        "FETCH 2 BINARY.PEEK[1], NONE BODY NONE NONE",
+        "SEARCH TEXT Body, NONE NONE NONE NONE",
+        "UID SEARCH 2:3, NONE METADATA METADATA NONE",
+        "UID SEARCH RETURN (MAX COUNT) ALL, NONE NONE NONE METADATA",
+        "STORE 3 +FLAGS \\Seen, NONE NONE METADATA NONE",
+        "STORE 3 +FLAGS.SILENT \\Seen, NONE NONE NONE NONE"
+    })
+    void responseRaisesShownLevel(String command, String expectedLevels) throws IOException {
+        client.run(command);
+        assertThat(SERVER.describeShownLevels(address)).isEqualTo(expectedLevels);
+    }
+
+    @Test
+    void unsolicitedFetchRaisesShownLevel() throws IOException {
+        try (TestClient other = SERVER.logIn(address)) {
+            other.run("SELECT INBOX");
+            other.run("STORE 2 +FLAGS.SILENT \\Flagged");
+        }
+        assertThat(client.run("NOOP")).contains("* 2 FETCH (UID 2 FLAGS (\\Flagged \\Recent))");
+        assertThat(SERVER.describeShownLevels(address)).isEqualTo("NONE METADATA NONE NONE");
+    }
+
+    @Test
+    void bodyFetchStoresSeenEvenIfMessageIsSeen() throws IOException {
+        client.run("STORE 1 +FLAGS.SILENT \\Seen");
+        SERVER.takeRequests();
+        client.run("FETCH 1 BODY[]");
+        assertThat(SERVER.takeRequests()).extracting(MailboxRequest::getOperationCase).containsExactly(OperationCase.FETCH_MESSAGES, OperationCase.STORE_FLAGS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NOOP", "STATUS Junk (UNSEEN)", "UID FETCH 1:* FLAGS", "FETCH 1 BODY.PEEK[]", "STORE 1 +FLAGS \\Seen", "UID MOVE 2 Trash", "EXPUNGE", "UID SEARCH UNSEEN", "SELECT INBOX"})
+    void commonCommandTakesOneRoundTrip(String command) throws IOException {
+        client.run("FETCH 1:* FLAGS");
+        SERVER.takeRequests();
+        client.run(command);
+        assertThat(SERVER.takeRequests()).hasSize(1);
+    }
+
+    @Test
+    void selectionSeparatesViewFromGaps() throws IOException {
+        client.run("UID MOVE 2 Trash");
+        SERVER.takeRequests();
+        client.run("UID COPY 1:3,9 Archive");
+        Selection selection = SERVER.takeRequests().getFirst().getCopy().getSelection();
+        assertThat(UidSet.fromProto(selection.getUids())).hasToString("1,3,9");
+        assertThat(UidSet.fromProto(selection.getUnlistedRanges())).hasToString("1:3");
+        assertThat(selection.getListedModseq()).isZero();
+
+        client.run("UID SEARCH ALL");
+        SERVER.takeRequests();
+        client.run("UID COPY 1:* Archive");
+        selection = SERVER.takeRequests().getFirst().getCopy().getSelection();
+        assertThat(UidSet.fromProto(selection.getUids())).hasToString("1,3:4");
+        assertThat(selection.getUnlistedRanges().getBoundsList()).isEmpty();
+        assertThat(selection.getListedModseq()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NOOP", "FETCH 1 BODY[]", "UID SEARCH ALL", "LIST \"\" *", "STATUS INBOX (MESSAGES)", "SELECT Junk"})
+    void unavailableReadIsRefused(String command) throws IOException {
+        SERVER.failRequests(_ -> true, new UnavailableException("timeout", true));
+        assertThat(client.exchange(command).getLast()).startsWith("t NO [UNAVAILABLE]");
+        removeFault();
+        client.run("NOOP");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"STORE 1 +FLAGS \\Seen", "UID MOVE 1:99 Trash", "CLOSE", "CREATE Work", "APPEND INBOX {1+}\r\nx"})
+    void unavailableWriteClosesConnection(String command) throws IOException {
+        SERVER.failRequests(_ -> true, new UnavailableException("timeout", false));
+        client.sendLine("t " + command);
+        assertThat(client.readRemaining()).startsWith("* BYE [UNAVAILABLE]").hasLineCount(1);
+    }
+
+    @Test
+    void writeSucceedsIfOnlyItsReportFails() throws IOException {
+        SERVER.failRequests(MailboxRequest::hasFetchMessages, new UnavailableException("timeout", true));
+        assertThat(client.run("STORE 1 +FLAGS \\Seen")).containsExactly("t OK Done");
+        removeFault();
+        assertThat(client.run("NOOP")).contains("* 1 FETCH (UID 1 FLAGS (\\Seen \\Recent))");
+    }
+
+    @Test
+    void refusalAfterFirstPageClosesConnection() throws IOException {
+        for (int i = 0; i < 8; i++) {
+            client.run("COPY 1:* INBOX");
+        }
+        AtomicInteger pageCount = new AtomicInteger();
+        SERVER.failRequests(request -> request.hasCopy() && pageCount.incrementAndGet() > 1,
+                new RefusedException(FailureCode.FAILURE_CODE_OVER_QUOTA, "over quota"));
+        client.sendLine("t COPY 1:* Archive");
+        assertThat(client.readRemaining()).startsWith("* BYE [UNAVAILABLE]").hasLineCount(1);
+    }
+
+    @Test
+    void otherMailboxSeesNothingByIdOrUid() throws IOException {
+        String emailId = client.run("FETCH 1 EMAILID").getFirst().replaceAll(".*\\((M\\w+)\\).*", "$1");
+        try (TestClient other = SERVER.logIn(SERVER.createMailbox())) {
+            other.run("SELECT INBOX");
+            assertThat(other.run("UID SEARCH EMAILID " + emailId)).containsExactly("* SEARCH", "t OK Done");
+            assertThat(other.run("UID FETCH 1:4 BODY[]")).containsExactly("t OK Done");
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package org.mailrewind.imap;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.assertj.core.util.Files;
+import org.mailrewind.client.ShardClient;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.CreateMailboxes;
+import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.OpenFolder;
+import org.mailrewind.client.proto.SetAlias;
+import org.mailrewind.client.proto.ShardMap;
+import org.mailrewind.client.proto.ShardPlacement;
+import org.mailrewind.client.proto.UpdateAccount;
+import org.mailrewind.raft.RaftNode;
+import org.mailrewind.raft.RaftSettings;
+import org.mailrewind.raft.jraft.JRaftNode;
+import org.mailrewind.rpc.InMemoryNetwork;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcServer;
+import org.mailrewind.security.Listener;
+import org.mailrewind.security.ListenerOptions;
+import org.mailrewind.security.LoginVerifier;
+import org.mailrewind.security.PasswordHashes;
+import org.mailrewind.shard.ShardHost;
+import org.mailrewind.shard.ShardOptions;
+import org.mailrewind.shard.undo.UndoOptions;
+import org.mailrewind.shard.undo.UndoService;
+
+/** An IMAP listener in front of one real shard replica. It records the sessions' requests, and can fail them. */
+final class TestServer implements AutoCloseable {
+    static final String PASSWORD = "secret";
+
+    private static final String PASSWORD_HASH = PasswordHashes.hashPassword(PASSWORD);
+    private static final AtomicInteger NAME_COUNTER = new AtomicInteger();
+
+    private record Fault(Predicate<MailboxRequest> matcher, RuntimeException failure) {}
+
+    private final Path directory = Files.newTemporaryFolder().toPath();
+    private final MeterRegistry registry = new SimpleMeterRegistry();
+    private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+    private final LoginVerifier loginVerifier = new LoginVerifier(1, registry);
+    private final List<MailboxRequest> requests = new ArrayList<>();
+    private final UndoService undoService = new UndoService(UndoOptions.defaults(), registry);
+    private final RaftNode raftNode;
+    private final ShardHost shardHost;
+    private final ShardClient shards;
+    private final Listener listener;
+    private volatile Fault fault = new Fault(_ -> false, new IllegalStateException());
+
+    TestServer() {
+        InMemoryNetwork network = new InMemoryNetwork();
+        NodeAddress node = new NodeAddress("127.0.0.1", NAME_COUNTER.incrementAndGet());
+        RpcServer rpcServer = network.newServer(node);
+        try {
+            raftNode = JRaftNode.open(RaftSettings.defaults(directory.resolve("raft")), rpcServer, network.newClient(node), registry);
+            shardHost = new ShardHost(ShardOptions.defaults(directory.resolve("shards")), raftNode, rpcServer, undoService, registry);
+            shardHost.startReplica(0, List.of(node));
+            shards = new ShardClient(network.newClient(new NodeAddress("frontend", 1)), registry);
+            shards.updateShardMap(ShardMap.newBuilder().setEpoch(1).addShards(ShardPlacement.newBuilder().addReplicas(node.toString())).build());
+            listener = bind(ListenerOptions.onLoopback("imap", 0), getOptions());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    ImapOptions getOptions() {
+        return ImapOptions.defaults(directory);
+    }
+
+    Listener bind(ListenerOptions listenerOptions, ImapOptions options) throws IOException {
+        return Listener.bind(eventLoops, listenerOptions, new ImapServer(this::intercept, loginVerifier, options, registry), registry);
+    }
+
+    TestClient connect() throws IOException {
+        return new TestClient(listener.getLocalAddress());
+    }
+
+    TestClient logIn(String address) throws IOException {
+        TestClient client = connect();
+        client.run("LOGIN " + address + " " + PASSWORD);
+        return client;
+    }
+
+    String createMailbox() {
+        String address = "user" + NAME_COUNTER.incrementAndGet() + "@example.com";
+        control(ControlRequest.newBuilder().setCreateMailboxes(CreateMailboxes.newBuilder().addAccounts(Account.newBuilder().setAddress(address).setPasswordHash(PASSWORD_HASH))));
+        return address;
+    }
+
+    void createAlias(String alias, String address) {
+        control(ControlRequest.newBuilder().setSetAlias(SetAlias.newBuilder().setAlias(alias).setMailbox(address)));
+    }
+
+    void setQuota(String address, long quotaBytes) {
+        control(ControlRequest.newBuilder().setUpdateAccount(UpdateAccount.newBuilder().setAddress(address).setQuotaBytes(quotaBytes)));
+    }
+
+    /** Returns the shown levels of the messages in INBOX, separated by spaces, without raising them. */
+    String describeShownLevels(String address) {
+        MailboxRequest.Builder request = MailboxRequest.newBuilder().setAddress(address);
+        long folderId = shards.call(request.setOpenFolder(OpenFolder.newBuilder().setName("INBOX")).build()).join().getOpenedFolder().getStatus().getId();
+        request.setFetchMessages(FetchMessages.newBuilder().setFolderId(folderId).setUids(UidSet.ALL.toProto()));
+        return shards.call(request.build()).join().getMessages().getMessagesList().stream()
+                .map(message -> message.getShown().name().replace("SHOWN_LEVEL_", ""))
+                .collect(Collectors.joining(" "));
+    }
+
+    /** Returns the requests since the previous call. */
+    synchronized List<MailboxRequest> takeRequests() {
+        List<MailboxRequest> taken = List.copyOf(requests);
+        requests.clear();
+        return taken;
+    }
+
+    /** Makes the matching requests fail without reaching the shard. */
+    void failRequests(Predicate<MailboxRequest> matcher, RuntimeException failure) {
+        fault = new Fault(matcher, failure);
+    }
+
+    @Override
+    public void close() throws Exception {
+        listener.close();
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        loginVerifier.close();
+        shards.close();
+        shardHost.close();
+        raftNode.close();
+        undoService.close();
+        Files.delete(directory.toFile());
+    }
+
+    private synchronized CompletableFuture<MailboxResponse> intercept(MailboxRequest request) {
+        requests.add(request);
+        Fault current = fault;
+        return current.matcher().test(request) ? CompletableFuture.failedFuture(current.failure()) : shards.call(request);
+    }
+
+    private void control(ControlRequest.Builder request) {
+        shards.call(request.build(), Duration.ofMinutes(1)).join();
+    }
+}
