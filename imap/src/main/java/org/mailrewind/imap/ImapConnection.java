@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -226,7 +225,8 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         input.clear();
         if (channel.isActive()) {
             scheduleClose(CLOSE_TIMEOUT);
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> scheduleClose(lingers ? LINGER_TIME : Duration.ZERO));
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER)
+                    .addListener(_ -> scheduleClose(lingers ? LINGER_TIME : Duration.ZERO));
         }
     }
 

@@ -67,7 +67,7 @@ final class InputQueue {
             piece = take(Integer.MAX_VALUE, true);
             line.write(piece.array(), piece.arrayOffset(), piece.limit());
             if (line.size() > maxBytes + 2) {
- lineAbandoned = true;
+                lineAbandoned = true;
                 throw ImapException.bye("[TOOBIG] Command is too long: its line may have " + maxBytes + " bytes");
             }
         } while (piece.get(piece.limit() - 1) != '\n');

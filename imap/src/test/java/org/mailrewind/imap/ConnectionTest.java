@@ -1,5 +1,8 @@
 package org.mailrewind.imap;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -19,8 +22,6 @@ import org.mailrewind.security.IpNetwork;
 import org.mailrewind.security.Listener;
 import org.mailrewind.security.ListenerOptions;
 import org.mailrewind.security.TlsMode;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Login, TLS, limits and timeouts. */
 class ConnectionTest {
@@ -35,8 +36,10 @@ class ConnectionTest {
     void loginNeedsMailboxAddressAndPassword() throws IOException {
         SERVER.createAlias("alias@example.com", address);
         try (TestClient client = SERVER.connect()) {
-            for (String credentials : List.of(address + " wrong", "alias@example.com " + TestServer.PASSWORD, "nobody@example.com x", "\"\" x")) {
-                assertThat(client.exchange("LOGIN " + credentials)).containsExactly("t NO [AUTHENTICATIONFAILED] Wrong address or password");
+            for (String credentials : List.of(
+                    address + " wrong", "alias@example.com " + TestServer.PASSWORD, "nobody@example.com x", "\"\" x")) {
+                assertThat(client.exchange("LOGIN " + credentials))
+                        .containsExactly("t NO [AUTHENTICATIONFAILED] Wrong address or password");
             }
             assertThat(client.exchange("LIST \"\" *")).containsExactly("t BAD LIST needs a login first");
             client.run("LOGIN " + address.toUpperCase(Locale.ROOT) + " \"" + TestServer.PASSWORD + "\"");
@@ -46,7 +49,9 @@ class ConnectionTest {
     @Test
     void authenticatePlainTakesInitialResponseOrContinuation() throws IOException {
         try (TestClient client = SERVER.connect()) {
-            assertThat(client.exchange("AUTHENTICATE PLAIN " + encodePlain("admin@example.com")).getLast()).startsWith("t NO [AUTHORIZATIONFAILED]");
+            assertThat(client.exchange("AUTHENTICATE PLAIN " + encodePlain("admin@example.com"))
+                            .getLast())
+                    .startsWith("t NO [AUTHORIZATIONFAILED]");
             assertThat(client.exchange("AUTHENTICATE PLAIN\r\n*").getLast()).startsWith("t BAD");
             client.run("AUTHENTICATE PLAIN\r\n" + encodePlain(""));
         }
@@ -59,14 +64,22 @@ class ConnectionTest {
     void startTlsDiscardsPipelinedCommands() throws IOException {
         CertificateAuthority authority = CertificateAuthority.create("test");
         Identity identity = authority.issueCertificate("imap", List.of("localhost"), Duration.ofDays(1));
-        SslContext serverContext = SslContextBuilder.forServer(identity.key(), identity.chain().toArray(X509Certificate[]::new)).build();
-        JdkSslContext clientContext = (JdkSslContext) SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(authority.identity().chain()).build();
-        try (Listener listener = SERVER.bind(LOOPBACK.withTls(TlsMode.STARTTLS, () -> serverContext), SERVER.getOptions());
+        SslContext serverContext = SslContextBuilder.forServer(
+                        identity.key(), identity.chain().toArray(X509Certificate[]::new))
+                .build();
+        JdkSslContext clientContext = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(authority.identity().chain())
+                .build();
+        try (Listener listener =
+                        SERVER.bind(LOOPBACK.withTls(TlsMode.STARTTLS, () -> serverContext), SERVER.getOptions());
                 TestClient client = new TestClient(listener.getLocalAddress())) {
             assertThat(client.getGreeting()).contains(" STARTTLS");
             client.run("STARTTLS\r\ninjected LOGOUT");
             client.startTls(clientContext.context());
-            assertThat(client.run("CAPABILITY").getFirst()).startsWith("* CAPABILITY").doesNotContain("STARTTLS");
+            assertThat(client.run("CAPABILITY").getFirst())
+                    .startsWith("* CAPABILITY")
+                    .doesNotContain("STARTTLS");
             assertThat(client.exchange("STARTTLS").getLast()).startsWith("t BAD");
             client.run("LOGIN " + address + " " + TestServer.PASSWORD);
         }
@@ -74,9 +87,13 @@ class ConnectionTest {
 
     @Test
     void remoteClientCannotSendPasswordInPlaintext() throws IOException {
-        try (Listener listener = SERVER.bind(LOOPBACK.withTrustedProxies(List.of(IpNetwork.parse("127.0.0.1"))), SERVER.getOptions());
-                Socket socket = new Socket(listener.getLocalAddress().getAddress(), listener.getLocalAddress().getPort())) {
-            String input = "PROXY TCP4 192.0.2.1 192.0.2.2 1000 143\r\na LOGIN " + address + " " + TestServer.PASSWORD + "\r\nb AUTHENTICATE PLAIN\r\nc LOGOUT\r\n";
+        try (Listener listener = SERVER.bind(
+                        LOOPBACK.withTrustedProxies(List.of(IpNetwork.parse("127.0.0.1"))), SERVER.getOptions());
+                Socket socket = new Socket(
+                        listener.getLocalAddress().getAddress(),
+                        listener.getLocalAddress().getPort())) {
+            String input = "PROXY TCP4 192.0.2.1 192.0.2.2 1000 143\r\na LOGIN " + address + " " + TestServer.PASSWORD
+                    + "\r\nb AUTHENTICATE PLAIN\r\nc LOGOUT\r\n";
             socket.getOutputStream().write(input.getBytes(UTF_8));
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                     .contains("LOGINDISABLED", "a NO [PRIVACYREQUIRED]", "b NO [PRIVACYREQUIRED]")
@@ -86,7 +103,8 @@ class ConnectionTest {
 
     @Test
     void overlongLineClosesOnlyItsConnection() throws IOException {
-        try (TestClient other = SERVER.logIn(address); TestClient client = SERVER.connect()) {
+        try (TestClient other = SERVER.logIn(address);
+                TestClient client = SERVER.connect()) {
             client.sendLine("t LOGIN " + "x".repeat(1_000_000));
             assertThat(client.readLine()).startsWith("* BYE [TOOBIG]");
             other.run("NOOP");
@@ -95,15 +113,18 @@ class ConnectionTest {
 
     @Test
     void clientWithoutLoginTimesOut() throws IOException {
-        ImapOptions options = new ImapOptions(SERVER.getOptions().spoolDirectory(), 1000, Duration.ofMillis(50), Duration.ofHours(1));
-        try (Listener listener = SERVER.bind(LOOPBACK, options); TestClient client = new TestClient(listener.getLocalAddress())) {
+        ImapOptions options =
+                new ImapOptions(SERVER.getOptions().spoolDirectory(), 1000, Duration.ofMillis(50), Duration.ofHours(1));
+        try (Listener listener = SERVER.bind(LOOPBACK, options);
+                TestClient client = new TestClient(listener.getLocalAddress())) {
             assertThat(client.readRemaining()).startsWith("* BYE No login within");
         }
     }
 
     @Test
     void drainEndsIdlingSessionWithBye() throws IOException {
-        try (Listener listener = SERVER.bind(LOOPBACK, SERVER.getOptions()); TestClient client = new TestClient(listener.getLocalAddress())) {
+        try (Listener listener = SERVER.bind(LOOPBACK, SERVER.getOptions());
+                TestClient client = new TestClient(listener.getLocalAddress())) {
             client.run("LOGIN " + address + " " + TestServer.PASSWORD);
             client.sendLine("t IDLE");
             assertThat(client.readLine()).startsWith("+");
@@ -117,13 +138,17 @@ class ConnectionTest {
         SERVER.setQuota(address, 2048);
         try (TestClient client = SERVER.logIn(address)) {
             client.append("INBOX", "x".repeat(1500).getBytes(UTF_8));
-            assertThat(client.run("GETQUOTAROOT inbox")).containsExactly("* QUOTAROOT INBOX \"\"", "* QUOTA \"\" (STORAGE 2 2)", "t OK Done");
-            assertThat(client.exchange("APPEND INBOX {1000+}\r\n" + "x".repeat(1000)).getLast()).startsWith("t NO [OVERQUOTA]");
+            assertThat(client.run("GETQUOTAROOT inbox"))
+                    .containsExactly("* QUOTAROOT INBOX \"\"", "* QUOTA \"\" (STORAGE 2 2)", "t OK Done");
+            assertThat(client.exchange("APPEND INBOX {1000+}\r\n" + "x".repeat(1000))
+                            .getLast())
+                    .startsWith("t NO [OVERQUOTA]");
             assertThat(client.exchange("SETQUOTA \"\" (STORAGE 99)").getLast()).startsWith("t NO [NOPERM]");
         }
     }
 
     private String encodePlain(String authorizationId) {
-        return Base64.getEncoder().encodeToString((authorizationId + "\0" + address + "\0" + TestServer.PASSWORD).getBytes(UTF_8));
+        return Base64.getEncoder()
+                .encodeToString((authorizationId + "\0" + address + "\0" + TestServer.PASSWORD).getBytes(UTF_8));
     }
 }

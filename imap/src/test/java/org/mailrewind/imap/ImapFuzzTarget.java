@@ -1,17 +1,17 @@
 package org.mailrewind.imap;
 
-import org.mailrewind.imap.command.CommandType;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.mailrewind.imap.command.CommandType;
 import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.CommandSource;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.ResponseWriter;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * A Jazzer target. The input is what a client sends. Parsing fails only with an {@link ImapException}, whose response
@@ -38,7 +38,8 @@ public final class ImapFuzzTarget {
             reader.readTag();
             CommandType.read(reader).parseArguments(reader);
         } catch (ImapException e) {
-            ResponseWriter writer = new ResponseWriter(response -> assertThat(response.toString(ISO_8859_1)).matches("[ -~]+\r\n"));
+            ResponseWriter writer = new ResponseWriter(
+                    response -> assertThat(response.toString(ISO_8859_1)).matches("[ -~]+\r\n"));
             writer.writeStatus(reader.getTag(), e.getStatus().name(), e.getText());
             writer.flush();
         }

@@ -1,5 +1,8 @@
 package org.mailrewind.imap;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
@@ -8,8 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Emails, folders and commands that need several shard requests. */
 class LargeDataTest {
@@ -29,7 +30,8 @@ class LargeDataTest {
             client.run("EXAMINE INBOX");
             assertThat(client.fetchLiteral("FETCH 1 BODY[]")).isEqualTo(email);
             assertThat(client.fetchLiteral("FETCH 1 RFC822.HEADER")).isEqualTo(header.getBytes(UTF_8));
-            assertThat(client.fetchLiteral("FETCH 1 BODY[]<3000000.2000000>")).isEqualTo(Arrays.copyOfRange(email, 3_000_000, 5_000_000));
+            assertThat(client.fetchLiteral("FETCH 1 BODY[]<3000000.2000000>"))
+                    .isEqualTo(Arrays.copyOfRange(email, 3_000_000, 5_000_000));
             assertThat(client.fetchLiteral("FETCH 1 BINARY[1]")).isEqualTo(attachment);
             assertThat(client.run("FETCH 1 RFC822.SIZE")).contains("* 1 FETCH (RFC822.SIZE " + email.length + ")");
         }
@@ -38,8 +40,11 @@ class LargeDataTest {
     @Test
     void pagedCommandsCoverEveryMessage() throws IOException {
         int messageCount = 16_384;
-        String oddUids = IntStream.range(0, messageCount / 2).mapToObj(i -> Integer.toString(messageCount - 2 * i - 1)).collect(Collectors.joining(","));
-        try (TestClient client = SERVER.logIn(address); TestClient observer = SERVER.logIn(address)) {
+        String oddUids = IntStream.range(0, messageCount / 2)
+                .mapToObj(i -> Integer.toString(messageCount - 2 * i - 1))
+                .collect(Collectors.joining(","));
+        try (TestClient client = SERVER.logIn(address);
+                TestClient observer = SERVER.logIn(address)) {
             client.appendMessages("INBOX", 1);
             client.run("SELECT INBOX");
             observer.run("EXAMINE INBOX");
@@ -48,15 +53,26 @@ class LargeDataTest {
             }
             assertThat(observer.run("NOOP")).contains("* " + messageCount + " EXISTS");
 
-            assertThat(client.run("UID STORE " + oddUids + " +FLAGS.SILENT \\Deleted")).containsExactly("t OK Done");
-            assertThat(observer.run("NOOP")).filteredOn(line -> line.contains("\\Deleted")).hasSize(messageCount / 2);
-            assertThat(client.run("EXPUNGE")).filteredOn(line -> line.endsWith(" EXPUNGE")).hasSize(messageCount / 2);
-            assertThat(observer.run("NOOP")).filteredOn(line -> line.endsWith(" EXPUNGE")).hasSize(messageCount / 2);
+            assertThat(client.run("UID STORE " + oddUids + " +FLAGS.SILENT \\Deleted"))
+                    .containsExactly("t OK Done");
+            assertThat(observer.run("NOOP"))
+                    .filteredOn(line -> line.contains("\\Deleted"))
+                    .hasSize(messageCount / 2);
+            assertThat(client.run("EXPUNGE"))
+                    .filteredOn(line -> line.endsWith(" EXPUNGE"))
+                    .hasSize(messageCount / 2);
+            assertThat(observer.run("NOOP"))
+                    .filteredOn(line -> line.endsWith(" EXPUNGE"))
+                    .hasSize(messageCount / 2);
 
-            assertThat(client.run("FETCH 1:* BODY[TEXT]")).filteredOn("Body"::equals).hasSize(messageCount / 2);
-            assertThat(observer.run("SEARCH RETURN (COUNT) SEEN BODY body")).contains("* ESEARCH (TAG \"t\") COUNT " + messageCount / 2);
+            assertThat(client.run("FETCH 1:* BODY[TEXT]"))
+                    .filteredOn("Body"::equals)
+                    .hasSize(messageCount / 2);
+            assertThat(observer.run("SEARCH RETURN (COUNT) SEEN BODY body"))
+                    .contains("* ESEARCH (TAG \"t\") COUNT " + messageCount / 2);
             client.run("RENAME INBOX Old");
-            assertThat(client.run("STATUS Old (MESSAGES)")).contains("* STATUS Old (MESSAGES " + messageCount / 2 + ")");
+            assertThat(client.run("STATUS Old (MESSAGES)"))
+                    .contains("* STATUS Old (MESSAGES " + messageCount / 2 + ")");
         }
     }
 

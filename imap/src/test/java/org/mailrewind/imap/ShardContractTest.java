@@ -1,5 +1,7 @@
 package org.mailrewind.imap;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -13,10 +15,9 @@ import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.FailureCode;
-import org.mailrewind.client.proto.MailboxRequest.OperationCase;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxRequest.OperationCase;
 import org.mailrewind.client.proto.Selection;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What a session sends to its shard, and how it answers when the shard fails. */
 class ShardContractTest {
@@ -73,11 +74,24 @@ class ShardContractTest {
         client.run("STORE 1 +FLAGS.SILENT \\Seen");
         SERVER.takeRequests();
         client.run("FETCH 1 BODY[]");
-        assertThat(SERVER.takeRequests()).extracting(MailboxRequest::getOperationCase).containsExactly(OperationCase.FETCH_MESSAGES, OperationCase.STORE_FLAGS);
+        assertThat(SERVER.takeRequests())
+                .extracting(MailboxRequest::getOperationCase)
+                .containsExactly(OperationCase.FETCH_MESSAGES, OperationCase.STORE_FLAGS);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"NOOP", "STATUS Junk (UNSEEN)", "UID FETCH 1:* FLAGS", "FETCH 1 BODY.PEEK[]", "STORE 1 +FLAGS \\Seen", "UID MOVE 2 Trash", "EXPUNGE", "UID SEARCH UNSEEN", "SELECT INBOX"})
+    @ValueSource(
+            strings = {
+                "NOOP",
+                "STATUS Junk (UNSEEN)",
+                "UID FETCH 1:* FLAGS",
+                "FETCH 1 BODY.PEEK[]",
+                "STORE 1 +FLAGS \\Seen",
+                "UID MOVE 2 Trash",
+                "EXPUNGE",
+                "UID SEARCH UNSEEN",
+                "SELECT INBOX"
+            })
     void commonCommandTakesOneRoundTrip(String command) throws IOException {
         client.run("FETCH 1:* FLAGS");
         SERVER.takeRequests();
@@ -105,7 +119,15 @@ class ShardContractTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"NOOP", "FETCH 1 BODY[]", "UID SEARCH ALL", "LIST \"\" *", "STATUS INBOX (MESSAGES)", "SELECT Junk"})
+    @ValueSource(
+            strings = {
+                "NOOP",
+                "FETCH 1 BODY[]",
+                "UID SEARCH ALL",
+                "LIST \"\" *",
+                "STATUS INBOX (MESSAGES)",
+                "SELECT Junk"
+            })
     void unavailableReadIsRefused(String command) throws IOException {
         SERVER.failRequests(_ -> true, new UnavailableException("timeout", true));
         assertThat(client.exchange(command).getLast()).startsWith("t NO [UNAVAILABLE]");
@@ -114,7 +136,9 @@ class ShardContractTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"STORE 1 +FLAGS \\Seen", "UID MOVE 1:99 Trash", "CLOSE", "CREATE Work", "APPEND INBOX {1+}\r\nx"})
+    @ValueSource(
+            strings = {"STORE 1 +FLAGS \\Seen", "UID MOVE 1:99 Trash", "CLOSE", "CREATE Work", "APPEND INBOX {1+}\r\nx"
+            })
     void unavailableWriteClosesConnection(String command) throws IOException {
         SERVER.failRequests(_ -> true, new UnavailableException("timeout", false));
         client.sendLine("t " + command);
@@ -135,7 +159,8 @@ class ShardContractTest {
             client.run("COPY 1:* INBOX");
         }
         AtomicInteger pageCount = new AtomicInteger();
-        SERVER.failRequests(request -> request.hasCopy() && pageCount.incrementAndGet() > 1,
+        SERVER.failRequests(
+                request -> request.hasCopy() && pageCount.incrementAndGet() > 1,
                 new RefusedException(FailureCode.FAILURE_CODE_OVER_QUOTA, "over quota"));
         client.sendLine("t COPY 1:* Archive");
         assertThat(client.readRemaining()).startsWith("* BYE [UNAVAILABLE]").hasLineCount(1);

@@ -1,5 +1,8 @@
 package org.mailrewind.imap;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -10,8 +13,6 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLContext;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A raw IMAP connection. Every command has the tag {@code t}, and the lines of a literal are ordinary lines. */
 final class TestClient implements AutoCloseable {
@@ -99,7 +100,8 @@ final class TestClient implements AutoCloseable {
     byte[] fetchLiteral(String command) throws IOException {
         sendLine("t " + command);
         String line = readLine();
-        byte[] literal = input.readNBytes(Integer.parseInt(line.substring(line.lastIndexOf('{') + 1, line.length() - 1)));
+        byte[] literal =
+                input.readNBytes(Integer.parseInt(line.substring(line.lastIndexOf('{') + 1, line.length() - 1)));
         assertThat(readResponses().getLast()).startsWith("t OK");
         return literal;
     }

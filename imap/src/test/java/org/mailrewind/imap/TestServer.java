@@ -71,11 +71,16 @@ final class TestServer implements AutoCloseable {
         NodeAddress node = new NodeAddress("127.0.0.1", NAME_COUNTER.incrementAndGet());
         RpcServer rpcServer = network.newServer(node);
         try {
-            raftNode = JRaftNode.open(RaftSettings.defaults(directory.resolve("raft")), rpcServer, network.newClient(node), registry);
-            shardHost = new ShardHost(ShardOptions.defaults(directory.resolve("shards")), raftNode, rpcServer, undoService, registry);
+            raftNode = JRaftNode.open(
+                    RaftSettings.defaults(directory.resolve("raft")), rpcServer, network.newClient(node), registry);
+            shardHost = new ShardHost(
+                    ShardOptions.defaults(directory.resolve("shards")), raftNode, rpcServer, undoService, registry);
             shardHost.startReplica(0, List.of(node));
             shards = new ShardClient(network.newClient(new NodeAddress("frontend", 1)), registry);
-            shards.updateShardMap(ShardMap.newBuilder().setEpoch(1).addShards(ShardPlacement.newBuilder().addReplicas(node.toString())).build());
+            shards.updateShardMap(ShardMap.newBuilder()
+                    .setEpoch(1)
+                    .addShards(ShardPlacement.newBuilder().addReplicas(node.toString()))
+                    .build());
             listener = bind(ListenerOptions.onLoopback("imap", 0), getOptions());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -87,7 +92,11 @@ final class TestServer implements AutoCloseable {
     }
 
     Listener bind(ListenerOptions listenerOptions, ImapOptions options) throws IOException {
-        return Listener.bind(eventLoops, listenerOptions, new ImapServer(this::intercept, loginVerifier, options, registry), registry);
+        return Listener.bind(
+                eventLoops,
+                listenerOptions,
+                new ImapServer(this::intercept, loginVerifier, options, registry),
+                registry);
     }
 
     TestClient connect() throws IOException {
@@ -102,23 +111,34 @@ final class TestServer implements AutoCloseable {
 
     String createMailbox() {
         String address = "user" + NAME_COUNTER.incrementAndGet() + "@example.com";
-        control(ControlRequest.newBuilder().setCreateMailboxes(CreateMailboxes.newBuilder().addAccounts(Account.newBuilder().setAddress(address).setPasswordHash(PASSWORD_HASH))));
+        control(ControlRequest.newBuilder()
+                .setCreateMailboxes(CreateMailboxes.newBuilder()
+                        .addAccounts(Account.newBuilder().setAddress(address).setPasswordHash(PASSWORD_HASH))));
         return address;
     }
 
     void createAlias(String alias, String address) {
-        control(ControlRequest.newBuilder().setSetAlias(SetAlias.newBuilder().setAlias(alias).setMailbox(address)));
+        control(ControlRequest.newBuilder()
+                .setSetAlias(SetAlias.newBuilder().setAlias(alias).setMailbox(address)));
     }
 
     void setQuota(String address, long quotaBytes) {
-        control(ControlRequest.newBuilder().setUpdateAccount(UpdateAccount.newBuilder().setAddress(address).setQuotaBytes(quotaBytes)));
+        control(ControlRequest.newBuilder()
+                .setUpdateAccount(UpdateAccount.newBuilder().setAddress(address).setQuotaBytes(quotaBytes)));
     }
 
     /** Returns the shown levels of the messages in INBOX, separated by spaces, without raising them. */
     String describeShownLevels(String address) {
         MailboxRequest.Builder request = MailboxRequest.newBuilder().setAddress(address);
-        long folderId = shards.call(request.setOpenFolder(OpenFolder.newBuilder().setName("INBOX")).build()).join().getOpenedFolder().getStatus().getId();
-        request.setFetchMessages(FetchMessages.newBuilder().setFolderId(folderId).setUids(UidSet.ALL.toProto()));
+        long folderId = shards.call(
+                        request.setOpenFolder(OpenFolder.newBuilder().setName("INBOX"))
+                                .build())
+                .join()
+                .getOpenedFolder()
+                .getStatus()
+                .getId();
+        request.setFetchMessages(
+                FetchMessages.newBuilder().setFolderId(folderId).setUids(UidSet.ALL.toProto()));
         return shards.call(request.build()).join().getMessages().getMessagesList().stream()
                 .map(message -> message.getShown().name().replace("SHOWN_LEVEL_", ""))
                 .collect(Collectors.joining(" "));
@@ -151,7 +171,9 @@ final class TestServer implements AutoCloseable {
     private synchronized CompletableFuture<MailboxResponse> intercept(MailboxRequest request) {
         requests.add(request);
         Fault current = fault;
-        return current.matcher().test(request) ? CompletableFuture.failedFuture(current.failure()) : shards.call(request);
+        return current.matcher().test(request)
+                ? CompletableFuture.failedFuture(current.failure())
+                : shards.call(request);
     }
 
     private void control(ControlRequest.Builder request) {

@@ -1,5 +1,7 @@
 package org.mailrewind.imap;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -14,7 +16,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Plays each file in {@code resources/transcripts} against a new mailbox. A line is one of:
@@ -39,7 +40,8 @@ class TranscriptTest {
     private final String address = SERVER.createMailbox();
 
     static List<Path> listTranscripts() throws IOException, URISyntaxException {
-        try (Stream<Path> files = Files.list(Path.of(TranscriptTest.class.getResource("/transcripts").toURI()))) {
+        try (Stream<Path> files = Files.list(
+                Path.of(TranscriptTest.class.getResource("/transcripts").toURI()))) {
             return files.sorted().toList();
         }
     }
@@ -57,7 +59,9 @@ class TranscriptTest {
         List<String> lines = Files.readAllLines(file);
         TestClient current = null;
         for (int index = 0; index < lines.size(); index++) {
-            String line = PLACEHOLDER.matcher(lines.get(index)).replaceAll(name -> variables.getOrDefault(name.group(1), name.group()));
+            String line = PLACEHOLDER
+                    .matcher(lines.get(index))
+                    .replaceAll(name -> variables.getOrDefault(name.group(1), name.group()));
             Matcher clientLine = CLIENT_LINE.matcher(line);
             if (clientLine.matches()) {
                 current = getSession(clientLine.group(1));
@@ -68,7 +72,8 @@ class TranscriptTest {
                 String[] words = line.split(" ", -1);
                 getSession("appender").appendMessages(words[1], Integer.parseInt(words[2]));
             } else if (!line.isEmpty() && !line.startsWith("#") && !line.equals("...")) {
-                expectResponse(current, line, lines.get(index - 1).equals("..."), file.getFileName() + ":" + (index + 1));
+                expectResponse(
+                        current, line, lines.get(index - 1).equals("..."), file.getFileName() + ":" + (index + 1));
             }
         }
     }
@@ -80,15 +85,22 @@ class TranscriptTest {
         return sessions.get(name);
     }
 
-    private void expectResponse(TestClient session, String expected, boolean skipsOthers, String location) throws IOException {
-        Pattern pattern = Pattern.compile(PLACEHOLDER.matcher(Pattern.quote(expected)).replaceAll(name ->
-                Matcher.quoteReplacement("\\E" + (name.group(1).equals("*") ? ".*" : "(?" + name.group() + "\\w+)") + "\\Q")));
+    private void expectResponse(TestClient session, String expected, boolean skipsOthers, String location)
+            throws IOException {
+        Pattern pattern = Pattern.compile(PLACEHOLDER
+                .matcher(Pattern.quote(expected))
+                .replaceAll(name -> Matcher.quoteReplacement(
+                        "\\E" + (name.group(1).equals("*") ? ".*" : "(?" + name.group() + "\\w+)") + "\\Q")));
         String actual = session.readLine();
-        while (skipsOthers && !actual.startsWith("t ") && !pattern.matcher(actual).matches()) {
+        while (skipsOthers
+                && !actual.startsWith("t ")
+                && !pattern.matcher(actual).matches()) {
             actual = session.readLine();
         }
         Matcher match = pattern.matcher(actual);
-        assertThat(match.matches()).as("%s: expected '%s' but read '%s'", location, expected, actual).isTrue();
+        assertThat(match.matches())
+                .as("%s: expected '%s' but read '%s'", location, expected, actual)
+                .isTrue();
         pattern.namedGroups().keySet().forEach(name -> variables.put(name, match.group(name)));
     }
 }

@@ -62,8 +62,7 @@ final class TransferDecoder {
         while (index < end) {
             if (input[index] != '=') {
                 int runEnd = Bytes.find(input, index, end, '=');
-                System.arraycopy(input, index, output, length, runEnd - index);
-                length += runEnd - index;
+                length = copyWithoutTrailingSpaces(input, index, runEnd, output, length);
                 index = runEnd;
             } else if (index + 2 < end
                     && HexFormat.isHexDigit(input[index + 1])
@@ -84,6 +83,28 @@ final class TransferDecoder {
             }
         }
         return new ByteRange(output, 0, length);
+    }
+
+    /** Drops the spaces and tabs before each line break (RFC 2045 6.7, rule 3), and returns the new output length. */
+    private static int copyWithoutTrailingSpaces(byte[] input, int start, int end, byte[] output, int outputLength) {
+        int length = outputLength;
+        int lineStart = start;
+        while (lineStart < end) {
+            int lineFeed = Bytes.find(input, lineStart, end, '\n');
+            int lineEnd = Math.min(end, lineFeed + 1);
+            int breakStart =
+                    lineFeed < end && lineFeed > lineStart && input[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
+            int textEnd = breakStart;
+            while (lineFeed < end && textEnd > lineStart && (input[textEnd - 1] == ' ' || input[textEnd - 1] == '\t')) {
+                textEnd--;
+            }
+            System.arraycopy(input, lineStart, output, length, textEnd - lineStart);
+            length += textEnd - lineStart;
+            System.arraycopy(input, breakStart, output, length, lineEnd - breakStart);
+            length += lineEnd - breakStart;
+            lineStart = lineEnd;
+        }
+        return length;
     }
 
     private static int[] buildBase64Values() {

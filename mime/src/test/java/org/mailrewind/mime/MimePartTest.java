@@ -116,4 +116,11 @@ class MimePartTest {
                     .isEqualTo(ByteBuffer.wrap(content));
         }
     }
+
+    @Test
+    void quotedPrintableDropsOnlyUnencodedTrailingSpaces() {
+        String email = "Content-Transfer-Encoding: quoted-printable\r\n\r\na \t\r\nb=20 \nc =\r\nd";
+        ByteBuffer decoded = MimePart.parse(UTF_8.encode(email)).decodeContent();
+        assertThat(UTF_8.decode(decoded).toString()).isEqualTo("a\r\nb \nc d");
+    }
 }

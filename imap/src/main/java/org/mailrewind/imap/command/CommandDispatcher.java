@@ -22,6 +22,7 @@ public final class CommandDispatcher {
     private static final int MAX_COMMAND_BYTES = 1 << 20;
     /** Holds the largest ID command that RFC 2971 permits. */
     private static final int MAX_COMMAND_BYTES_BEFORE_LOGIN = 64 * 1024;
+
     private static final int MAX_DONE_LINE_BYTES = 1024;
 
     private record TimerKey(String command, String status) {}

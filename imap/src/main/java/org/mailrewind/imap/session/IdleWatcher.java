@@ -68,7 +68,8 @@ public final class IdleWatcher {
         try {
             session.getMailbox().poll();
         } catch (RefusedException | UnavailableException e) {
-            if (e instanceof RefusedException refusal && refusal.getCode() == FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX) {
+            if (e instanceof RefusedException refusal
+                    && refusal.getCode() == FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX) {
                 throw e;
             }
             LOG.debug("Cannot poll during IDLE: {}", e.getMessage());

@@ -112,12 +112,13 @@ public final class MailboxAccess {
         boolean resumed = false;
         do {
             UidSet batch = UidSet.ofRange(1, Math.min(getBatchEnd(uids), getBatchEnd(unlistedRanges)));
-            MailboxResponse response = write(requestFactory.apply(selection.toBuilder().setResumed(resumed)
+            MailboxResponse response = write(requestFactory.apply(selection.toBuilder()
+                    .setResumed(resumed)
                     .setUids(uids.intersect(batch).toProto())
                     .setUnlistedRanges(unlistedRanges.intersect(batch).toProto())
                     .build()));
             responseConsumer.accept(response);
- resumed = true;
+            resumed = true;
             long resumeUid = getResumeUid(response, batch);
             uids = uids.startingAt(resumeUid);
             unlistedRanges = unlistedRanges.startingAt(resumeUid);

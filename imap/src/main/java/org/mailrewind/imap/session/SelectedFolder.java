@@ -221,7 +221,7 @@ public final class SelectedFolder {
                     throw e;
                 }
                 // A refusal carries no changes. The poll reports every message as expunged.
- session.getMailbox().poll();
+                session.getMailbox().poll();
                 return;
             }
             remaining = remaining.startingAt(MailboxAccess.getResumeUid(response, batch));

@@ -1,11 +1,12 @@
 package org.mailrewind.imap.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class UidBitmapTest {
     @Test
@@ -16,7 +17,8 @@ class UidBitmapTest {
         assertThat(bitmap.toUidSet()).isEqualTo(uids);
         assertThat(bitmap.getRank(1L << 31)).isEqualTo(4);
         assertThat(bitmap.getUid(5)).isEqualTo(UidSet.MAX_UID).isEqualTo(bitmap.getLast());
-        assertThat(bitmap.intersect(UidSet.of(1, 1L << 31, UidSet.MAX_UID))).isEqualTo(UidSet.of(1, 1L << 31, UidSet.MAX_UID));
+        assertThat(bitmap.intersect(UidSet.of(1, 1L << 31, UidSet.MAX_UID)))
+                .isEqualTo(UidSet.of(1, 1L << 31, UidSet.MAX_UID));
     }
 
     @ParameterizedTest
@@ -35,7 +37,9 @@ class UidBitmapTest {
 
     private static UidSet createRandomSet(Random random, int maxRangeLength) {
         UidSet.Builder uids = new UidSet.Builder();
-        for (long first = 1 + random.nextInt(maxRangeLength); first < 200_000; first += 1 + random.nextInt(3 * maxRangeLength)) {
+        for (long first = 1 + random.nextInt(maxRangeLength);
+                first < 200_000;
+                first += 1 + random.nextInt(3 * maxRangeLength)) {
             uids.addRange(first, first + random.nextInt(maxRangeLength));
         }
         return uids.build();
