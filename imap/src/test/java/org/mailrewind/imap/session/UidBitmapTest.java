@@ -37,9 +37,9 @@ class UidBitmapTest {
 
     private static UidSet createRandomSet(Random random, int maxRangeLength) {
         UidSet.Builder uids = new UidSet.Builder();
-        for (long first = 1 + random.nextInt(maxRangeLength);
+        for (long first = 1L + random.nextInt(maxRangeLength);
                 first < 200_000;
-                first += 1 + random.nextInt(3 * maxRangeLength)) {
+                first += 1L + random.nextInt(3 * maxRangeLength)) {
             uids.addRange(first, first + random.nextInt(maxRangeLength));
         }
         return uids.build();
