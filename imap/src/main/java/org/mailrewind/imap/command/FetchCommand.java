@@ -77,6 +77,10 @@ final class FetchCommand implements Command {
             session.enable(Extension.CONDSTORE);
             items.add(Attribute.MODSEQ);
         }
+        if (session.isEnabled(Extension.QRESYNC)) {
+            // The client tracks messages by UID alone, as VANISHED has no sequence numbers.
+            items.add(Attribute.UID);
+        }
         if (vanished) {
             folder.reportVanishedSince(
                     changedSince.orElseThrow(), uids.union(messages.set().resolve(UidSet.MAX_UID)));

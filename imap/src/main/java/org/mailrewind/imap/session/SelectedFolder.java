@@ -147,6 +147,10 @@ public final class SelectedFolder {
 
     public void writeMessageCounts() {
         writer.write("* ").write(view.getMessageCount()).writeLine(" EXISTS");
+        writeRecentCount();
+    }
+
+    private void writeRecentCount() {
         if (!session.isEnabled(Extension.IMAP4REV2)) {
             writer.write("* ").write(view.getRecentCount()).writeLine(" RECENT");
         }
@@ -317,6 +321,10 @@ public final class SelectedFolder {
                 }
             }
         }
+        int recentCount = view.getRecentCount();
         view.removeAll(expunged);
+        if (view.getRecentCount() != recentCount) {
+            writeRecentCount();
+        }
     }
 }
