@@ -298,7 +298,7 @@ paths:
 
   /api/v1/undos:
     get:
-      summary: Every undo, oldest first
+      summary: Every undo, oldest first. It leaves out `nodes`, and gives an empty string for a repair's `filter`.
       responses:
         "200": {description: OK, content: {application/json: {schema: {properties: {undos: {type: array, items: {$ref: "#/components/schemas/Undo"}}}}}}}
   /api/v1/undo:
@@ -435,11 +435,15 @@ components:
               state: {enum: [up, down]}
               membership: {enum: [active, draining, drained, dead]}
               zone: {type: string}
+              host: {type: string}
               rpc_address: {type: string}
+              rpc_port: {type: integer}
+              cores: {type: integer}
               pid: {type: [integer, "null"]}
               data_directory: {type: [string, "null"]}
               admin_port: {type: integer}
               imap_port: {type: integer}
+              imaps_port: {type: integer}
               smtp_port: {type: integer}
               lmtp_port: {type: integer}
               coordinator: {type: boolean, description: Holds a coordinator replica}
@@ -511,6 +515,7 @@ components:
         actor: {type: [string, "null"]}
         undo_id: {type: [string, "null"], description: The undo whose repair this is}
         active: {type: boolean}
+        verdicts_complete: {type: boolean, description: False if some shard did not answer}
         source: {type: string}
         verdicts: {type: array, items: {properties: {folder: {type: [string, "null"], description: Null for discard}, count: {type: integer}}}}
     Snapshot:

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.mailrewind.admin.http.ApiException;
@@ -130,6 +131,13 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
                                         RECOVERY_TIMEOUT))
                         .toArray(CompletableFuture[]::new))
                 .join();
+        if (survivors.stream().anyMatch(survivor -> survivor.report().getGroup() == Topologies.COORDINATOR_GROUP)) {
+            backend.submit(
+                    request,
+                    Command.newBuilder()
+                            .setSkipNumbers(true)
+                            .setIdempotencyKey(UUID.randomUUID().toString()));
+        }
         try {
             backend.recordAction(request, "cluster force-recover", detail);
         } catch (UnavailableException e) {

@@ -2,10 +2,12 @@ package org.mailrewind.admin.routes;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
@@ -15,6 +17,8 @@ import org.mailrewind.admin.http.Router;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.UndoTotalsBuilder;
 import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.DeliveryCount;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.GetDeliveryCounts;
 import org.mailrewind.client.proto.TestFilter;
@@ -34,6 +38,11 @@ public record FilterRoutes(Backend backend) {
             .setScript(FilterScript.newBuilder().setSource("keep;\n"))
             .build();
 
+    private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(5);
+
+    /** The retained deliveries by filter version and folder. */
+    private record VerdictCounts(Map<Long, Map<String, Long>> byVersion, boolean complete) {}
+
     public void register(Router router) {
         router.addQuery("/filters", _ -> listFilters());
         router.addAction("POST", "/filters", this::setFilter);
@@ -46,7 +55,7 @@ public record FilterRoutes(Backend backend) {
         long activeVersion = States.getActiveFilter(state).getVersion();
         List<Filter> filters = Stream.concat(Stream.of(BUILT_IN_FILTER), state.getFiltersList().stream())
                 .toList();
-        Map<Long, Map<String, Long>> verdicts = countVerdicts();
+        VerdictCounts verdicts = countVerdicts();
         return Json.createObject(
                         "filters", Json.toArray(filters, filter -> describeFilter(filter, activeVersion, verdicts)))
                 .put("active_version", activeVersion);
@@ -78,7 +87,7 @@ public record FilterRoutes(Backend backend) {
                             + " is not active on every shard yet, and the cluster keeps trying; see `cluster status`",
                     true);
         }
-        return describeFilter(filter, version, Map.of());
+        return describeFilter(filter, version, new VerdictCounts(Map.of(), true));
     }
 
     private JsonNode testFilter(Request request) {
@@ -102,19 +111,25 @@ public record FilterRoutes(Backend backend) {
                 .put("changed", changedCount[0]);
     }
 
-    /** Returns the retained deliveries by filter version and folder. */
-    private Map<Long, Map<String, Long>> countVerdicts() {
+    /** Leaves out the shards that do not answer, because operators need the filters most during an incident. */
+    private VerdictCounts countVerdicts() {
         Map<Long, Map<String, Long>> counts = new HashMap<>();
-        backend.scanEveryShard(
-                ControlRequest.newBuilder()
-                        .setGetDeliveryCounts(GetDeliveryCounts.newBuilder().setUntilMs(Long.MAX_VALUE)),
-                page -> page.getDeliveryCountsList()
-                        .forEach(count -> counts.computeIfAbsent(count.getFilterVersion(), _ -> new TreeMap<>())
-                                .merge(count.getFolder(), count.getCount(), Long::sum)));
-        return counts;
+        boolean complete = true;
+        ControlRequest.Builder request = ControlRequest.newBuilder()
+                .setGetDeliveryCounts(GetDeliveryCounts.newBuilder().setUntilMs(Long.MAX_VALUE));
+        for (CompletableFuture<ControlResponse> call : backend.startCallOnEveryShard(request, COUNT_TIMEOUT)) {
+            for (DeliveryCount count : call.exceptionally(_ -> ControlResponse.getDefaultInstance())
+                    .join()
+                    .getDeliveryCountsList()) {
+                counts.computeIfAbsent(count.getFilterVersion(), _ -> new TreeMap<>())
+                        .merge(count.getFolder(), count.getCount(), Long::sum);
+            }
+            complete &= !call.isCompletedExceptionally();
+        }
+        return new VerdictCounts(counts, complete);
     }
 
-    private static ObjectNode describeFilter(Filter filter, long activeVersion, Map<Long, Map<String, Long>> verdicts) {
+    private static ObjectNode describeFilter(Filter filter, long activeVersion, VerdictCounts verdicts) {
         long version = filter.getScript().getVersion();
         return Json.createObject()
                 .put("version", version)
@@ -124,10 +139,13 @@ public record FilterRoutes(Backend backend) {
                 .put("actor", Json.toNullIfEmpty(filter.getOrigin().getActor()))
                 .put("undo_id", filter.getUndo() == 0 ? null : Names.formatUndo(filter.getUndo()))
                 .put("active", version == activeVersion)
+                .put("verdicts_complete", verdicts.complete())
                 .set(
                         "verdicts",
                         Json.toArray(
-                                verdicts.getOrDefault(version, Map.of()).entrySet(),
+                                verdicts.byVersion()
+                                        .getOrDefault(version, Map.of())
+                                        .entrySet(),
                                 verdict -> Json.createObject()
                                         .put("folder", Json.toNullIfEmpty(verdict.getKey()))
                                         .put("count", verdict.getValue())));

@@ -2,6 +2,7 @@ package org.mailrewind.coordinator.driver;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,8 @@ final class Leadership {
     private final TaskSet tasks;
     private final NodeMonitor monitor;
     private final Set<WaitingQuery> waitingQueries = new LinkedHashSet<>();
+    private long encodedEpoch;
+    private ByteString encodedTopology = ByteString.EMPTY;
     private boolean stopped;
 
     Leadership(
@@ -108,9 +111,17 @@ final class Leadership {
                             .isPresent());
         }
         if (state.getTopology().getEpoch() > report.getEpoch()) {
-            response.setTopology(state.getTopology());
+            response.setTopology(encodeTopology(state.getTopology()));
         }
         return response.build();
+    }
+
+    private ByteString encodeTopology(Topology topology) {
+        if (encodedEpoch != topology.getEpoch()) {
+            encodedEpoch = topology.getEpoch();
+            encodedTopology = topology.toByteString();
+        }
+        return encodedTopology;
     }
 
     private void endWait(WaitingQuery waiting) {

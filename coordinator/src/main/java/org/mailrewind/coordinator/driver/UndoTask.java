@@ -23,7 +23,9 @@ final class UndoTask implements ShardTask {
     private static final int MAX_ERROR_COUNT = 100;
     private static final int MIN_POLL_INTERVAL_MS = 250;
     /** A shard answers at once when it is done, so a longer interval only makes the progress figures older. */
-    private static final int MAX_POLLS_PER_SECOND = 2_000;
+    private static final int TARGET_POLLS_PER_SECOND = 2_000;
+    /** Below the delay after which the shard client suspects a leader and probes the other replicas. */
+    private static final int MAX_POLL_INTERVAL_MS = 1_200;
 
     private final Undo undo;
     private final Environment environment;
@@ -39,7 +41,8 @@ final class UndoTask implements ShardTask {
         directive = UndoDirectives.create(
                         undo, States.getActiveFilter(environment.state().get()))
                 .toBuilder()
-                .setWaitMs(Math.max(MIN_POLL_INTERVAL_MS, shardCount * 1_000 / MAX_POLLS_PER_SECOND))
+                .setWaitMs(Math.clamp(
+                        shardCount * 1_000L / TARGET_POLLS_PER_SECOND, MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS))
                 .build();
         progressByShard = new UndoProgress[shardCount];
         Arrays.fill(progressByShard, UndoProgress.getDefaultInstance());

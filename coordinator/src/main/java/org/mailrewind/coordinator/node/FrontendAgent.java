@@ -87,7 +87,7 @@ public final class FrontendAgent implements AutoCloseable {
                     .thenAcceptAsync(
                             response -> {
                                 leaderAnswered |= response.getFromLeader();
-                                adoptTopology(response.getTopology());
+                                adoptTopology(Topologies.decode(response.getTopology()));
                             },
                             thread);
         }

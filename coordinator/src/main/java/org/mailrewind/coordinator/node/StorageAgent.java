@@ -189,7 +189,7 @@ public final class StorageAgent implements AutoCloseable {
         long leaderClockMs = response.get().getClockMs();
         clockOffsetMs = Math.max(0, report.getClockMs() - leaderClockMs)
                 + Math.min(0, heartbeatThread.getTimeMs() - leaderClockMs);
-        Topology newer = response.get().getTopology();
+        Topology newer = Topologies.decode(response.get().getTopology());
         topologyStore.adopt(newer);
         reconciler.confirm(new ReplicaReconciler.Confirmation(
                 Math.max(report.getEpoch(), newer.getEpoch()),

@@ -1,5 +1,8 @@
 package org.mailrewind.coordinator.placement;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,15 @@ public final class Topologies {
     public static final long INITIAL_EPOCH = 1;
 
     private Topologies() {}
+
+    /** Empty bytes give the topology of epoch zero. */
+    public static Topology decode(ByteString encoded) {
+        try {
+            return Topology.parseFrom(encoded);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException("the coordinator sent an unreadable topology", e);
+        }
+    }
 
     public static int[] listGroups(Topology topology) {
         return IntStream.range(COORDINATOR_GROUP, topology.getShardsCount()).toArray();

@@ -39,7 +39,8 @@ final class AuditEntries {
                 createEntry(
                         command.getRecordAction().getAction(),
                         command.getRecordAction().getDetail());
-            case BOOTSTRAP,
+            case SKIP_NUMBERS,
+                    BOOTSTRAP,
                     FILTER_ACTIVATED,
                     SNAPSHOT_RECORDED,
                     OPERATION_FINISHED,

@@ -8,6 +8,7 @@ import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.OperationResult;
 import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.Snapshot;
+import org.mailrewind.coordinator.proto.Undo;
 
 /** Changes the filters, snapshots and operations. Each is recorded first, and completed when every shard has it. */
 final class Catalog {
@@ -17,6 +18,9 @@ final class Catalog {
     static final int MAX_OPERATION_COUNT = 100_000;
     /** Bounds the snapshots, and the operations, that wait for a shard. */
     static final int MAX_PENDING_COUNT = 1_000;
+
+    /** Far more commands than a replica can plausibly have missed. */
+    private static final int SKIPPED_NUMBER_COUNT = 10_000;
 
     private final CoordinatorState.Builder state;
     private final Origin origin;
@@ -30,7 +34,7 @@ final class Catalog {
 
     /** Makes {@code source} the active filter and returns its version. The oldest versions are forgotten. */
     long addFilter(String source, long undo) {
-        long version = States.getActiveFilter(state).getVersion() + 1;
+        long version = States.getNextNumber(state, States.getActiveFilter(state).getVersion());
         state.addFilters(Filter.newBuilder()
                 .setScript(FilterScript.newBuilder().setVersion(version).setSource(source))
                 .setOrigin(origin)
@@ -78,8 +82,7 @@ final class Catalog {
 
     long addOperation(Operation.Builder operation) {
         checkPendingCount("operations", state.getOperationsList().stream().mapToLong(Operation::getCompletedMs));
-        int count = state.getOperationsCount();
-        long id = count == 0 ? 1 : state.getOperations(count - 1).getId() + 1;
+        long id = States.getNextNumber(state, States.getLastOperationId(state));
         if (operation.hasPurge()) {
             operation.getPurgeBuilder().setOperationId(id);
         } else {
@@ -105,6 +108,17 @@ final class Catalog {
                                 .setError(result.getError()));
             }
         }
+    }
+
+    void skipNumbers() {
+        long highest = LongStream.of(
+                        state.getNumberFloor(),
+                        States.getActiveFilter(state).getVersion(),
+                        States.getLastOperationId(state),
+                        States.findLatestUndo(state).map(Undo::getId).orElse(0L))
+                .max()
+                .orElseThrow();
+        state.setNumberFloor(highest + SKIPPED_NUMBER_COUNT);
     }
 
     private static void checkPendingCount(String kind, LongStream completionTimes) {

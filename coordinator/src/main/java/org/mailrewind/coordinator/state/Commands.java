@@ -79,6 +79,7 @@ public final class Commands {
             case DRAIN_NODE -> nodes.drain(command.getDrainNode());
             case REMOVE_NODE -> nodes.remove(command.getRemoveNode());
             case RECORD_ACTION -> {}
+            case SKIP_NUMBERS -> catalog.skipNumbers();
             case BOOTSTRAP -> nodes.bootstrap(command.getBootstrap());
             case FILTER_ACTIVATED -> catalog.completeFilters(command.getFilterActivated());
             case SNAPSHOT_RECORDED -> catalog.completeSnapshot(command.getSnapshotRecorded());

@@ -44,6 +44,16 @@ public final class States {
         return findFirst(state.getUndosList(), undo -> undo.getId() == id);
     }
 
+    static long getLastOperationId(CoordinatorStateOrBuilder state) {
+        int count = state.getOperationsCount();
+        return count == 0 ? 0 : state.getOperations(count - 1).getId();
+    }
+
+    /** Returns the number of the filter version, operation or undo that follows the one numbered {@code last}. */
+    static long getNextNumber(CoordinatorStateOrBuilder state, long last) {
+        return Math.max(last, state.getNumberFloor()) + 1;
+    }
+
     static <T> Optional<T> findFirst(List<T> items, Predicate<T> predicate) {
         return items.stream().filter(predicate).findFirst();
     }

@@ -47,7 +47,7 @@ final class UndoCommands {
             store(previous.toBuilder().setStepPending(false).clearVerification());
         }
         Undo.Builder undo = Undo.newBuilder()
-                .setId(previous.getId() + 1)
+                .setId(States.getNextNumber(state, previous.getId()))
                 .setOrigin(origin)
                 .setGoal(request.getGoal())
                 .setSequence(previous.getSequence())

@@ -2,6 +2,7 @@ package org.mailrewind.coordinator.scale;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -45,6 +46,8 @@ final class SimulatedNodes implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(4);
     private final Map<Long, Long> stepEndsMs = new ConcurrentHashMap<>();
     private final AtomicLong topologyBytes = new AtomicLong();
+    private ByteString lastEncoded = ByteString.EMPTY;
+    private Topology lastDecoded = Topology.getDefaultInstance();
     private volatile long stepDurationMs;
 
     SimulatedNodes(NettyTransport transport, int nodeCount, int port) throws IOException {
@@ -97,11 +100,20 @@ final class SimulatedNodes implements AutoCloseable {
                 .client()
                 .call(coordinator, NodeMethods.HEARTBEAT, report.get(), Duration.ofSeconds(2))
                 .thenAccept(response -> {
-                    if (response.hasTopology()) {
-                        topologyBytes.addAndGet(response.getTopology().getSerializedSize());
-                        report.set(createReport(node, response.getTopology()));
+                    if (!response.getTopology().isEmpty()) {
+                        topologyBytes.addAndGet(response.getTopology().size());
+                        report.set(createReport(node, decodeOnce(response.getTopology())));
                     }
                 });
+    }
+
+    /** Real nodes decode on their own machines, so here that work is shared. */
+    private synchronized Topology decodeOnce(ByteString encoded) {
+        if (!encoded.equals(lastEncoded)) {
+            lastEncoded = encoded;
+            lastDecoded = Topologies.decode(encoded);
+        }
+        return lastDecoded;
     }
 
     private static NodeReport createReport(Node node, Topology topology) {

@@ -269,6 +269,17 @@ class CommandsTest {
     }
 
     @Test
+    void forcedRecoverySkipsTheNumbersThatLostCommandsMayHaveUsed() {
+        submit(Command.newBuilder().setSetFilter("keep;"));
+        submit(Command.newBuilder().setSkipNumbers(true));
+        assertThat(List.of(
+                        submit(Command.newBuilder().setSetFilter("keep;")),
+                        submit(Command.newBuilder().setPurge(PurgeRequest.getDefaultInstance())),
+                        submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR))))
+                .containsOnly(10_002L);
+    }
+
+    @Test
     void drainsOnlyWithASpareNodeAndRemovesOnlyAnEmptyOne() {
         List<NodeDescription> nodes = IntStream.rangeClosed(1, 4)
                 .mapToObj(index -> NodeDescription.newBuilder()
