@@ -27,7 +27,9 @@ public final class StorageException extends RuntimeException {
 
     static StorageException of(RocksDBException cause) {
         Status status = cause.getStatus();
-        boolean corrupt = status != null && status.getCode() == Status.Code.Corruption;
+        // The Java binding has no subcode for a missing file, so only the text tells it from a transient error.
+        boolean corrupt = (status != null && status.getCode() == Status.Code.Corruption)
+                || String.valueOf(cause.getMessage()).contains("No such file or directory");
         return new StorageException(corrupt ? Kind.CORRUPT : Kind.IO, "RocksDB: " + cause.getMessage(), cause);
     }
 

@@ -1,0 +1,196 @@
+package org.mailrewind.shard.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.shard.machine.Requests.append;
+import static org.mailrewind.shard.machine.Requests.copy;
+import static org.mailrewind.shard.machine.Requests.createEmail;
+import static org.mailrewind.shard.machine.Requests.createFolder;
+import static org.mailrewind.shard.machine.Requests.deliver;
+import static org.mailrewind.shard.machine.Requests.select;
+import static org.mailrewind.shard.machine.TestShard.INBOX;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.CompleteDelivery;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.RequestId;
+import org.mailrewind.client.proto.UpdateAccount;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.Message;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.store.StoredMailbox;
+
+class DeliveryTest {
+    private TestShard shard;
+
+    @BeforeEach
+    void openShard(@TempDir Path directory) throws IOException {
+        shard = new TestShard(directory);
+    }
+
+    @AfterEach
+    void closeShard() {
+        shard.close();
+    }
+
+    @Test
+    void retriedRequestAppliesOnceEvenAfterARestart() throws IOException {
+        MailboxRequest.Builder request = append("INBOX", "a").setRequestId(createId(1, 1));
+        MailboxResponse first = shard.write(request);
+        shard.restart();
+
+        assertThat(shard.write(request)).isEqualTo(first);
+        assertThat(shard.listMessages("INBOX")).hasSize(1);
+    }
+
+    @Test
+    void requestThatTheClientAbandonedNeverApplies() {
+        shard.write(append("INBOX", "b").setRequestId(createId(2, 2)));
+
+        assertThat(shard.tryWrite(append("INBOX", "a").setRequestId(createId(1, 1)))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+        assertThat(shard.listMessages("INBOX")).hasSize(1);
+    }
+
+    @Test
+    void retryOfARefusedRequestIsRefusedAgain() {
+        MailboxRequest.Builder request = append("Work", "a").setRequestId(createId(1, 1));
+        MailboxResponse refusal = shard.tryWrite(request);
+        shard.write(createFolder("Work"));
+
+        assertThat(refusal.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_NO_SUCH_DESTINATION);
+        assertThat(shard.tryWrite(request)).isEqualTo(refusal);
+    }
+
+    @Test
+    void repeatedDeliveryIsLoggedButNotStored() {
+        long emailId = shard.write(deliver("a"), "INBOX").getDelivered().getEmailId();
+        MailboxResponse repeat = shard.write(deliver("a"), "Junk");
+
+        assertThat(repeat.getDelivered().getDuplicate()).isTrue();
+        assertThat(repeat.getDelivered().getEmailId()).isEqualTo(emailId);
+        assertThat(shard.readMailbox(StoredMailbox::getMessageCount)).isEqualTo(1);
+        assertThat(shard.listHistory()).hasSize(2);
+    }
+
+    @Test
+    void repeatOfDiscardedMailIsFiledUnderTheFirstId() {
+        long emailId = shard.write(deliver("a")).getDelivered().getEmailId();
+
+        assertThat(shard.write(deliver("a"), "INBOX").getDelivered().getDuplicate())
+                .isFalse();
+        assertThat(shard.write(deliver("a"), "INBOX").getDelivered().getDuplicate())
+                .isTrue();
+        assertThat(shard.listMessages("INBOX")).extracting(Message::emailId).containsExactly(new EmailId(emailId));
+    }
+
+    @Test
+    void anonymousMailRepeatsOnlyAnAbandonedTransaction() {
+        MailboxRequest.Builder request = deliver("a");
+        request.getDeliverBuilder().setAnonymous(true);
+        long emailId = shard.write(request, "INBOX").getDelivered().getEmailId();
+        assertThat(shard.apply(TestShard.prepare(request, "INBOX"))).isEqualTo(Retry.DELIVERY_IN_PROGRESS);
+
+        shard.timeMs += EmailCommands.OPEN_TRANSACTION_TIMEOUT_MS;
+        assertThat(shard.write(request, "INBOX").getDelivered().getDuplicate()).isTrue();
+
+        shard.write(Requests.start()
+                .setCompleteDelivery(CompleteDelivery.newBuilder()
+                        .setFingerprint(request.getDeliver().getFingerprint())
+                        .setEmailId(emailId)));
+        assertThat(shard.write(request, "INBOX").getDelivered().getDuplicate()).isFalse();
+        assertThat(shard.listMessages("INBOX")).hasSize(2);
+    }
+
+    @Test
+    void supersededVerdictConsumesNeitherTheRequestIdNorTheFingerprint() {
+        shard.control(ControlRequest.newBuilder()
+                .setActivateFilter(FilterScript.newBuilder().setVersion(3)));
+        Command.Builder command = TestShard.prepare(deliver("a").setRequestId(createId(1, 1)), "INBOX");
+        assertThat(shard.apply(command)).isEqualTo(Retry.FILTER_SUPERSEDED);
+
+        command.getMailboxBuilder().setFilterVersion(3);
+        assertThat(((MailboxResponse) shard.apply(command)).getDelivered().getDuplicate())
+                .isFalse();
+        assertThat(shard.listMessages("INBOX")).hasSize(1);
+    }
+
+    @Test
+    void verdictCannotSetTheNoticeKeyword() {
+        Command.Builder command = TestShard.prepare(deliver("a"), "INBOX");
+        command.getMailboxBuilder()
+                .getVerdictBuilder()
+                .getTargetsBuilder(0)
+                .setFlags(Flags.parse(List.of("$undonotice", "$Ok")));
+        shard.apply(command);
+
+        assertThat(shard.listMessages("INBOX").getFirst().flags().getKeywordsList())
+                .containsExactly("$Ok");
+    }
+
+    @Test
+    void quotaRefusesAppendAndCopyButNotADelivery() {
+        int sizeBytes = createEmail("a").getData().size();
+        shard.control(ControlRequest.newBuilder()
+                .setUpdateAccount(
+                        UpdateAccount.newBuilder().setAddress(Requests.ADDRESS).setQuotaBytes(sizeBytes)));
+        shard.write(append("INBOX", "a"));
+        shard.write(deliver("b"), "INBOX");
+
+        assertThat(List.of(
+                        shard.tryWrite(append("INBOX", "c")),
+                        shard.tryWrite(copy(select(INBOX, UidSet.of(1)), "Sent"))))
+                .extracting(response -> response.getFailure().getCode())
+                .containsOnly(FailureCode.FAILURE_CODE_OVER_QUOTA);
+        assertThat(shard.readMailbox(StoredMailbox::getUsedBytes)).isEqualTo(2L * sizeBytes);
+    }
+
+    @Test
+    void appendNamesItsSourceOnlyIfExactlyOneMessageHasTheMessageId() {
+        shard.write(deliver("a"), "Junk");
+        shard.write(append("INBOX", "a"));
+        shard.write(append("Sent", "a"));
+
+        assertThat(shard.listHistory())
+                .extracting(record -> record.getVerb().getMessagesCount())
+                .containsExactly(0, 1, 0);
+    }
+
+    @Test
+    void importKeepsUidsAndCanResume() {
+        MailboxRequest.Builder folder = createFolder("INBOX");
+        folder.getCreateFolderBuilder().setImportUidValidity(77);
+        shard.write(folder);
+        MailboxRequest.Builder request = append("INBOX", "a");
+        request.getAppendBuilder()
+                .getImportOptionsBuilder()
+                .setUid(5000)
+                .setFingerprint(ByteString.copyFromUtf8("file"));
+
+        assertThat(shard.write(request).getPlaced().getUidsList()).containsExactly(5000);
+        assertThat(shard.write(request).getPlaced().getUidValidity()).isEqualTo(77);
+        assertThat(shard.listMessages("INBOX")).hasSize(1);
+    }
+
+    private static RequestId createId(long sequence, long completedBelow) {
+        return RequestId.newBuilder()
+                .setClient(-7)
+                .setSequence(sequence)
+                .setCompletedBelow(completedBelow)
+                .build();
+    }
+}

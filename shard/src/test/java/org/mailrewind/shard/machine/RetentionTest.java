@@ -1,0 +1,237 @@
+package org.mailrewind.shard.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.mailrewind.shard.machine.Requests.addFlags;
+import static org.mailrewind.shard.machine.Requests.createFolder;
+import static org.mailrewind.shard.machine.Requests.deliver;
+import static org.mailrewind.shard.machine.Requests.expunge;
+import static org.mailrewind.shard.machine.Requests.select;
+import static org.mailrewind.shard.machine.TestShard.START_TIME_MS;
+import static org.mailrewind.shard.machine.TestShard.TRASH;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.DeleteMailboxRequest;
+import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.UploadChunk;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.shard.proto.AdvanceHorizon;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.Reclaim;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.RetentionSweep;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.kv.Family;
+
+class RetentionTest {
+    private static final long WINDOW_MS = Duration.ofHours(2).toMillis();
+    private TestShard shard;
+
+    @BeforeEach
+    void openShard(@TempDir Path directory) throws IOException {
+        shard = new TestShard(directory);
+    }
+
+    @AfterEach
+    void closeShard() {
+        shard.close();
+    }
+
+    @Test
+    void timePointsResolveToTheMillisecond() {
+        shard.write(deliver("a"), "INBOX");
+        shard.timeMs++;
+        shard.deliverMany(2, "INBOX");
+        shard.timeMs -= 50;
+        shard.write(deliver("late"), "INBOX");
+
+        assertThat(LongStream.rangeClosed(0, 2)
+                        .map(offset -> resolve(Point.newBuilder().setTimeMs(START_TIME_MS + offset))))
+                .containsExactly(0L, 1L, 4L);
+    }
+
+    @Test
+    void snapshotsAndFilterVersionsResolveToTheirFirstPosition() {
+        for (int version : new int[] {3, 3, 2}) {
+            shard.deliverMany(1, "INBOX");
+            shard.write(createFolder("f" + shard.log.size()));
+            shard.control(ControlRequest.newBuilder().setCreateSnapshot("s"));
+            shard.control(ControlRequest.newBuilder()
+                    .setActivateFilter(FilterScript.newBuilder().setVersion(version)));
+        }
+
+        assertThat(resolve(Point.newBuilder().setSnapshot("s"))).isEqualTo(2);
+        assertThat(resolve(Point.newBuilder().setFilterVersion(2))).isEqualTo(2);
+        assertThatThrownBy(() -> resolve(Point.newBuilder().setFilterVersion(4)))
+                .hasMessageContaining("no filter version 4");
+    }
+
+    @Test
+    void everythingButLiveMailIsReclaimed() {
+        shard.write(deliver("kept"), "INBOX");
+        shard.write(deliver("discarded"));
+        deliverAndExpunge("expunged");
+        shard.write(Requests.start()
+                .setUploadChunk(UploadChunk.newBuilder().setUploadId(5).setData(ByteString.copyFromUtf8("x"))));
+        expireAfter(WINDOW_MS + 1);
+
+        assertThat(shard.listHistory()).isEmpty();
+        assertThat(shard.dumpRows(Family.HEADERS)).hasSize(1);
+        assertThat(shard.dumpRows(Family.BODIES)).hasSize(1);
+        assertThat(shard.read(ShardView::getRetainedBytes)).isZero();
+        assertThat(readEmail(1)).contains("About kept");
+        assertThatThrownBy(() -> resolve(Point.newBuilder().setTimeMs(START_TIME_MS)))
+                .hasMessageContaining(Instant.ofEpochMilli(START_TIME_MS + 1).toString());
+    }
+
+    @Test
+    void rowCountLevelsOffUnderSteadyLoad() {
+        List<Integer> rowCounts = new ArrayList<>();
+        for (int day = 0; day < 14; day++) {
+            shard.write(deliver("discarded" + day));
+            deliverAndExpunge("expunged" + day);
+            expireAfter(Duration.ofDays(1).toMillis());
+            int rowCount = 0;
+            for (Family family : Family.values()) {
+                rowCount += shard.dumpRows(family).size();
+            }
+            rowCounts.add(rowCount);
+        }
+
+        assertThat(rowCounts.subList(9, 14)).containsOnly(rowCounts.get(9));
+    }
+
+    @Test
+    void oldEmailStaysForAWindowAfterItsLastMessageIsRemoved() {
+        shard.write(deliver("a"), "Trash");
+        expireAfter(WINDOW_MS + 1);
+        shard.write(addFlags(select(TRASH, UidSet.ALL), "\\Deleted"));
+        shard.write(expunge(select(TRASH, UidSet.ALL)));
+
+        expireAfter(WINDOW_MS);
+        assertThat(readEmail(1)).contains("About a");
+        expireAfter(1);
+        assertThat(shard.dumpRows(Family.HEADERS)).isEmpty();
+    }
+
+    @Test
+    void duplicateRecordsOutliveAShortWindow() {
+        shard.write(deliver("discarded"));
+        deliverAndExpunge("expunged");
+        expireAfter(WINDOW_MS + 1);
+
+        assertThat(shard.write(deliver("expunged"), "INBOX").getDelivered().getDuplicate())
+                .isTrue();
+        assertThat(shard.write(deliver("discarded"), "INBOX").getDelivered().getDuplicate())
+                .isFalse();
+        assertThat(readEmail(1)).contains("About discarded");
+    }
+
+    @Test
+    void horizonCrossesAPinnedSpanOnlyWhole() {
+        shard.deliverMany(2, "INBOX");
+        shard.execute(transaction -> transaction.pinHistory(1, 1, Long.MAX_VALUE));
+        expireAfter(WINDOW_MS + 1);
+        assertThat(shard.listHistory()).hasSize(2);
+
+        shard.deliverMany(1, "INBOX");
+        shard.execute(transaction -> transaction.pinHistory(1, 1, 3));
+        expireAfter(WINDOW_MS);
+        assertThat(shard.listHistory()).hasSize(3);
+        expireAfter(1);
+        assertThat(shard.listHistory()).isEmpty();
+    }
+
+    @Test
+    void wallClockJumpReclaimsNothing() {
+        shard.write(deliver("discarded"));
+        shard.timeMs += Duration.ofDays(365).toMillis();
+        expireAfter(1000);
+
+        assertThat(shard.listHistory()).hasSize(1);
+        assertThat(readEmail(1)).contains("About discarded");
+    }
+
+    @Test
+    void candidateThatIsNeededAgainIsKept() {
+        shard.write(deliver("a"));
+        advanceHorizon(WINDOW_MS + 1);
+        List<ByteString> candidates = shard.read(new RetentionSweep(WINDOW_MS)::findCandidates);
+        shard.write(deliver("a"), "INBOX");
+        reclaim(candidates);
+
+        assertThat(readEmail(1)).contains("About a");
+    }
+
+    @Test
+    void deletedMailboxReservesItsAddressUntilItIsReclaimed() {
+        shard.deliverMany(600, "Work");
+        Folder oldFolder = shard.getFolder("Work");
+        ControlRequest.Builder delete = ControlRequest.newBuilder()
+                .setDeleteMailbox(DeleteMailboxRequest.newBuilder()
+                        .setAddress(Requests.ADDRESS)
+                        .setOperationId(4));
+        shard.control(delete);
+        shard.control(delete);
+        expireAfter(WINDOW_MS);
+        assertThatThrownBy(() -> shard.createMailbox(Requests.ADDRESS)).hasMessageContaining("is deleted");
+        assertThat(shard.listHistory()).hasSize(601);
+
+        expireAfter(1);
+        assertThat(shard.dumpRows(Family.STATE)).hasSize(1);
+        assertThat(shard.dumpRows(Family.BODIES)).isEmpty();
+        assertThat(shard.read(ShardView::getRetainedBytes)).isZero();
+        assertThat(shard.createMailbox(Requests.ADDRESS)).isEqualTo(1);
+        assertThat(shard.read(ShardView::getMailboxCount)).isEqualTo(1);
+        assertThat(shard.getFolder("INBOX").getId()).isGreaterThan(oldFolder.getId());
+        assertThat(shard.getFolder("INBOX").getUidValidity()).isGreaterThan(oldFolder.getUidValidity());
+    }
+
+    private void deliverAndExpunge(String subject) {
+        shard.write(deliver(subject), "Trash");
+        shard.write(addFlags(select(TRASH, UidSet.ALL), "\\Deleted"));
+        shard.write(expunge(select(TRASH, UidSet.ALL)));
+    }
+
+    private void advanceHorizon(long elapsedMs) {
+        shard.timeMs += elapsedMs;
+        shard.apply(Command.newBuilder()
+                .setAdvanceHorizon(
+                        AdvanceHorizon.newBuilder().setElapsedMs(elapsedMs).setWindowMs(WINDOW_MS)));
+    }
+
+    private void expireAfter(long elapsedMs) {
+        advanceHorizon(elapsedMs);
+        for (RetentionSweep sweep = new RetentionSweep(WINDOW_MS); !sweep.isDone(); ) {
+            reclaim(shard.read(sweep::findCandidates));
+        }
+    }
+
+    private void reclaim(List<ByteString> candidates) {
+        shard.apply(Command.newBuilder()
+                .setReclaim(Reclaim.newBuilder().setWindowMs(WINDOW_MS).addAllCandidates(candidates)));
+    }
+
+    private long resolve(Point.Builder point) {
+        return shard.control(ControlRequest.newBuilder().setResolvePoint(point)).getPosition();
+    }
+
+    private String readEmail(long emailId) {
+        return shard.readMailbox(
+                mailbox -> mailbox.getEmails().readWhole(new EmailId(emailId)).toStringUtf8());
+    }
+}

@@ -1,0 +1,178 @@
+package org.mailrewind.store.kv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DatabaseTest {
+    @AutoClose
+    private final StorageEngine engine = new StorageEngine(32 << 20, 2);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void writerSeesItsOwnWritesAndSnapshotsSeeOnlyCommits() throws IOException {
+        try (Database database = open();
+                WriteBuffer buffer = database.openWriteBuffer()) {
+            put(buffer, "a", "b", "d");
+            buffer.commit();
+            try (Snapshot before = database.openSnapshot()) {
+                buffer.delete(Family.STATE, toBytes("b"));
+                put(buffer, "c", "e");
+                assertThat(listKeys(buffer)).containsExactly("a", "c", "d", "e");
+                buffer.commit();
+                assertThat(listKeys(before)).containsExactly("a", "b", "d");
+            }
+            assertThat(listKeys(database)).containsExactly("a", "c", "d", "e");
+        }
+    }
+
+    @Test
+    void rollbackRestoresTheSavepoint() throws IOException {
+        try (Database database = open();
+                WriteBuffer buffer = database.openWriteBuffer()) {
+            put(buffer, "a");
+            buffer.setSavepoint();
+            buffer.delete(Family.STATE, toBytes("a"));
+            put(buffer, "b", "b");
+            buffer.rollBack();
+            buffer.commit();
+
+            assertThat(listKeys(database)).containsExactly("a");
+        }
+    }
+
+    @Test
+    void installedCheckpointReplacesTheRowsAndFailsOlderSnapshots() throws IOException {
+        Path checkpoint = directory.resolve("checkpoint");
+        try (Database database = open()) {
+            commit(database, "a");
+            database.writeCheckpoint(checkpoint);
+            commit(database, "b");
+            try (Snapshot older = database.openSnapshot()) {
+                database.install(checkpoint);
+                assertThatThrownBy(() -> listKeys(older)).isInstanceOf(StorageException.class);
+            }
+            commit(database, "c");
+        }
+        try (Database database = open()) {
+            assertThat(listKeys(database)).containsExactly("a", "c");
+            database.install(checkpoint);
+            assertThat(listKeys(database)).containsExactly("a");
+            database.clear();
+            assertThat(listKeys(database)).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", ".blob"})
+    void checksumScanFindsAFlippedByte(String suffix) throws IOException {
+        Random random = new Random(1);
+        try (Database database = open();
+                WriteBuffer buffer = database.openWriteBuffer()) {
+            for (int i = 0; i < 1000; i++) {
+                byte[] value = new byte[suffix.equals(".blob") ? 4000 : 400];
+                random.nextBytes(value);
+                buffer.put(Family.BODIES, toBytes("key" + i), value);
+            }
+            buffer.commit();
+            assertThat(countSlices(database)).isGreaterThan(1);
+        }
+        try (Stream<Path> files = Files.walk(directory)) {
+            Path file = files.filter(path -> path.toString().endsWith(suffix))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(file, bytes);
+        }
+
+        try (Database database = open()) {
+            assertThatThrownBy(() -> countSlices(database))
+                    .isInstanceOfSatisfying(
+                            StorageException.class,
+                            e -> assertThat(e.getKind()).isEqualTo(StorageException.Kind.CORRUPT));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", "MANIFEST", "CURRENT"})
+    void databaseThatLacksAFileOpensEmpty(String namePart) throws IOException {
+        try (Database database = open()) {
+            commit(database, "a");
+        }
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.filter(path -> path.getFileName().toString().contains(namePart))
+                    .toList()) {
+                Files.delete(file);
+            }
+        }
+
+        try (Database database = open()) {
+            assertThat(listKeys(database)).isEmpty();
+            commit(database, "b");
+            assertThat(listKeys(database)).containsExactly("b");
+        }
+    }
+
+    private static int countSlices(Database database) {
+        ChecksumScan scan = new ChecksumScan();
+        int count = 1;
+        while (!scan.advance(database, 50_000)) {
+            count++;
+        }
+        return count;
+    }
+
+    private Database open() throws IOException {
+        return new Database(engine, directory.resolve("database"));
+    }
+
+    private static void commit(Database database, String key) {
+        try (WriteBuffer buffer = database.openWriteBuffer()) {
+            put(buffer, key);
+            buffer.commit();
+        }
+    }
+
+    private static void put(Rows rows, String... keys) {
+        for (String key : keys) {
+            rows.put(Family.STATE, toBytes(key), toBytes("value of " + key));
+        }
+    }
+
+    private static List<String> listKeys(Database database) {
+        try (Snapshot snapshot = database.openSnapshot()) {
+            return listKeys(snapshot);
+        }
+    }
+
+    private static List<String> listKeys(RowReader rows) {
+        List<String> keys = new ArrayList<>();
+        try (Cursor cursor = rows.scan(Family.STATE, toBytes("a"), toBytes("z"))) {
+            while (cursor.next()) {
+                keys.add(new String(cursor.key(), UTF_8));
+                assertThat(cursor.value()).isEqualTo(toBytes("value of " + keys.getLast()));
+            }
+        }
+        return keys;
+    }
+
+    private static byte[] toBytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+}
