@@ -1,0 +1,123 @@
+package org.mailrewind.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.shard.machine.Requests.fetch;
+
+import com.google.protobuf.ByteString;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.raft.RaftException;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.shard.Proposer.Priority;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.Entry;
+
+class ProposerTest {
+    private static final MailboxId MAILBOX = new MailboxId(1);
+    private static final long NODE_BUDGET_BYTES = 1 << 20;
+
+    private record Proposal(Entry entry, CompletableFuture<List<Object>> result) {}
+
+    private final Queue<Proposal> proposals = new ArrayDeque<>();
+    private final AtomicLong availableBytes = new AtomicLong(NODE_BUDGET_BYTES);
+    private final Proposer proposer = new Proposer(this::createGroup, InstantSource.system(), availableBytes);
+    private boolean diskFull;
+
+    @Test
+    void commandsWaitForAnEntryInFlightAndThenShareOne() {
+        List<CompletableFuture<Object>> results = LongStream.range(0, 10)
+                .mapToObj(i -> submit(10, Priority.WRITE))
+                .toList();
+
+        assertThat(commitAll()).extracting(Entry::getCommandsCount).containsExactly(1, 1, 8);
+        assertThat(results).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void overloadRefusesWritesUntilThePendingOnesHaveApplied() {
+        int acceptedCount = 0;
+        while (!submit(100_000, Priority.WRITE).isCompletedExceptionally()) {
+            acceptedCount++;
+        }
+        assertThat(acceptedCount).isEqualTo(11);
+        assertThat(submit(10, Priority.ESSENTIAL)).isNotDone();
+
+        assertThat(commitAll()).allMatch(entry -> entry.getSerializedSize() <= Proposer.MAX_ENTRY_BYTES);
+        assertThat(availableBytes).hasValue(NODE_BUDGET_BYTES);
+        assertThat(submit(100_000, Priority.WRITE)).isNotDone();
+    }
+
+    @Test
+    void fullDiskRefusesOnlyTheWritesThatAddData() {
+        submit(10, Priority.WRITE);
+        submit(10, Priority.WRITE);
+        diskFull = true;
+        CompletableFuture<Object> write = submit(10, Priority.WRITE);
+        CompletableFuture<Object> removal = submit(10, Priority.REMOVAL);
+        CompletableFuture<Object> fetch = submit(10, Priority.ESSENTIAL);
+        commitAll();
+
+        assertThat(RaftException.findIn(write.exceptionNow()).orElseThrow().reason())
+                .isEqualTo(RaftException.Reason.DISK_FULL);
+        assertThat(List.of(removal.resultNow(), fetch.resultNow())).doesNotContainNull();
+        assertThat(availableBytes).hasValue(NODE_BUDGET_BYTES);
+    }
+
+    @Test
+    void holdDelaysOnlyTheWritesOfItsMailbox() {
+        proposer.holdWrites(MAILBOX, Duration.ofHours(1));
+        CompletableFuture<Object> write = submit(10, Priority.WRITE);
+        CompletableFuture<Object> fetch = submit(10, Priority.ESSENTIAL);
+        CompletableFuture<Object> other =
+                proposer.submit(Command.getDefaultInstance(), Priority.WRITE, new MailboxId(2));
+        commitAll();
+        assertThat(List.of(write.isDone(), fetch.isDone(), other.isDone())).containsExactly(false, true, true);
+
+        proposer.releaseWrites(MAILBOX);
+        commitAll();
+        assertThat(write).isCompleted();
+    }
+
+    private CompletableFuture<Object> submit(int sizeBytes, Priority priority) {
+        return proposer.submit(
+                Command.newBuilder()
+                        .setExtension(ByteString.copyFrom(new byte[sizeBytes]))
+                        .build(),
+                priority,
+                MAILBOX);
+    }
+
+    private List<Entry> commitAll() {
+        List<Entry> entries = new ArrayList<>();
+        for (Proposal proposal = proposals.poll(); proposal != null; proposal = proposals.poll()) {
+            entries.add(proposal.entry());
+            proposal.result().complete(List.copyOf(proposal.entry().getCommandsList()));
+        }
+        return entries;
+    }
+
+    /** Returns a group whose only methods, the two that propose, leave the outcome to the test. */
+    @SuppressWarnings("unchecked")
+    private RaftGroup<Entry, List<Object>> createGroup() {
+        return (RaftGroup<Entry, List<Object>>) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {RaftGroup.class}, (_, method, arguments) -> {
+                    if (diskFull && method.getName().equals("propose")) {
+                        return CompletableFuture.failedFuture(
+                                new RaftException(RaftException.Reason.DISK_FULL, "full"));
+                    }
+                    Proposal proposal = new Proposal((Entry) arguments[1], new CompletableFuture<>());
+                    proposals.add(proposal);
+                    return proposal.result();
+                });
+    }
+}

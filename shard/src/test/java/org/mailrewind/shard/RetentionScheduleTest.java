@@ -1,0 +1,72 @@
+package org.mailrewind.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.shard.machine.Requests.ADDRESS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.Subscribe;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.shard.proto.AdvanceHorizon;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.store.Reclaimer;
+import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredAccount;
+import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.kv.StorageEngine;
+
+class RetentionScheduleTest {
+    private static final MailboxId MAILBOX = new MailboxId(1);
+    private static final long BUDGET_BYTES = 20_000;
+    private static final long STEP_MS = 30_000;
+    private static final Duration WINDOW = Duration.ofDays(1);
+
+    private final RetentionSchedule schedule = new RetentionSchedule(WINDOW, BUDGET_BYTES, 0);
+    private long nowMs;
+
+    @Test
+    void fullBudgetShortensTheWindowUntilTheLoadFalls(@TempDir Path directory) throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory);
+                ShardWriter shard = new ShardWriter(database.openWriteBuffer(), (_, _) -> {})) {
+            shard.createMailbox(new StoredAccount(MAILBOX, ADDRESS, "", "", 0), 0);
+            Verb.Builder verb =
+                    Verb.newBuilder().setSubscribe(Subscribe.newBuilder().setName("x".repeat(100)));
+            for (int i = 0; i < 1000; i++) {
+                runSchedule(shard);
+                shard.findLiveMailbox(MAILBOX)
+                        .applyVerb(HistoryRecord.newBuilder().setVerb(verb), Set.of());
+                assertThat(shard.getRetainedBytes()).isLessThan(BUDGET_BYTES + BUDGET_BYTES / 10);
+            }
+            assertThat(shard.isOverBudget()).isTrue();
+            assertThat(shard.getRetainedBytes()).isGreaterThan(BUDGET_BYTES / 2);
+
+            for (long elapsedMs = 0; elapsedMs <= WINDOW.toMillis(); elapsedMs += STEP_MS) {
+                runSchedule(shard);
+            }
+            assertThat(shard.isOverBudget()).isFalse();
+        }
+    }
+
+    private void runSchedule(ShardWriter shard) {
+        nowMs += STEP_MS;
+        shard.advanceTime(1_800_000_000_000L + nowMs);
+        for (int i = 0; i < 3; i++) {
+            Command.Builder command = schedule.nextCommand(shard, nowMs);
+            if (command != null && command.hasReclaim()) {
+                new Reclaimer(shard, WINDOW.toMillis())
+                        .reclaim(command.getReclaim().getCandidatesList());
+            } else if (command != null) {
+                AdvanceHorizon advance = command.getAdvanceHorizon();
+                shard.advanceHorizon(advance.getElapsedMs(), advance.getWindowMs(), advance.getOverBudget());
+            }
+        }
+        shard.commit(0);
+    }
+}

@@ -1,0 +1,383 @@
+package org.mailrewind.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.mailrewind.shard.machine.Requests.ADDRESS;
+import static org.mailrewind.shard.machine.Requests.addFlags;
+import static org.mailrewind.shard.machine.Requests.append;
+import static org.mailrewind.shard.machine.Requests.copy;
+import static org.mailrewind.shard.machine.Requests.deliver;
+import static org.mailrewind.shard.machine.Requests.fetch;
+import static org.mailrewind.shard.machine.Requests.move;
+import static org.mailrewind.shard.machine.Requests.openFolder;
+import static org.mailrewind.shard.machine.Requests.select;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.EmailUploader;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.ContentScope;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.DeliveryCount;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.GetAccount;
+import org.mailrewind.client.proto.GetDeliveryCounts;
+import org.mailrewind.client.proto.GetHistory;
+import org.mailrewind.client.proto.GetRetention;
+import org.mailrewind.client.proto.HistoryEntry;
+import org.mailrewind.client.proto.ListAccounts;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.client.proto.MessageTrace;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.PurgeRequest;
+import org.mailrewind.client.proto.ReadEmail;
+import org.mailrewind.client.proto.Retention;
+import org.mailrewind.client.proto.SetAlias;
+import org.mailrewind.client.proto.TestFilter;
+import org.mailrewind.client.proto.TraceMessages;
+import org.mailrewind.client.proto.VerdictChange;
+import org.mailrewind.client.proto.Watch;
+import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.undo.UndoOptions;
+import org.mailrewind.shard.undo.UndoService;
+
+class ShardHostTest {
+    private static final long INBOX = 1;
+    private static final long JUNK = 2;
+    private static final String JUNK_FILTER =
+            "require \"fileinto\"; if header :contains \"subject\" \"offer\" { fileinto \"Junk\"; }";
+
+    @AutoClose
+    private final UndoService undoService = new UndoService(UndoOptions.defaults(), new SimpleMeterRegistry());
+
+    @TempDir
+    private Path directory;
+
+    private EmbeddedShard shard;
+
+    @BeforeEach
+    void openShard() throws IOException {
+        shard = new EmbeddedShard(ShardOptions.defaults(directory), undoService);
+        shard.createMailbox(ADDRESS, "{PLAIN}secret", 0);
+    }
+
+    @AfterEach
+    void closeShard() {
+        shard.close();
+    }
+
+    @Test
+    void invalidFilterIsRefusedAndTheActiveOneSurvivesARestart() throws IOException {
+        activateFilter(1, JUNK_FILTER);
+        assertThatThrownBy(() -> activateFilter(2, "fileinto")).hasCauseInstanceOf(RefusedException.class);
+        restart(ShardOptions.defaults(directory));
+        call(deliver("offer"));
+
+        assertThat(countMessages("Junk")).isEqualTo(1);
+    }
+
+    @Test
+    void deliveriesDuringAnActivationCarryTheVersionThatWasActiveWhenTheyApplied() {
+        List<CompletableFuture<MailboxResponse>> deliveries = new ArrayList<>();
+        for (int i = 0; i < 300; i++) {
+            deliveries.add(shard.call(deliver("offer" + i).build()));
+            if (i == 150) {
+                activateFilter(1, JUNK_FILTER);
+            }
+        }
+        deliveries.forEach(CompletableFuture::join);
+
+        long position = control(ControlRequest.newBuilder()
+                        .setResolvePoint(Point.newBuilder().setFilterVersion(1)))
+                .getPosition();
+        assertThat(countMessages("INBOX")).isEqualTo(position);
+        assertThat(countMessages("Junk")).isEqualTo(300 - position);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 30_000})
+    void largeEmailIsFilteredAndReadBackUnchanged(int paddingFieldCount) {
+        activateFilter(1, "require [\"body\", \"fileinto\"]; if body :raw :contains \"needle\" { fileinto \"Junk\"; }");
+        String header = "X-Padding: 0123456789012345678901234567890123456789\r\n".repeat(paddingFieldCount) + "\r\n";
+        ByteString email = ByteString.copyFromUtf8(header + "some text\r\n".repeat(200_000) + "needle\r\n");
+        MailboxRequest.Builder delivery = deliver("large");
+        delivery.getDeliverBuilder()
+                .setContent(EmailUploader.upload(shard, ADDRESS, email.asReadOnlyByteBuffer())
+                        .join());
+        call(delivery);
+
+        MailboxRequest.Builder request = fetch(JUNK, UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY);
+        request.getFetchMessagesBuilder().setContent(ContentScope.CONTENT_SCOPE_WHOLE);
+        MessageInfo message = call(request).getMessages().getMessages(0);
+        ByteString received = message.getContent();
+        while (received.size() < message.getSizeBytes()) {
+            ReadEmail.Builder read = ReadEmail.newBuilder()
+                    .setEmailId(message.getEmailId())
+                    .setOffset(received.size())
+                    .setLength(-1);
+            received = received.concat(call(Requests.start().setReadEmail(read)).getEmailBytes());
+        }
+        assertThat(received).isEqualTo(email);
+        assertThat(message.getHeaderSizeBytes()).isEqualTo(header.length());
+        assertRefused(delivery, FailureCode.FAILURE_CODE_NO_SUCH_EMAIL);
+    }
+
+    @Test
+    void fetchIsLoggedOncePerShownLevel() {
+        call(deliver("a"));
+        for (int level : new int[] {0, 1, 1, 2, 1, 2}) {
+            assertThat(call(fetch(INBOX, UidSet.ALL, ShownLevel.forNumber(level)))
+                            .getMessages()
+                            .getMessagesList())
+                    .hasSize(1);
+        }
+
+        assertThat(control(ControlRequest.newBuilder()
+                                .setGetHistory(GetHistory.newBuilder().setAddress(ADDRESS)))
+                        .getHistoryList())
+                .extracting(HistoryEntry::getDescription)
+                .containsExactly(
+                        "from <bob@example.net>: to INBOX (filter version 0)",
+                        "metadata of 1 message in INBOX",
+                        "body of 1 message in INBOX");
+    }
+
+    @Test
+    void watchEndsOnlyWithAChangeOfItsFolder() {
+        Watch.Builder watch = Watch.newBuilder().setFolderId(JUNK).setModseq(1).setTimeoutMs(600_000);
+        CompletableFuture<MailboxResponse> waiting =
+                shard.call(Requests.start().setWatch(watch).build());
+        call(deliver("a"));
+        assertThat(waiting).isNotDone();
+
+        call(move(select(INBOX, UidSet.ALL), "Junk"));
+        assertThat(waiting.join().hasFailure()).isFalse();
+        assertThat(call(Requests.start().setWatch(watch)).hasFailure()).isFalse();
+    }
+
+    @Test
+    void selectionWithManyRangesIsAppliedInPages() {
+        deliverMany(2600);
+        UidSet odd = UidSet.of(LongStream.range(0, 1300).map(i -> 2 * i + 1).toArray());
+        long resumeUid = 0;
+        do {
+            resumeUid = call(addFlags(select(INBOX, odd.startingAt(resumeUid)), "\\Seen"))
+                    .getResumeUid();
+        } while (resumeUid != 0);
+
+        assertThat(call(openFolder("INBOX")).getOpenedFolder().getStatus().getUnseenCount())
+                .isEqualTo(1300);
+        assertThat(call(openFolder("INBOX")).getOpenedFolder().getFirstUnseenUid())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void purgeRemovesOldMailOfEveryMailboxInPages() {
+        deliverMany(1200);
+        for (int i = 0; i < 5; i++) {
+            shard.createMailbox("user" + i + "@example.org", "", 0);
+            call(deliver("a").setAddress("user" + i + "@example.org"));
+        }
+        MailboxRequest.Builder future = append("INBOX", "future");
+        future.getAppendBuilder().setInternalDateMs(Long.MAX_VALUE);
+        call(future);
+
+        PurgeRequest.Builder purge =
+                PurgeRequest.newBuilder().setOperationId(3).setFolder("inbox").setReceivedBeforeMs(Long.MAX_VALUE - 1);
+        List<ControlResponse> pages = readPages(ControlRequest.newBuilder().setPurge(purge));
+        assertThat(pages).hasSizeGreaterThan(1);
+        assertThat(pages.stream().mapToLong(ControlResponse::getCount).sum()).isEqualTo(1205);
+        assertThat(countMessages("INBOX")).isEqualTo(1);
+    }
+
+    @Test
+    void traceFollowsAnEmailThroughLaterVerbs() {
+        activateFilter(4, JUNK_FILTER);
+        call(deliver("other"));
+        call(deliver("offer"));
+        call(copy(select(JUNK, UidSet.ALL), "Archive"));
+        call(move(select(JUNK, UidSet.ALL), "Trash"));
+
+        List<MessageTrace> traces = control(ControlRequest.newBuilder()
+                        .setTraceMessages(TraceMessages.newBuilder().setMessageId("offer@example.net")))
+                .getTracesList();
+        assertThat(traces)
+                .extracting(MessageTrace::getSubject, MessageTrace::getFilterVersion)
+                .containsExactly(tuple("offer", 4L));
+        assertThat(traces.getFirst().getFoldersList()).containsExactly("Trash", "Archive");
+        assertThat(traces.getFirst().getEventsList())
+                .extracting(HistoryEntry::getVerb)
+                .containsExactly("Copy", "Move");
+    }
+
+    @Test
+    void pagedReportsCoverEveryDeliveryOnce() {
+        deliverMany(2500);
+
+        assertThat(readPages(ControlRequest.newBuilder()
+                        .setTraceMessages(TraceMessages.newBuilder().setSender("BOB@example.net"))))
+                .flatExtracting(ControlResponse::getTracesList)
+                .extracting(MessageTrace::getEmailId)
+                .hasSize(2500)
+                .doesNotHaveDuplicates();
+        assertThat(readPages(ControlRequest.newBuilder()
+                        .setGetHistory(GetHistory.newBuilder().setAddress(ADDRESS))))
+                .flatExtracting(ControlResponse::getHistoryList)
+                .hasSize(2500);
+    }
+
+    @Test
+    void verdictsAreCountedAndCanBeComparedWithAnotherFilter() {
+        call(deliver("offer1"));
+        activateFilter(1, "discard;");
+        call(deliver("offer2"));
+        call(deliver("invoice"));
+
+        assertThat(control(ControlRequest.newBuilder().setGetDeliveryCounts(GetDeliveryCounts.getDefaultInstance()))
+                        .getDeliveryCountsList())
+                .extracting(DeliveryCount::getFilterVersion, DeliveryCount::getFolder, DeliveryCount::getCount)
+                .containsExactlyInAnyOrder(tuple(0L, "INBOX", 1L), tuple(1L, "", 2L));
+        TestFilter.Builder test = TestFilter.newBuilder()
+                .setSource(JUNK_FILTER)
+                .setSince(Point.newBuilder().setFilterVersion(1));
+        assertThat(control(ControlRequest.newBuilder().setTestFilter(test)).getVerdictChangesList())
+                .extracting(VerdictChange::getOldFolder, VerdictChange::getNewFolder, VerdictChange::getCount)
+                .containsExactlyInAnyOrder(tuple("", "Junk", 1L), tuple("", "INBOX", 1L));
+    }
+
+    @Test
+    void aliasNamesItsMailboxAndHoldsNoMail() {
+        control(ControlRequest.newBuilder()
+                .setSetAlias(SetAlias.newBuilder().setAlias("Info@example.org").setMailbox(ADDRESS)));
+
+        MailboxRequest.Builder lookUp =
+                Requests.start().setAddress("info@example.org").setGetAccount(GetAccount.getDefaultInstance());
+        assertThat(call(lookUp).getAccount())
+                .isEqualTo(Account.newBuilder().setAddress(ADDRESS).build());
+        assertRefused(deliver("a").setAddress("info@example.org"), FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX);
+        assertThat(control(ControlRequest.newBuilder()
+                                .setListAccounts(ListAccounts.newBuilder().setDomain("Example.org")))
+                        .getAccountsList())
+                .extracting(Account::getAliasOf, Account::getPasswordHash)
+                .containsExactlyInAnyOrder(tuple("", ""), tuple(ADDRESS, ""));
+    }
+
+    @Test
+    @Timeout(120)
+    void leaderReclaimsExpiredHistoryByItself() throws IOException, InterruptedException {
+        restart(ShardOptions.defaults(directory).withRetention(Duration.ofMillis(200), Long.MAX_VALUE));
+        activateFilter(1, "discard;");
+        deliverMany(700);
+
+        Retention retention;
+        do {
+            Thread.sleep(50);
+            retention = control(ControlRequest.newBuilder().setGetRetention(GetRetention.getDefaultInstance()))
+                    .getRetention();
+        } while (retention.getHistoryBytes() > 0);
+        assertThat(retention.getHorizonMs()).isPositive();
+        assertRefused(
+                Requests.start()
+                        .setReadEmail(ReadEmail.newBuilder().setEmailId(1).setLength(1)),
+                FailureCode.FAILURE_CODE_NO_SUCH_EMAIL);
+    }
+
+    @Test
+    void corruptBodyIsNeverServedAndTakesTheReplicaOutOfService() throws IOException {
+        byte[] body = new byte[100_000];
+        new Random(1).nextBytes(body);
+        MailboxRequest.Builder delivery = deliver("a");
+        delivery.getDeliverBuilder()
+                .getContentBuilder()
+                .setData(ByteString.copyFromUtf8("\r\n").concat(ByteString.copyFrom(body)));
+        call(delivery);
+        shard.close();
+        try (Stream<Path> files = Files.walk(directory)) {
+            Path blobFile = files.filter(file -> file.toString().endsWith(".blob"))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(blobFile);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(blobFile, bytes);
+        }
+        shard = new EmbeddedShard(ShardOptions.defaults(directory), undoService);
+
+        assertRefused(
+                Requests.start()
+                        .setReadEmail(ReadEmail.newBuilder().setEmailId(1).setLength(100)),
+                FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+        assertRefused(openFolder("INBOX"), FailureCode.FAILURE_CODE_NOT_LEADER);
+    }
+
+    private void restart(ShardOptions options) throws IOException {
+        shard.close();
+        shard = new EmbeddedShard(options, undoService);
+    }
+
+    private void deliverMany(int count) {
+        LongStream.range(0, count)
+                .mapToObj(i -> shard.call(deliver("m" + i).build()))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    private long countMessages(String folder) {
+        return call(openFolder(folder)).getOpenedFolder().getStatus().getMessageCount();
+    }
+
+    private void activateFilter(long version, String source) {
+        control(ControlRequest.newBuilder()
+                .setActivateFilter(FilterScript.newBuilder().setVersion(version).setSource(source)));
+    }
+
+    private List<ControlResponse> readPages(ControlRequest.Builder request) {
+        List<ControlResponse> pages = new ArrayList<>();
+        do {
+            pages.add(control(request));
+            request.setPage(pages.getLast().getNextPage());
+        } while (!request.getPage().isEmpty());
+        return pages;
+    }
+
+    private void assertRefused(MailboxRequest.Builder request, FailureCode expectedCode) {
+        assertThatThrownBy(() -> call(request))
+                .cause()
+                .isInstanceOfSatisfying(
+                        RefusedException.class,
+                        refusal -> assertThat(refusal.getCode()).isEqualTo(expectedCode));
+    }
+
+    private MailboxResponse call(MailboxRequest.Builder request) {
+        return shard.call(request.build()).join();
+    }
+
+    private ControlResponse control(ControlRequest.Builder request) {
+        return shard.call(request.build(), Duration.ofMinutes(2)).join();
+    }
+}
