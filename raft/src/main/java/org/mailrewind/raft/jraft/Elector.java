@@ -30,6 +30,9 @@ final class Elector {
 
     private static final int GRANT_LIFETIME_TICKS = 3;
     private static final int TICKS_PER_RANK = 2;
+    /** A first election loads classes and opens connections. */
+    private static final int TICKS_PER_RANK_AT_START = 5;
+
     private static final int MAX_BACKOFF_FACTOR = 8;
     /** After 5 s without a leader, a replica probes once a second, or when a peer probes it. */
     private static final int EAGER_PROBING_TICKS = 50;
@@ -54,6 +57,9 @@ final class Elector {
     private long lastHeartbeatTick = -SUSPICION_TICKS;
     private long lastActivityTick;
     private long earliestCampaignTick;
+    /** Until then an election is under way, and supporting another candidate would only depose its winner. */
+    private long earliestGrantTick;
+
     private long highestTerm;
     private int failedCampaignCount;
 
@@ -109,7 +115,7 @@ final class Elector {
 
     private void replaceFence(RecoveryFence next) {
         if (next.lifted() && !fence.lifted()) {
-            deferCampaignByRank(null);
+            deferCampaignByRank(null, TICKS_PER_RANK_AT_START);
         }
         fence = next;
     }
@@ -144,19 +150,20 @@ final class Elector {
         lastHeartbeatTick = tick;
         lastActivityTick = tick;
         failedCampaignCount = 0;
+        earliestGrantTick = 0;
         grantTicks.clear();
     }
 
     private void forgetLeader() {
-        deferCampaignByRank(leader);
+        deferCampaignByRank(leader, TICKS_PER_RANK);
         leader = null;
     }
 
     /** Voters campaign in the order of the configuration, which avoids split votes and spreads the leaders. */
-    private void deferCampaignByRank(@Nullable NodeAddress lostLeader) {
+    private void deferCampaignByRank(@Nullable NodeAddress lostLeader, int ticksPerRank) {
         List<NodeAddress> candidates = new ArrayList<>(node.getMembership().listAllVoters());
         candidates.remove(lostLeader);
-        deferCampaign(Math.max(0, candidates.indexOf(context.address())) * TICKS_PER_RANK);
+        deferCampaign(Math.max(0, candidates.indexOf(context.address())) * ticksPerRank);
     }
 
     private void deferCampaign(int ticks) {
@@ -234,6 +241,7 @@ final class Elector {
             // The backoff grows so that an election can finish even when syncing a vote is slow.
             int backoffTicks = context.getElectionTicks() / 2 * Math.min(++failedCampaignCount, MAX_BACKOFF_FACTOR);
             deferCampaign(backoffTicks + ThreadLocalRandom.current().nextInt(backoffTicks + 1));
+            earliestGrantTick = tick + context.getElectionTicks() / 2;
             grantTicks.clear();
             context.registry().counter("mailrewind.raft.campaigns").increment();
             Workers.runBlocking(() -> node.campaignAfter(term));
@@ -278,6 +286,7 @@ final class Elector {
                 .setLeader(leading)
                 .setWouldVote(!leading
                         && leader == null
+                        && tick >= earliestGrantTick
                         && candidateEntry.isAtLeast(own.lastEntry())
                         && fence.allowsVote(Long.MAX_VALUE, candidateEntry))
                 .build();
@@ -303,6 +312,7 @@ final class Elector {
             leader = null;
             if (candidateEntry.isAtLeast(node.getLastEntry())) {
                 deferCampaign(context.getElectionTicks());
+                earliestGrantTick = tick + context.getElectionTicks();
             }
         }
         return true;

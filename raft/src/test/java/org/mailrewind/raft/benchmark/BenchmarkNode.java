@@ -87,6 +87,9 @@ final class BenchmarkNode {
     private String runLoad(int operationsPerSecond, int commandBytes, int seconds) {
         List<RaftGroup<Void, Void>> led =
                 groups.stream().filter(RaftGroup::isLeader).toList();
+        if (led.isEmpty()) {
+            return "invalid run: this node leads no group";
+        }
         ByteString command = ByteString.copyFrom(new byte[commandBytes]);
         long[] latencies = new long[operationsPerSecond * seconds];
         CountDownLatch remaining = new CountDownLatch(latencies.length);
