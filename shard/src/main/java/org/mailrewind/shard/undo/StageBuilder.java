@@ -36,7 +36,7 @@ final class StageBuilder {
 
     private final long undo;
     private final MailboxReplayer replayer;
-    private final long stageId = ThreadLocalRandom.current().nextLong();
+    private final long stageId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     private final PagedNotice notice;
     private final ChangeTally tally = new ChangeTally();
     private final Long2ObjectMap<ChangeRecord> changes = new Long2ObjectOpenHashMap<>();
