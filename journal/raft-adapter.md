@@ -7,9 +7,14 @@ into the adapter. Measurements are from `RaftBenchmark` on a shared 32-core virt
 
 | Job | In the library | In the adapter |
 | --- | --- | --- |
-| Starting elections | A periodic timer checks the leader's age, so detection takes one to two timeouts plus jitter. Meeting 1.5 s forces a 500 ms timeout, and then the leader steps down after 450 ms without responses. There is no hook against campaigning. | The library's pre-votes are always refused and its timeout is 5 s. The adapter probes, tolerates 800 ms of silence, and acts at once on a closed port. Worst of 20 failovers: 711 ms killed, 1,030 ms frozen. |
+| Starting elections | A periodic timer checks the leader's age, so detection takes one to two timeouts plus jitter. Meeting 1.5 s forces a 500 ms timeout, and then the leader steps down after 450 ms without responses. There is no hook against campaigning. | The library's pre-votes are always refused and its timeout is 5 s. The adapter probes, tolerates 800 ms of silence, and acts at once on a closed port. |
 | ReadIndex | Per group, through two more threads, to both followers. It ignores the old voters of a joint configuration. | One heartbeat per peer for all groups, on the I/O thread, to the fastest follower first. |
 | Throttling transfers | A quota per cycle, with a fixed one-second retry | Chunks are spaced evenly |
+
+At a load average near 10, 20 failovers took a median of 347 ms and at most 711 ms after SIGKILL, and 972 and 1,030 ms
+after SIGSTOP. On starved cores, cold starts showed new leaders deposed before their first commit, so a replica now
+withholds its pre-vote while an election that it joined is under way. The figures in `docs/replication.md` are from after
+that change, on a saturated machine. Whether the load or the change caused their one slow trial is not known.
 
 ## Traps in the library
 
