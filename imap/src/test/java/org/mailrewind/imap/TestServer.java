@@ -17,35 +17,24 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.assertj.core.util.Files;
-import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.UidSet;
-import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
-import org.mailrewind.client.proto.CreateMailboxes;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.OpenFolder;
 import org.mailrewind.client.proto.SetAlias;
-import org.mailrewind.client.proto.ShardMap;
-import org.mailrewind.client.proto.ShardPlacement;
 import org.mailrewind.client.proto.UpdateAccount;
-import org.mailrewind.raft.RaftNode;
-import org.mailrewind.raft.RaftSettings;
-import org.mailrewind.raft.jraft.JRaftNode;
-import org.mailrewind.rpc.InMemoryNetwork;
-import org.mailrewind.rpc.NodeAddress;
-import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.security.Listener;
 import org.mailrewind.security.ListenerOptions;
 import org.mailrewind.security.LoginVerifier;
 import org.mailrewind.security.PasswordHashes;
-import org.mailrewind.shard.ShardHost;
+import org.mailrewind.shard.EmbeddedShard;
 import org.mailrewind.shard.ShardOptions;
 import org.mailrewind.shard.undo.UndoOptions;
 import org.mailrewind.shard.undo.UndoService;
 
-/** An IMAP listener in front of one real shard replica. It records the sessions' requests, and can fail them. */
+/** An IMAP listener in front of a real shard. It records the sessions' requests, and can fail them. */
 final class TestServer implements AutoCloseable {
     static final String PASSWORD = "secret";
 
@@ -60,27 +49,13 @@ final class TestServer implements AutoCloseable {
     private final LoginVerifier loginVerifier = new LoginVerifier(1, registry);
     private final List<MailboxRequest> requests = new ArrayList<>();
     private final UndoService undoService = new UndoService(UndoOptions.defaults(), registry);
-    private final RaftNode raftNode;
-    private final ShardHost shardHost;
-    private final ShardClient shards;
+    private final EmbeddedShard shards;
     private final Listener listener;
     private volatile Fault fault = new Fault(_ -> false, new IllegalStateException());
 
     TestServer() {
-        InMemoryNetwork network = new InMemoryNetwork();
-        NodeAddress node = new NodeAddress("127.0.0.1", NAME_COUNTER.incrementAndGet());
-        RpcServer rpcServer = network.newServer(node);
         try {
-            raftNode = JRaftNode.open(
-                    RaftSettings.defaults(directory.resolve("raft")), rpcServer, network.newClient(node), registry);
-            shardHost = new ShardHost(
-                    ShardOptions.defaults(directory.resolve("shards")), raftNode, rpcServer, undoService, registry);
-            shardHost.startReplica(0, List.of(node));
-            shards = new ShardClient(network.newClient(new NodeAddress("frontend", 1)), registry);
-            shards.updateShardMap(ShardMap.newBuilder()
-                    .setEpoch(1)
-                    .addShards(ShardPlacement.newBuilder().addReplicas(node.toString()))
-                    .build());
+            shards = new EmbeddedShard(ShardOptions.defaults(directory.resolve("shards")), undoService);
             listener = bind(ListenerOptions.onLoopback("imap", 0), getOptions());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -111,9 +86,7 @@ final class TestServer implements AutoCloseable {
 
     String createMailbox() {
         String address = "user" + NAME_COUNTER.incrementAndGet() + "@example.com";
-        control(ControlRequest.newBuilder()
-                .setCreateMailboxes(CreateMailboxes.newBuilder()
-                        .addAccounts(Account.newBuilder().setAddress(address).setPasswordHash(PASSWORD_HASH))));
+        shards.createMailbox(address, PASSWORD_HASH, 0);
         return address;
     }
 
@@ -162,8 +135,6 @@ final class TestServer implements AutoCloseable {
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
         loginVerifier.close();
         shards.close();
-        shardHost.close();
-        raftNode.close();
         undoService.close();
         Files.delete(directory.toFile());
     }

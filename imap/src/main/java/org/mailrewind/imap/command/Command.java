@@ -18,8 +18,8 @@ public interface Command {
         return true;
     }
 
-    /** Returns the text of the tagged OK, once the selected folder's changes have been reported. */
-    default String amendCompletion(Session session, String text) {
-        return text;
+    /** Whether the completion always carries HIGHESTMODSEQ. */
+    default boolean reportsHighestModseq(Session session) {
+        return false;
     }
 }

@@ -92,7 +92,15 @@ public final class CommandDispatcher {
         if (folder != null && session.getMailbox().hasSynchronizedFolder()) {
             folder.reportChanges(command.allowsExpunges());
         }
-        session.getWriter().writeOk(reader.getTag(), command.amendCompletion(session, text));
+        if (folder != null && (folder.needsHighestModseq() || command.reportsHighestModseq(session))) {
+            // Clients give priority to the code of the completion, which can hold only one.
+            if (text.startsWith("[")) {
+                folder.writeHighestModseq();
+            } else {
+                text = "[HIGHESTMODSEQ " + folder.getReportedModseq() + "] " + text;
+            }
+        }
+        session.getWriter().writeOk(reader.getTag(), text);
     }
 
     private static void failCommand(Session session, CommandReader reader, ImapException failure) {

@@ -48,10 +48,8 @@ record ExpungeCommand(@Nullable MessageSet messages) implements Command {
 
     /** VANISHED has no MODSEQ, so the completion carries it (RFC 7162 section 3.2.7). */
     @Override
-    public String amendCompletion(Session session, String text) {
-        return session.isEnabled(Extension.QRESYNC)
-                ? "[HIGHESTMODSEQ " + session.getSelectedFolder().getReportedModseq() + "] " + text
-                : text;
+    public boolean reportsHighestModseq(Session session) {
+        return session.isEnabled(Extension.QRESYNC);
     }
 
     private static void expungeFolder(Session session) {

@@ -69,6 +69,7 @@ record StoreCommand(MessageSet messages, StoreFlags request, boolean silent) imp
                                     UidSet.fromProto(response.getStoredFlags().getModified()));
                             scheduleResponses(session, response.getStoredFlags(), knownModseq);
                         });
+        folder.announceNamedKeywords(request.getFlags());
         UidSet uids = UidSet.fromProto(selection.getUids());
         if (request.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE
                 && Flags.hasAny(request.getFlags(), Flags.DELETED)) {

@@ -77,6 +77,9 @@ public final class IdleWatcher {
             return;
         }
         folder.reportChanges(true);
+        if (folder.needsHighestModseq()) {
+            folder.writeHighestModseq();
+        }
         if (!folder.getPending().isEmpty()) {
             retryLater();
         } else if (!folder.getPending().isFolderDeleted()) {

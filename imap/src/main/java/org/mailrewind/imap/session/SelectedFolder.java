@@ -17,6 +17,7 @@ import org.mailrewind.client.proto.OpenedFolder;
 import org.mailrewind.imap.syntax.FlagSyntax;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.ResponseWriter;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.ShownLevel;
 import org.slf4j.Logger;
@@ -28,6 +29,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class SelectedFolder {
     private static final Logger LOG = LoggerFactory.getLogger(SelectedFolder.class);
+
+    private static final int MAX_FLAG_ROUNDS = 3;
 
     private final Session session;
     private final ResponseWriter writer;
@@ -139,6 +142,13 @@ public final class SelectedFolder {
         }
     }
 
+    /** Announces the keywords of a STORE, which clients expect in FLAGS even if no message got them. */
+    public void announceNamedKeywords(FlagSet flags) {
+        if (keywords.size() < Flags.MAX_KEYWORD_COUNT) {
+            announceKeywords(flags);
+        }
+    }
+
     public void writeFlagList() {
         String flags = FlagSyntax.formatAll(keywords);
         writer.writeLine("* FLAGS (" + flags + ")");
@@ -176,8 +186,11 @@ public final class SelectedFolder {
      * @param expungesAllowed false while the client relies on stable sequence numbers (RFC 9051 section 7.5.1)
      */
     public void reportChanges(boolean expungesAllowed) {
-        if (pending.isComplete()) {
-            reportFlags();
+        // The request that raises shown levels brings further changes.
+        for (int round = 0; round < MAX_FLAG_ROUNDS && pending.isComplete(); round++) {
+            if (!reportFlags()) {
+                break;
+            }
         }
         if (expungesAllowed && pending.isComplete()) {
             reportExpunges();
@@ -186,10 +199,15 @@ public final class SelectedFolder {
         pending.releaseCache();
         if (pending.isEmpty()) {
             reportedModseq = getReceivedModseq();
-        } else if (session.isEnabled(Extension.CONDSTORE)) {
-            // The client must not resume from a MODSEQ that it saw in a FETCH response (RFC 7162 section 3.2).
-            writeHighestModseq();
         }
+    }
+
+    /**
+     * Whether the client must be told its HIGHESTMODSEQ: while a change is held back, it must not resume from a MODSEQ
+     * that it saw in a FETCH response (RFC 7162 section 3.2).
+     */
+    public boolean needsHighestModseq() {
+        return session.isEnabled(Extension.CONDSTORE) && !pending.isEmpty();
     }
 
     /** Sends VANISHED (EARLIER) for those of {@code uids} that were expunged after {@code modseq}. */
@@ -281,8 +299,8 @@ public final class SelectedFolder {
         view.markRecent(UidSet.ALL.startingAt(Math.max(firstUid, firstRecentUid)));
     }
 
-    /** A message that was never shown is fetched first, so that the history records what the client receives. */
-    private void reportFlags() {
+    /** A message that was never shown is fetched first, so that the history records what the client receives. Returns whether such a fetch succeeded. */
+    private boolean reportFlags() {
         UidSet.Builder uidsToFetch = new UidSet.Builder();
         pending.getChangedUids().stream().forEach(uid -> {
             MessageInfo message = pending.findChanged(uid);
@@ -294,15 +312,17 @@ public final class SelectedFolder {
         });
         UidSet uids = uidsToFetch.build();
         if (uids.isEmpty()) {
-            return;
+            return false;
         }
         try {
             fetchPages(
                     FetchMessages.newBuilder().setShow(ShownLevel.SHOWN_LEVEL_METADATA),
                     uids,
                     (messages, _) -> messages.forEach(this::writeFlags));
+            return true;
         } catch (RefusedException | UnavailableException e) {
             LOG.debug("Flag changes stay pending: {}", e.getMessage());
+            return false;
         }
     }
 
