@@ -43,3 +43,14 @@ cutover is left to the fault tests.
 The initial design lets the generator use only the public protocols and the CLI. `--verb-api` adds the shard client for
 loading and verifying, because a history of this size cannot pass through a few front-ends in minutes. Live traffic, and
 every measured latency, still use SMTP and IMAP.
+
+## Generator cost
+
+The loader runs the same blocking user code as the live traffic, on virtual threads. Against a stub shard server in
+another process (real RPC, no storage), 8 million verbs took 20 µs of generator CPU per verb, with 1.06 requests per verb
+and a flat profile. Limiting the scheduler to 3 carrier threads changed nothing. The goal was 15 µs; a callback-driven
+copy of the user logic was not built, because adding load machines is cheaper than keeping two copies in agreement. At a
+few thousand verbs/s the figure is about 200 µs, so it is meaningful only when the server keeps the generator busy.
+
+The model also agrees with a second implementation for ordinary service: `bench re-execute` of 50,000 verbs against
+Dovecot 2.3.19 with the exported filter left no wrong mailbox.
