@@ -1,0 +1,155 @@
+package org.mailrewind.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import jakarta.mail.Flags;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.bench.cluster.CommandLineClient;
+import org.mailrewind.bench.cluster.CommandResult;
+import org.mailrewind.systemtests.fixture.Emails;
+import org.mailrewind.systemtests.fixture.MailClient;
+import org.mailrewind.systemtests.fixture.TestCluster;
+import org.mailrewind.systemtests.fixture.Transcript;
+
+/** Moves mail between Debian's Dovecot and the cluster, with mbsync as the client that must not notice. */
+class MigrationIT {
+    @AutoClose
+    static final TestCluster CLUSTER = TestCluster.start("--storage-nodes", "1", "--frontends", "1", "--shards", "2");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void mbsyncDownloadsNothingAgainAfterAnImportOrAnExport() throws Exception {
+        String address = CLUSTER.createMailbox();
+        List<String> dovecot = configureDovecot("Maildir");
+        runProgram(new ProcessBuilder(dovecot)
+                .redirectInput(Files.writeString(
+                                directory.resolve("commands"),
+                                String.join(
+                                        "\r\n",
+                                        "a CREATE Entw&APw-rfe.2026",
+                                        "b SUBSCRIBE Entw&APw-rfe.2026",
+                                        formatAppend("INBOX (\\Deleted)", "expunged first"),
+                                        formatAppend(
+                                                "INBOX (\\Seen \\Flagged work) \"04-Jan-2021 10:00:00 +0000\"", "kept"),
+                                        formatAppend("INBOX ()", "unread"),
+                                        formatAppend("INBOX (\\Deleted)", "expunged last"),
+                                        formatAppend("Entw&APw-rfe.2026 (\\Draft)", "draft"),
+                                        "d SELECT INBOX",
+                                        "e EXPUNGE",
+                                        "f LOGOUT\r\n"))
+                        .toFile()));
+        List<Path> synchronizedFiles = runMbsync("Tunnel \"" + String.join(" ", dovecot) + "\"");
+        assertThat(synchronizedFiles).hasSize(3);
+
+        String maildir = directory.resolve("Maildir").toString();
+        JsonNode result = CLUSTER.run("mailbox", "import", address, "--maildir", maildir);
+        assertThat(result.get("imported").asInt()).isEqualTo(3);
+        assertThat(result.get("warnings")).isEmpty();
+        assertThat(CLUSTER.run("mailbox", "import", address, "--maildir", maildir)
+                        .get("existing")
+                        .asInt())
+                .isEqualTo(3);
+        try (Transcript imap = CLUSTER.openImap(address)) {
+            assertThat(String.join("\n", imap.runImap("EXAMINE INBOX"))).contains("* 2 EXISTS", "[UIDNEXT 5]");
+            assertThat(imap.runImap("UID FETCH 2 (FLAGS INTERNALDATE)").getFirst())
+                    .contains("\\Seen", "\\Flagged", "work", "4-Jan-2021 10:00:00 +0000");
+            assertThat(String.join("\n", imap.runImap("LSUB \"\" *"))).contains("Entw&APw-rfe/2026");
+        }
+        String clusterAccount = "Host 127.0.0.1\nPort %d\nUser %s\nPass %s\nSSLType None\nAuthMechs LOGIN"
+                .formatted(CLUSTER.getAddress("imap", 0).getPort(), address, TestCluster.PASSWORD);
+        assertThat(runMbsync(clusterAccount)).isEqualTo(synchronizedFiles);
+
+        String exported = directory.resolve("Exported").toString();
+        assertThat(CLUSTER.run("mailbox", "export", address, "--maildir", exported)
+                        .get("exported")
+                        .asInt())
+                .isEqualTo(3);
+        assertThat(CLUSTER.run("mailbox", "export", address, "--maildir", exported)
+                        .get("existing")
+                        .asInt())
+                .isEqualTo(3);
+        assertThat(runMbsync("Tunnel \"" + String.join(" ", configureDovecot("Exported")) + "\""))
+                .isEqualTo(synchronizedFiles);
+    }
+
+    @Test
+    void anInterruptedMboxImportResumesWithoutDuplicates() throws Exception {
+        String address = CLUSTER.createMailbox();
+        String first = "From ann@example.com Mon Jan  4 10:00:00 2021\nSubject: same\n\nbody\n\n";
+        String whole = first + first + first.replace("same", "other\nStatus: RO");
+        CLUSTER.run("mailbox", "import", address, "--mbox", CLUSTER.writeFile(first), "--folder", "Old/Mail");
+        JsonNode result =
+                CLUSTER.run("mailbox", "import", address, "--mbox", CLUSTER.writeFile(whole), "--folder", "Old/Mail");
+        assertThat(result.get("imported").asInt()).isEqualTo(2);
+        try (MailClient client = CLUSTER.login(address)) {
+            assertThat(client.listSubjects("Old/Mail")).containsExactly("same", "same", "other");
+            assertThat(client.getMessage("Old/Mail", "other").flags()).isEqualTo(new Flags(Flags.Flag.SEEN));
+        }
+    }
+
+    private static String formatAppend(String arguments, String subject) {
+        String email = Emails.build("ann@example.com", subject);
+        return "c APPEND " + arguments + " {" + email.length() + "+}\r\n" + email;
+    }
+
+    /** Returns the command of a logged-in IMAP session on standard input. No Dovecot service runs. */
+    private List<String> configureDovecot(String maildirName) throws IOException {
+        Path maildir = Files.createDirectories(directory.resolve(maildirName));
+        String configuration =
+                "mail_location = maildir:%s\nssl = no\nlog_path = /dev/stderr\nbase_dir = %s\nstats_writer_socket_path =\n"
+                        .formatted(maildir, directory.resolve("run"));
+        // Dovecot refuses to access mail as root.
+        if (System.getProperty("user.name").equals("root")) {
+            configuration += "mail_uid = nobody\nmail_gid = nogroup\n";
+            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+            runProgram(new ProcessBuilder("chown", "-R", "nobody:nogroup", maildir.toString()));
+        }
+        Path file = Files.writeString(directory.resolve("dovecot.conf"), configuration);
+        return List.of("env", "USER=ann", "HOME=" + maildir, "/usr/lib/dovecot/imap", "-c", file.toString());
+    }
+
+    /** Synchronizes one local store with {@code account}, and returns its mail files, whose names are unique per download. */
+    private List<Path> runMbsync(String account) throws IOException {
+        Path local = Files.createDirectories(directory.resolve("local"));
+        Path file = Files.writeString(directory.resolve("mbsyncrc"), """
+                IMAPStore far
+                %s
+
+                MaildirStore near
+                Path %s/
+                Inbox %s/INBOX
+                SubFolders Verbatim
+
+                Channel all
+                Far :far:
+                Near :near:
+                Patterns *
+                Create Near
+                SyncState *
+                """.formatted(account, local, local));
+        runProgram(new ProcessBuilder("mbsync", "--config", file.toString(), "all"));
+        try (Stream<Path> files = Files.walk(local)) {
+            return files.filter(path -> path.getFileName().toString().contains(",U="))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private static void runProgram(ProcessBuilder program) throws IOException {
+        CommandResult result = CommandLineClient.capture(program, TestCluster.TIMEOUT);
+        assertThat(result.exitStatus())
+                .as("%s: %s", program.command(), result.stderr())
+                .isZero();
+    }
+}
