@@ -16,12 +16,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.bench.cluster.CommandLineClient;
 import org.mailrewind.bench.cluster.CommandResult;
 import org.mailrewind.systemtests.fixture.Emails;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import org.mailrewind.systemtests.fixture.ExternalProgram;
 import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.TestCluster;
 import org.mailrewind.systemtests.fixture.Transcript;
 
 /** Moves mail between Debian's Dovecot and the cluster, with mbsync as the client that must not notice. */
 class MigrationIT {
+    private static final String DOVECOT_IMAP = "/usr/lib/dovecot/imap";
+
     @AutoClose
     static final TestCluster CLUSTER = TestCluster.start("--storage-nodes", "1", "--frontends", "1", "--shards", "2");
 
@@ -30,12 +34,10 @@ class MigrationIT {
 
     @Test
     void mbsyncDownloadsNothingAgainAfterAnImportOrAnExport() throws Exception {
+        assumeTrue(Files.isExecutable(Path.of(DOVECOT_IMAP)), "install dovecot-imapd to run this test");
         String address = CLUSTER.createMailbox();
-        List<String> dovecot = configureDovecot("Maildir");
-        runProgram(new ProcessBuilder(dovecot)
-                .redirectInput(Files.writeString(
-                                directory.resolve("commands"),
-                                String.join(
+        String dovecot = configureDovecot("Maildir");
+        Files.writeString(directory.resolve("commands"), String.join(
                                         "\r\n",
                                         "a CREATE Entw&APw-rfe.2026",
                                         "b SUBSCRIBE Entw&APw-rfe.2026",
@@ -47,9 +49,10 @@ class MigrationIT {
                                         formatAppend("Entw&APw-rfe.2026 (\\Draft)", "draft"),
                                         "d SELECT INBOX",
                                         "e EXPUNGE",
-                                        "f LOGOUT\r\n"))
-                        .toFile()));
-        List<Path> synchronizedFiles = runMbsync("Tunnel \"" + String.join(" ", dovecot) + "\"");
+                                        "f LOGOUT\r\n"));
+        // Dovecot can poll a pipe, but not a file.
+        ExternalProgram.run(directory, "/bin/sh", "-c", "cat commands | " + dovecot);
+        List<Path> synchronizedFiles = runMbsync("Tunnel \"" + dovecot + "\"");
         assertThat(synchronizedFiles).hasSize(3);
 
         String maildir = directory.resolve("Maildir").toString();
@@ -79,7 +82,7 @@ class MigrationIT {
                         .get("existing")
                         .asInt())
                 .isEqualTo(3);
-        assertThat(runMbsync("Tunnel \"" + String.join(" ", configureDovecot("Exported")) + "\""))
+        assertThat(runMbsync("Tunnel \"" + configureDovecot("Exported") + "\""))
                 .isEqualTo(synchronizedFiles);
     }
 
@@ -104,7 +107,7 @@ class MigrationIT {
     }
 
     /** Returns the command of a logged-in IMAP session on standard input. No Dovecot service runs. */
-    private List<String> configureDovecot(String maildirName) throws IOException {
+    private String configureDovecot(String maildirName) throws IOException {
         Path maildir = Files.createDirectories(directory.resolve(maildirName));
         String configuration =
                 "mail_location = maildir:%s\nssl = no\nlog_path = /dev/stderr\nbase_dir = %s\nstats_writer_socket_path =\n"
@@ -113,10 +116,10 @@ class MigrationIT {
         if (System.getProperty("user.name").equals("root")) {
             configuration += "mail_uid = nobody\nmail_gid = nogroup\n";
             Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
-            runProgram(new ProcessBuilder("chown", "-R", "nobody:nogroup", maildir.toString()));
+            ExternalProgram.run(directory, "/bin/chown", "-R", "nobody:nogroup", maildir.toString());
         }
         Path file = Files.writeString(directory.resolve("dovecot.conf"), configuration);
-        return List.of("env", "USER=ann", "HOME=" + maildir, "/usr/lib/dovecot/imap", "-c", file.toString());
+        return "env USER=ann HOME=" + maildir + " " + DOVECOT_IMAP + " -c " + file;
     }
 
     /** Synchronizes one local store with {@code account}, and returns its mail files, whose names are unique per download. */
@@ -138,18 +141,11 @@ class MigrationIT {
                 Create Near
                 SyncState *
                 """.formatted(account, local, local));
-        runProgram(new ProcessBuilder("mbsync", "--config", file.toString(), "all"));
+        ExternalProgram.run(directory, "/usr/bin/mbsync", "--config", file.toString(), "all");
         try (Stream<Path> files = Files.walk(local)) {
             return files.filter(path -> path.getFileName().toString().contains(",U="))
                     .sorted()
                     .toList();
         }
-    }
-
-    private static void runProgram(ProcessBuilder program) throws IOException {
-        CommandResult result = CommandLineClient.capture(program, TestCluster.TIMEOUT);
-        assertThat(result.exitStatus())
-                .as("%s: %s", program.command(), result.stderr())
-                .isZero();
     }
 }

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
@@ -41,6 +42,7 @@ public final class AdminClient {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+    private static final int RACED_ENDPOINT_COUNT = 3;
 
     private final HttpClient http;
     private final List<URI> endpoints;
@@ -122,7 +124,7 @@ public final class AdminClient {
             request.header("Content-Type", contentType);
         }
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-        int firstIndex = endpointIndex;
+        int firstIndex = contacted ? endpointIndex : findResponsiveEndpoint();
         IOException lastFailure = null;
         for (int attempt = 0; ; attempt++) {
             int index = (firstIndex + attempt) % endpoints.size();
@@ -153,6 +155,16 @@ public final class AdminClient {
                 Thread.sleep(RETRY_INTERVAL);
             }
         }
+    }
+
+    /** Races a few nodes' health checks, so that one frozen node does not delay every command. */
+    private int findResponsiveEndpoint() {
+        CompletableFuture<Integer> first = new CompletableFuture<>();
+        CompletableFuture<?>[] probes = IntStream.range(0, Math.min(endpoints.size(), RACED_ENDPOINT_COUNT))
+                .mapToObj(index -> probeEndpoint(endpoints.get(index).resolve("/healthz")).thenApply(alive -> alive && first.complete(index)))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(probes).thenRun(() -> first.complete(0));
+        return first.join();
     }
 
     private HttpResponse<byte[]> awaitResponse(HttpRequest request) throws ExecutionException, InterruptedException {
