@@ -1,6 +1,7 @@
 package org.mailrewind.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import jakarta.mail.Flags;
@@ -13,10 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.mailrewind.bench.cluster.CommandLineClient;
-import org.mailrewind.bench.cluster.CommandResult;
 import org.mailrewind.systemtests.fixture.Emails;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import org.mailrewind.systemtests.fixture.ExternalProgram;
 import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.TestCluster;
@@ -37,21 +35,21 @@ class MigrationIT {
         assumeTrue(Files.isExecutable(Path.of(DOVECOT_IMAP)), "install dovecot-imapd to run this test");
         String address = CLUSTER.createMailbox();
         String dovecot = configureDovecot("Maildir");
-        Files.writeString(directory.resolve("commands"), String.join(
-                                        "\r\n",
-                                        "a CREATE Entw&APw-rfe.2026",
-                                        "b SUBSCRIBE Entw&APw-rfe.2026",
-                                        formatAppend("INBOX (\\Deleted)", "expunged first"),
-                                        formatAppend(
-                                                "INBOX (\\Seen \\Flagged work) \"04-Jan-2021 10:00:00 +0000\"", "kept"),
-                                        formatAppend("INBOX ()", "unread"),
-                                        formatAppend("INBOX (\\Deleted)", "expunged last"),
-                                        formatAppend("Entw&APw-rfe.2026 (\\Draft)", "draft"),
-                                        "d SELECT INBOX",
-                                        "e EXPUNGE",
-                                        "f LOGOUT\r\n"));
-        // Dovecot can poll a pipe, but not a file.
-        ExternalProgram.run(directory, "/bin/sh", "-c", "cat commands | " + dovecot);
+        Files.writeString(
+                directory.resolve("commands"),
+                String.join(
+                        "\r\n",
+                        "a CREATE Entw&APw-rfe.2026",
+                        "b SUBSCRIBE Entw&APw-rfe.2026",
+                        formatAppend("INBOX (\\Deleted)", "expunged first"),
+                        formatAppend("INBOX (\\Seen \\Flagged work) \"04-Jan-2021 10:00:00 +0000\"", "kept"),
+                        formatAppend("INBOX ()", "unread"),
+                        formatAppend("INBOX (\\Deleted)", "expunged last"),
+                        formatAppend("Entw&APw-rfe.2026 (\\Draft)", "draft"),
+                        "d SELECT INBOX",
+                        "e EXPUNGE",
+                        "f LOGOUT\r\n"));
+        ExternalProgram.run(directory, "/bin/sh", "-c", "exec <commands; " + dovecot);
         List<Path> synchronizedFiles = runMbsync("Tunnel \"" + dovecot + "\"");
         assertThat(synchronizedFiles).hasSize(3);
 
@@ -82,8 +80,7 @@ class MigrationIT {
                         .get("existing")
                         .asInt())
                 .isEqualTo(3);
-        assertThat(runMbsync("Tunnel \"" + configureDovecot("Exported") + "\""))
-                .isEqualTo(synchronizedFiles);
+        assertThat(runMbsync("Tunnel \"" + configureDovecot("Exported") + "\"")).isEqualTo(synchronizedFiles);
     }
 
     @Test
@@ -119,7 +116,8 @@ class MigrationIT {
             ExternalProgram.run(directory, "/bin/chown", "-R", "nobody:nogroup", maildir.toString());
         }
         Path file = Files.writeString(directory.resolve("dovecot.conf"), configuration);
-        return "env USER=ann HOME=" + maildir + " " + DOVECOT_IMAP + " -c " + file;
+        // Standard input must be a pipe: Dovecot cannot poll a file, and takes a socket for inetd.
+        return "cat | env USER=ann HOME=" + maildir + " " + DOVECOT_IMAP + " -c " + file;
     }
 
     /** Synchronizes one local store with {@code account}, and returns its mail files, whose names are unique per download. */

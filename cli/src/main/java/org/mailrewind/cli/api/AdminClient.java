@@ -161,7 +161,8 @@ public final class AdminClient {
     private int findResponsiveEndpoint() {
         CompletableFuture<Integer> first = new CompletableFuture<>();
         CompletableFuture<?>[] probes = IntStream.range(0, Math.min(endpoints.size(), RACED_ENDPOINT_COUNT))
-                .mapToObj(index -> probeEndpoint(endpoints.get(index).resolve("/healthz")).thenApply(alive -> alive && first.complete(index)))
+                .mapToObj(index -> probeEndpoint(endpoints.get(index).resolve("/healthz"))
+                        .thenApply(alive -> alive && first.complete(index)))
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.allOf(probes).thenRun(() -> first.complete(0));
         return first.join();
