@@ -49,7 +49,7 @@ class MigrationIT {
                         "d SELECT INBOX",
                         "e EXPUNGE",
                         "f LOGOUT\r\n"));
-        ExternalProgram.run(directory, "/bin/sh", "-c", "exec <commands; " + dovecot);
+        ExternalProgram.run(directory, "/bin/sh", "-c", "cat commands | " + dovecot);
         List<Path> synchronizedFiles = runMbsync("Tunnel \"" + dovecot + "\"");
         assertThat(synchronizedFiles).hasSize(3);
 
@@ -116,8 +116,8 @@ class MigrationIT {
             ExternalProgram.run(directory, "/bin/chown", "-R", "nobody:nogroup", maildir.toString());
         }
         Path file = Files.writeString(directory.resolve("dovecot.conf"), configuration);
-        // Standard input must be a pipe: Dovecot cannot poll a file, and takes a socket for inetd.
-        return "cat | env USER=ann HOME=" + maildir + " " + DOVECOT_IMAP + " -c " + file;
+        // Dovecot takes a socket as its standard output to mean that inetd started it.
+        return "env USER=ann HOME=" + maildir + " " + DOVECOT_IMAP + " -c " + file + " | cat";
     }
 
     /** Synchronizes one local store with {@code account}, and returns its mail files, whose names are unique per download. */
