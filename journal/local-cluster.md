@@ -18,3 +18,15 @@ annotations generate docs/configuration.md.
 
 **Collector.** Nodes use G1 with a 20 ms pause goal. It has not been compared with ZGC;
 `MAILREWIND_NODE_JAVA_OPTIONS=-XX:+UseZGC` selects that.
+
+**Start time of a command.** `undo status` against a running cluster, three alternating runs on a 32-core VM with a load
+average of 55:
+
+| JVM options | Elapsed | User CPU |
+| --- | --- | --- |
+| None | 1.61-1.79 s | 2.9-3.2 s |
+| C1 only | 1.26-1.41 s | 1.5-1.6 s |
+| C1 and a class data sharing archive (chosen) | 1.00-1.12 s | 1.2 s |
+
+An AOT cache (`-XX:AOTCache`) saved about another 0.3 s in an earlier trial, but took 7.8 s to create after each build. Most
+of what remains is picocli's reflection over all subcommands.
