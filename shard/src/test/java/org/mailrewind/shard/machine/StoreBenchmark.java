@@ -18,8 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -42,8 +44,10 @@ import org.mailrewind.store.kv.Family;
 final class StoreBenchmark {
     private static final int MAILBOX_COUNT = 6000;
     private static final int ENTRY_COMMAND_COUNT = 8;
+    private static final int MEASURED_ROUND_COUNT = 20;
 
     private final Random random = new Random(1);
+    private final Map<String, Long> cpuNanosByVerb = new LinkedHashMap<>();
     private final TestShard shard;
     private long sequence;
 
@@ -71,16 +75,23 @@ final class StoreBenchmark {
         for (int i = 0; i < MAILBOX_COUNT; i++) {
             shard.createMailbox(getAddress(i));
         }
-        int roundCount = 50;
+        int roundCount = 30;
         for (int round = 1; round <= roundCount; round++) {
             UidSet uid = UidSet.of(round);
-            boolean print = round == roundCount;
-            measureVerb("Deliver", print, _ -> createDelivery());
-            measureVerb("Fetch", print, _ -> fetch(INBOX, uid, ShownLevel.SHOWN_LEVEL_BODY));
-            measureVerb("SetFlags", print, _ -> addFlags(select(INBOX, uid), "\\Seen", "\\Deleted"));
-            measureVerb("Move", print, _ -> move(select(INBOX, uid), "Trash"));
-            measureVerb("Expunge", print, _ -> expunge(select(TRASH, uid)));
+            if (round == roundCount - MEASURED_ROUND_COUNT + 1) {
+                cpuNanosByVerb.clear();
+            }
+            measureVerb("Deliver", _ -> createDelivery());
+            measureVerb("Fetch", _ -> fetch(INBOX, uid, ShownLevel.SHOWN_LEVEL_BODY));
+            measureVerb("SetFlags", _ -> addFlags(select(INBOX, uid), "\\Seen", "\\Deleted"));
+            measureVerb("Move", _ -> move(select(INBOX, uid), "Trash"));
+            measureVerb("Expunge", _ -> expunge(select(TRASH, uid)));
         }
+        cpuNanosByVerb.forEach((name, nanos) -> System.out.printf(
+                Locale.ROOT,
+                "%-10s %6.1f us/verb%n",
+                name,
+                (double) nanos / 1e3 / MAILBOX_COUNT / MEASURED_ROUND_COUNT));
         shard.getDatabase().writeCheckpoint(directory.resolve("flushed"));
         for (Family family : List.of(Family.META, Family.STATE, Family.HISTORY)) {
             double bytes = (double) shard.getDatabase().getFileSizeBytes(family);
@@ -101,8 +112,8 @@ final class StoreBenchmark {
         return request;
     }
 
-    /** Applies one verb to every mailbox as a follower does, and prints the apply thread's CPU time. */
-    private void measureVerb(String name, boolean print, IntFunction<MailboxRequest.Builder> requests) {
+    /** Applies one verb to every mailbox as a follower does, and adds up the apply thread's CPU time. */
+    private void measureVerb(String name, IntFunction<MailboxRequest.Builder> requests) {
         List<ByteString> entries = new ArrayList<>();
         for (int first = 0; first < MAILBOX_COUNT; first += ENTRY_COMMAND_COUNT) {
             Entry.Builder entry = Entry.newBuilder().setTimeMs(++shard.timeMs);
@@ -123,9 +134,7 @@ final class StoreBenchmark {
             shard.getMachine().endBatch(index);
         }
         long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
-        if (print) {
-            System.out.printf(Locale.ROOT, "%-10s %6.1f us/verb%n", name, (double) nanos / 1e3 / MAILBOX_COUNT);
-        }
+        cpuNanosByVerb.merge(name, nanos, Long::sum);
     }
 
     private void measureMailbox(int messageCount) {

@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -80,7 +81,7 @@ public final class StorageEngine implements AutoCloseable {
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true)
                 .setPinL0FilterAndIndexBlocksInCache(true);
-        ColumnFamilyOptions options = own(new ColumnFamilyOptions())
+        ColumnFamilyOptions options = own(createBaseOptions(family))
                 .setTableFormatConfig(table)
                 .setWriteBufferSize(128 * MIB)
                 .setArenaBlockSize(128 * KIB)
@@ -106,6 +107,19 @@ public final class StorageEngine implements AutoCloseable {
                     .setBlobGarbageCollectionForceThreshold(0.5);
         }
         return options;
+    }
+
+    /**
+     * Makes a memtable remember where it last inserted for each mailbox, which saves most of the skip-list search
+     * (journal/store-layout.md). The Java binding has no setter for this option.
+     */
+    private static ColumnFamilyOptions createBaseOptions(Family family) {
+        if (family == Family.META) {
+            return new ColumnFamilyOptions();
+        }
+        Properties properties = new Properties();
+        properties.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:" + Long.BYTES);
+        return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties);
     }
 
     private <T extends AbstractNativeReference> T own(T nativeObject) {

@@ -1,0 +1,98 @@
+package org.mailrewind.shard.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.shard.machine.Requests.addFlags;
+import static org.mailrewind.shard.machine.Requests.append;
+import static org.mailrewind.shard.machine.Requests.createEmail;
+import static org.mailrewind.shard.machine.Requests.createFolder;
+import static org.mailrewind.shard.machine.Requests.deliver;
+import static org.mailrewind.shard.machine.Requests.select;
+import static org.mailrewind.shard.machine.TestShard.JUNK;
+import static org.mailrewind.shard.machine.TestShard.MAILBOX;
+import static org.mailrewind.shard.machine.TestShard.describeMove;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.RequestId;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.store.kv.Database;
+
+/** Opens a checkpoint that each released storage format wrote. Never regenerate an existing one. */
+class StorageFormatTest {
+    private static final RequestId REQUEST_ID =
+            RequestId.newBuilder().setClient(5).setSequence(1).build();
+
+    /** Writes the present format's checkpoint to a new directory, such as {@code src/test/resources/format-2}. */
+    public static void main(String[] arguments) throws IOException {
+        Path directory = Files.createTempDirectory("storage-format");
+        try (TestShard shard = new TestShard(directory)) {
+            shard.write(deliver("misfiled"), "Junk");
+            shard.write(deliver("discarded"));
+            shard.write(createFolder("Work"));
+            shard.write(append("Work", "appended").setRequestId(REQUEST_ID));
+            shard.control(ControlRequest.newBuilder().setCreateSnapshot("before"));
+            shard.write(addFlags(select(JUNK, UidSet.of(1)), "\\Seen", "$Label"));
+            MailboxDiff part = MailboxDiff.newBuilder()
+                    .addChanges(describeMove(shard.listMessages("Junk").getFirst(), "INBOX"))
+                    .build();
+            shard.execute(transaction -> {
+                transaction.stageChanges(MAILBOX, 1, 1, part, List.of(), List.of());
+                transaction.publishStage(MAILBOX, 1, MailboxDiff.getDefaultInstance(), createEmail("notice"));
+            });
+            shard.getDatabase().writeCheckpoint(Path.of(arguments[0]));
+        } finally {
+            Database.deleteRecursively(directory);
+        }
+    }
+
+    @Test
+    void format1IsReadAndWritten(@TempDir Path directory) throws IOException {
+        Path checkpoint = Files.createDirectory(directory.resolve("checkpoint"));
+        try (Stream<Path> files = Files.list(Path.of("src/test/resources/format-1"))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, checkpoint.resolve(file.getFileName()));
+            }
+        }
+        try (TestShard shard = new TestShard(directory.resolve("database"), 32 << 20)) {
+            shard.getMachine().installCheckpoint(checkpoint);
+
+            assertThat(shard.listHistory())
+                    .extracting(record -> Verbs.getName(record.getVerb()))
+                    .containsExactly("Deliver", "Deliver", "CreateFolder", "Append", "SetFlags", "Cutover");
+            assertThat(shard.listHistory()
+                            .getLast()
+                            .getVerb()
+                            .getCutover()
+                            .getDiff()
+                            .getChangesCount())
+                    .isEqualTo(1);
+            assertThat(shard.control(ControlRequest.newBuilder()
+                                    .setResolvePoint(Point.newBuilder().setSnapshot("before")))
+                            .getPosition())
+                    .isEqualTo(4);
+            ByteString email = shard.readMailbox(mailbox -> mailbox.getEmails().readWhole(new EmailId(1)));
+            assertThat(email).isEqualTo(createEmail("misfiled").getData());
+
+            shard.write(append("Work", "appended").setRequestId(REQUEST_ID));
+            shard.write(deliver("misfiled"), "INBOX");
+            shard.write(deliver("discarded"), "Trash");
+            shard.write(addFlags(select(JUNK, UidSet.of(1)), "\\Flagged"));
+            shard.settleStage();
+            assertThat(shard.readMailbox(IndexChecker::check)).hasSize(4);
+            assertThat(Flags.toNames(shard.listMessages("INBOX").getFirst().flags()))
+                    .containsExactly("\\Seen", "\\Flagged", "$Label");
+        }
+    }
+}
