@@ -2,7 +2,10 @@ package org.mailrewind.imap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import org.mailrewind.client.proto.AppendEmail;
+import org.mailrewind.client.proto.EmailContent;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -164,6 +167,16 @@ class ShardContractTest {
                 new RefusedException(FailureCode.FAILURE_CODE_OVER_QUOTA, "over quota"));
         client.sendLine("t COPY 1:* Archive");
         assertThat(client.readRemaining()).startsWith("* BYE [UNAVAILABLE]").hasLineCount(1);
+    }
+
+    @Test
+    void selectWithQresyncDefersChangesAfterItsState() throws IOException {
+        String validity = client.run("STATUS INBOX (UIDVALIDITY)").getFirst().replaceAll("\\D", "");
+        client.run("ENABLE QRESYNC");
+        SERVER.runBefore(MailboxRequest::hasFetchMessages, MailboxRequest.newBuilder().setAddress(address)
+                .setAppend(AppendEmail.newBuilder().setFolder("INBOX").setContent(EmailContent.newBuilder().setData(ByteString.copyFromUtf8("x")).setSizeBytes(1))).build());
+        assertThat(client.run("SELECT INBOX (QRESYNC (" + validity + " 1))")).filteredOn(line -> line.endsWith("EXISTS")).containsExactly("* 4 EXISTS");
+        assertThat(client.run("NOOP")).contains("* 5 EXISTS");
     }
 
     @Test

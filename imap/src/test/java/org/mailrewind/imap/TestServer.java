@@ -129,6 +129,16 @@ final class TestServer implements AutoCloseable {
         fault = new Fault(matcher, failure);
     }
 
+    /** Applies {@code concurrentWrite} just before each matching request. It replaces any fault. */
+    void runBefore(Predicate<MailboxRequest> matcher, MailboxRequest concurrentWrite) {
+        failRequests(request -> {
+            if (matcher.test(request)) {
+                shards.call(concurrentWrite).join();
+            }
+            return false;
+        }, new IllegalStateException());
+    }
+
     @Override
     public void close() throws Exception {
         listener.close();

@@ -18,6 +18,9 @@ public interface Command {
         return true;
     }
 
+    /** Whether the changes that arrived while the command ran are reported before its completion. */
+    default boolean reportsChanges() { return true; }
+
     /** Whether the completion always carries HIGHESTMODSEQ. */
     default boolean reportsHighestModseq(Session session) {
         return false;

@@ -89,7 +89,7 @@ public final class CommandDispatcher {
         }
         SelectedFolder folder = session.findSelectedFolder();
         // Changes left from an earlier command are reported only together with those since.
-        if (folder != null && session.getMailbox().hasSynchronizedFolder()) {
+        if (folder != null && command.reportsChanges() && session.getMailbox().hasSynchronizedFolder()) {
             folder.reportChanges(command.allowsExpunges());
         }
         if (folder != null && (folder.needsHighestModseq() || command.reportsHighestModseq(session))) {

@@ -45,6 +45,10 @@ record SelectCommand(
         return new SelectCommand(name, readOnly, condstore, resync);
     }
 
+    /** A QRESYNC client merges these responses into its cache as one state, so later changes wait for a command. */
+    @Override
+    public boolean reportsChanges() { return false; }
+
     @Override
     public String execute(Session session) {
         if (resync != null && !session.isEnabled(Extension.QRESYNC)) {
