@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import org.mailrewind.client.proto.AppendEmail;
-import org.mailrewind.client.proto.EmailContent;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -17,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.AppendEmail;
+import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxRequest.OperationCase;
@@ -173,9 +173,19 @@ class ShardContractTest {
     void selectWithQresyncDefersChangesAfterItsState() throws IOException {
         String validity = client.run("STATUS INBOX (UIDVALIDITY)").getFirst().replaceAll("\\D", "");
         client.run("ENABLE QRESYNC");
-        SERVER.runBefore(MailboxRequest::hasFetchMessages, MailboxRequest.newBuilder().setAddress(address)
-                .setAppend(AppendEmail.newBuilder().setFolder("INBOX").setContent(EmailContent.newBuilder().setData(ByteString.copyFromUtf8("x")).setSizeBytes(1))).build());
-        assertThat(client.run("SELECT INBOX (QRESYNC (" + validity + " 1))")).filteredOn(line -> line.endsWith("EXISTS")).containsExactly("* 4 EXISTS");
+        SERVER.runBefore(
+                MailboxRequest::hasFetchMessages,
+                MailboxRequest.newBuilder()
+                        .setAddress(address)
+                        .setAppend(AppendEmail.newBuilder()
+                                .setFolder("INBOX")
+                                .setContent(EmailContent.newBuilder()
+                                        .setData(ByteString.copyFromUtf8("x"))
+                                        .setSizeBytes(1)))
+                        .build());
+        assertThat(client.run("SELECT INBOX (QRESYNC (" + validity + " 1))"))
+                .filteredOn(line -> line.endsWith("EXISTS"))
+                .containsExactly("* 4 EXISTS");
         assertThat(client.run("NOOP")).contains("* 5 EXISTS");
     }
 

@@ -131,12 +131,14 @@ final class TestServer implements AutoCloseable {
 
     /** Applies {@code concurrentWrite} just before each matching request. It replaces any fault. */
     void runBefore(Predicate<MailboxRequest> matcher, MailboxRequest concurrentWrite) {
-        failRequests(request -> {
-            if (matcher.test(request)) {
-                shards.call(concurrentWrite).join();
-            }
-            return false;
-        }, new IllegalStateException());
+        failRequests(
+                request -> {
+                    if (matcher.test(request)) {
+                        shards.call(concurrentWrite).join();
+                    }
+                    return false;
+                },
+                new IllegalStateException());
     }
 
     @Override

@@ -19,7 +19,9 @@ public interface Command {
     }
 
     /** Whether the changes that arrived while the command ran are reported before its completion. */
-    default boolean reportsChanges() { return true; }
+    default boolean reportsChanges() {
+        return true;
+    }
 
     /** Whether the completion always carries HIGHESTMODSEQ. */
     default boolean reportsHighestModseq(Session session) {

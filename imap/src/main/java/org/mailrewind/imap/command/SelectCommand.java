@@ -47,7 +47,9 @@ record SelectCommand(
 
     /** A QRESYNC client merges these responses into its cache as one state, so later changes wait for a command. */
     @Override
-    public boolean reportsChanges() { return false; }
+    public boolean reportsChanges() {
+        return false;
+    }
 
     @Override
     public String execute(Session session) {
