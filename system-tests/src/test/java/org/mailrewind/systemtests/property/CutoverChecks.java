@@ -1,0 +1,183 @@
+package org.mailrewind.systemtests.property;
+
+import static org.mailrewind.systemtests.property.Checker.DELIVERY_HAPPENS_ONCE;
+import static org.mailrewind.systemtests.property.Checker.MESSAGE_COUNT_IS_BOUNDED;
+import static org.mailrewind.systemtests.property.Checker.NOTICE_LISTS_EVERY_DIFFERENCE;
+import static org.mailrewind.systemtests.property.Checker.RECORDS_EQUAL_MODEL;
+import static org.mailrewind.systemtests.property.Checker.SHOWN_MESSAGE_SURVIVES;
+import static org.mailrewind.systemtests.property.Checker.TIMELINE_NEVER_REGRESSES;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.FolderChanges;
+import org.mailrewind.client.proto.FolderSync;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.Poll;
+import org.mailrewind.systemtests.reference.Change;
+import org.mailrewind.systemtests.reference.Contents;
+import org.mailrewind.systemtests.reference.Entry;
+import org.mailrewind.systemtests.reference.MessageKey;
+import org.mailrewind.systemtests.reference.Placement;
+import org.mailrewind.systemtests.reference.ReferenceMailbox.Outcome;
+import org.mailrewind.systemtests.reference.Repair;
+import org.mailrewind.systemtests.reference.Verb;
+
+/** The checks on one mailbox right after the store has cut it over. */
+final class CutoverChecks {
+    private CutoverChecks() {}
+
+    /** Cuts the model over too, and returns its records. */
+    static Outcome checkCutover(MailboxUnderTest mailbox, Repair repair) {
+        Observation before = mailbox.getObservation();
+        List<Outcome> outcomes = new ArrayList<>();
+        mailbox.compareAfter(() -> outcomes.add(mailbox.model.cutOver(repair)));
+        Outcome outcome = outcomes.getFirst();
+        Observation after = mailbox.getObservation();
+
+        long cutoverPosition = mailbox.model.getHistory().getLast().position();
+        NoticeRecords notice = outcome.needsNotice()
+                ? mailbox.readNotice(cutoverPosition)
+                : NoticeRecords.of(repair.undo(), List.of(), List.of());
+        checkNoticeListsEveryDifference(notice, before.contents(), after.contents(), cutoverPosition);
+        RECORDS_EQUAL_MODEL.checkEqual(notice, NoticeRecords.of(repair.undo(), outcome), "the notice");
+        UidChecker.checkCutover(before, after);
+        if (!mailbox.model.isDeleted()) {
+            List<Entry> effectiveVerbs = mailbox.model.listEffectiveVerbs();
+            checkShownMessagesSurvive(effectiveVerbs, after.contents());
+            checkDeliveriesSurvive(mailbox, effectiveVerbs, after.contents());
+            checkMessageCounts(mailbox, after.contents());
+            checkSessionsReachNewTimeline(mailbox, before, after);
+        }
+        outcome.changes().forEach((key, change) -> {
+            if (change.getKind().equals("moved") && mailbox.model.isSeen(key)) {
+                mailbox.forwards.add(before.uids().get(key), key, repair.undo());
+            }
+        });
+        return outcome;
+    }
+
+    private static void checkNoticeListsEveryDifference(
+            NoticeRecords notice, Contents before, Contents after, long cutoverPosition) {
+        List<Change> differences = before.listChangedMessages(after).stream()
+                .filter(key -> key.position() != cutoverPosition)
+                .map(key ->
+                        new Change(before.messages().get(key), after.messages().get(key), "", false))
+                .toList();
+        NOTICE_LISTS_EVERY_DIFFERENCE.checkEqual(
+                notice.withoutReasons(),
+                NoticeRecords.of(notice.undo(), differences, before.listFolderChanges(after)),
+                "the notice");
+    }
+
+    private static void checkShownMessagesSurvive(List<Entry> effectiveVerbs, Contents contents) {
+        Map<MessageKey, Long> requiredEmailIds = new HashMap<>();
+        for (Entry entry : effectiveVerbs) {
+            if (entry.verb() instanceof Verb.Fetch) {
+                entry.messages().forEach(named -> requiredEmailIds.put(named.key(), named.emailId()));
+            } else if (entry.verb() instanceof Verb.FollowUp(MessageKey previousNotice)) {
+                requiredEmailIds.remove(previousNotice);
+            } else if (removesMessages(entry)) {
+                entry.messages().forEach(named -> requiredEmailIds.remove(named.key()));
+            }
+        }
+        requiredEmailIds.forEach((key, emailId) -> {
+            Placement placement = contents.messages().get(key);
+            SHOWN_MESSAGE_SURVIVES.check(
+                    placement != null && placement.emailId() == emailId, () -> "message " + key + " is " + placement);
+        });
+    }
+
+    /** Only a filter's discard or a verb that named the email may leave a delivered email without a message. */
+    private static void checkDeliveriesSurvive(
+            MailboxUnderTest mailbox, List<Entry> effectiveVerbs, Contents contents) {
+        Set<Long> missingEmailIds = new HashSet<>();
+        for (Entry entry : effectiveVerbs) {
+            if (entry.verb() instanceof Verb.Deliver deliver && deliver.firstEmailId() == 0) {
+                missingEmailIds.add(entry.position());
+            } else if (removesMessages(entry)) {
+                entry.messages().forEach(named -> missingEmailIds.remove(named.emailId()));
+            }
+        }
+        contents.messages().values().forEach(message -> missingEmailIds.remove(message.emailId()));
+        missingEmailIds.removeIf(mailbox.model::isDiscarded);
+        DELIVERY_HAPPENS_ONCE.checkEqual(missingEmailIds, Set.of(), "lost emails");
+    }
+
+    private static void checkMessageCounts(MailboxUnderTest mailbox, Contents contents) {
+        Map<Long, Integer> countsWithoutCopies = new HashMap<>();
+        contents.messages().values().forEach(message -> countsWithoutCopies.merge(message.emailId(), 1, Integer::sum));
+        mailbox.model.getHistory().stream()
+                .filter(entry -> entry.verb() instanceof Verb.Copy)
+                .flatMap(entry -> entry.messages().stream())
+                .forEach(source -> countsWithoutCopies.merge(source.emailId(), -1, Integer::sum));
+        countsWithoutCopies.forEach((emailId, count) -> MESSAGE_COUNT_IS_BOUNDED.check(
+                count <= mailbox.model.getMaxTargetCount(emailId),
+                () -> "email " + emailId + " has " + count + " messages besides its copies"));
+    }
+
+    /** A session that applies a folder's changes to its view of the old timeline has exactly the new one. */
+    private static void checkSessionsReachNewTimeline(MailboxUnderTest mailbox, Observation before, Observation after) {
+        before.folders().forEach((name, folder) -> {
+            if (!after.folders().containsKey(name)) {
+                return;
+            }
+            Map<Long, Set<String>> view = listFlags(before, name);
+            Map<Long, Set<String>> expected = listFlags(after, name);
+            if (view.equals(expected) && folder.equals(after.folders().get(name))) {
+                return;
+            }
+            FolderChanges changes = mailbox.call(MailboxRequest.newBuilder()
+                            .setPoll(Poll.getDefaultInstance())
+                            .setSync(FolderSync.newBuilder()
+                                    .setFolderId(folder.id())
+                                    .setModseq(folder.highestModseq())))
+                    .getChanges();
+            view.keySet().removeIf(UidSet.fromProto(changes.getVanished())::contains);
+            if (changes.hasExisting()) {
+                view.keySet().removeIf(uid -> !UidSet.fromProto(changes.getExisting())
+                        .contains(uid));
+            }
+            changes.getMessagesList()
+                    .forEach(info -> view.put(
+                            Integer.toUnsignedLong(info.getUid()),
+                            Observation.toPlacement(0, name, info.getFlags()).flags()));
+            TIMELINE_NEVER_REGRESSES.checkEqual(view, expected, "a session's view of " + name);
+            TIMELINE_NEVER_REGRESSES.checkEqual(
+                    List.of(
+                            changes.getStatus().getMessageCount(),
+                            changes.getStatus().getUnseenCount(),
+                            changes.getStatus().getDeletedCount()),
+                    List.of(
+                            view.size(),
+                            view.size() - countMessagesWithFlag(view, Placement.SEEN),
+                            countMessagesWithFlag(view, Placement.DELETED)),
+                    "the counts of all, unseen and deleted messages in " + name);
+        });
+    }
+
+    private static int countMessagesWithFlag(Map<Long, Set<String>> flagsByUid, String flag) {
+        return (int) flagsByUid.values().stream()
+                .filter(flags -> flags.contains(flag))
+                .count();
+    }
+
+    private static Map<Long, Set<String>> listFlags(Observation observation, String folder) {
+        Map<Long, Set<String>> flagsByUid = new TreeMap<>();
+        observation
+                .listFolder(folder)
+                .forEach((uid, key) -> flagsByUid.put(
+                        uid, observation.contents().messages().get(key).flags()));
+        return flagsByUid;
+    }
+
+    private static boolean removesMessages(Entry entry) {
+        Verb verb = entry.verb();
+        return verb instanceof Verb.Expunge || verb instanceof Verb.DeleteFolder || verb instanceof Verb.Purge;
+    }
+}

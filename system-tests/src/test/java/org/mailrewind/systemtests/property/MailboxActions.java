@@ -1,0 +1,340 @@
+package org.mailrewind.systemtests.property;
+
+import static org.mailrewind.systemtests.property.Checker.ACKNOWLEDGED_VERB_SURVIVES;
+import static org.mailrewind.systemtests.property.Checker.DELIVERY_HAPPENS_ONCE;
+import static org.mailrewind.systemtests.property.Checker.RESPONSE_EQUALS_MODEL;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.AppendEmail;
+import org.mailrewind.client.proto.CreateFolderRequest;
+import org.mailrewind.client.proto.DeleteFolderRequest;
+import org.mailrewind.client.proto.DeliverEmail;
+import org.mailrewind.client.proto.Delivered;
+import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.ExpungeMessages;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.client.proto.RenameFolderRequest;
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.client.proto.StoreFlags;
+import org.mailrewind.client.proto.SubscribeRequest;
+import org.mailrewind.client.proto.TransferMessages;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.proto.Envelope;
+import org.mailrewind.model.proto.FlagOperation;
+import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.systemtests.property.Forwards.Forward;
+import org.mailrewind.systemtests.property.Observation.FolderState;
+import org.mailrewind.systemtests.reference.Change;
+import org.mailrewind.systemtests.reference.Entry;
+import org.mailrewind.systemtests.reference.Entry.Named;
+import org.mailrewind.systemtests.reference.MessageKey;
+import org.mailrewind.systemtests.reference.Placement;
+import org.mailrewind.systemtests.reference.ReferenceMailbox;
+import org.mailrewind.systemtests.reference.Verb;
+
+/** The front-ends' requests. Each method sends one to the shard, does the same to the model, and compares them. */
+final class MailboxActions {
+    /** Emails with equal numbers have the same Message-ID header. */
+    record Email(int number, int category) {}
+
+    /**
+     * The UIDs of a write.
+     *
+     * @param uids single UIDs, which may be stale
+     * @param unlistedRange a range that the session's view does not hold, or empty
+     * @param listed whether the session has listed the folder since every cutover
+     */
+    record UidSelection(String folder, Set<Long> uids, UidSet unlistedRange, boolean listed) {}
+
+    /** @param forwardingUndo the undo that retired the UID, or zero if the UID is current */
+    private record Resolved(Named named, long forwardingUndo) {}
+
+    private final MailboxUnderTest mailbox;
+    private final ReferenceMailbox model;
+    private final Statistics statistics;
+    private final Map<Email, Long> deliveredEmailIds = new LinkedHashMap<>();
+    private final Map<Long, Email> emailsById = new HashMap<>();
+    private final Map<Long, Map<MessageKey, Change>> followUpRecords = new HashMap<>();
+    private String client = "192.0.2.1";
+
+    MailboxActions(MailboxUnderTest mailbox, Statistics statistics) {
+        this.mailbox = mailbox;
+        this.statistics = statistics;
+        model = mailbox.model;
+    }
+
+    void setClient(String address) {
+        client = address;
+    }
+
+    List<Email> listDeliveredEmails() {
+        return List.copyOf(deliveredEmailIds.keySet());
+    }
+
+    Email getEmail(long emailId) {
+        return emailsById.get(emailId);
+    }
+
+    /** Delivers an email, which is a repeat if it has been delivered before. */
+    void deliverEmail(Email email, ActiveFilter active) {
+        Delivered delivered = mailbox.call(createRequest()
+                        .setDeliver(DeliverEmail.newBuilder()
+                                .setEnvelope(Envelope.newBuilder()
+                                        .setSender("sender@example.org")
+                                        .setRecipient(mailbox.address))
+                                .setContent(createContent(email))
+                                .setFingerprint(ByteString.copyFromUtf8(email.toString()))))
+                .getDelivered();
+        long firstId = deliveredEmailIds.getOrDefault(email, 0L);
+        boolean isDuplicate = firstId != 0 && !model.isDiscarded(firstId);
+        mailbox.compareAfter(() -> {
+            long emailId = model.deliverEmail(firstId, email.category(), active.version(), active.filter());
+            DELIVERY_HAPPENS_ONCE.checkEqual(delivered.getEmailId(), emailId, "the email id");
+            DELIVERY_HAPPENS_ONCE.checkEqual(delivered.getDuplicate(), isDuplicate, "whether it is a duplicate");
+            deliveredEmailIds.put(email, emailId);
+            emailsById.put(emailId, email);
+        });
+        statistics.count(firstId == 0 ? "deliveries" : isDuplicate ? "ignored repeats" : "filtered repeats");
+    }
+
+    void appendEmail(Email email, String folder, Set<String> flags) {
+        var request = createRequest()
+                .setAppend(AppendEmail.newBuilder()
+                        .setFolder(folder)
+                        .setFlags(Flags.parse(flags))
+                        .setContent(createContent(email)));
+        if (!model.hasFolder(folder)) {
+            mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_NO_SUCH_DESTINATION);
+            return;
+        }
+        List<Named> sources = new ArrayList<>();
+        model.getContents().messages().forEach((key, placement) -> {
+            Email other = emailsById.get(placement.emailId());
+            if (other != null && other.number() == email.number()) {
+                sources.add(model.nameMessage(key));
+            }
+        });
+        var verb = new Verb.Append(folder, Placement.normalizeFlags(flags));
+        execute(request, verb, sources.size() == 1 ? sources : List.of());
+        emailsById.put(model.getHistory().getLast().position(), email);
+    }
+
+    void fetchMessages(UidSelection selection, boolean includeBody) {
+        TreeMap<Long, MessageKey> present = mailbox.getObservation().listFolder(selection.folder());
+        present.keySet().retainAll(selection.uids());
+        List<MessageInfo> messages = mailbox.call(createRequest()
+                        .setFetchMessages(FetchMessages.newBuilder()
+                                .setFolderId(getFolder(selection).id())
+                                .setUids(toUidSet(selection.uids()).toProto())
+                                .setShow(includeBody ? ShownLevel.SHOWN_LEVEL_BODY : ShownLevel.SHOWN_LEVEL_METADATA)))
+                .getMessages()
+                .getMessagesList();
+        mailbox.compareAfter(() -> model.showMessages(client, List.copyOf(present.values()), includeBody));
+        RESPONSE_EQUALS_MODEL.checkEqual(
+                messages.stream()
+                        .map(info -> Observation.toPlacement(info.getEmailId(), selection.folder(), info.getFlags()))
+                        .toList(),
+                present.values().stream().map(model::findMessage).toList(),
+                "the fetched messages");
+    }
+
+    void storeFlags(UidSelection selection, Verb.FlagOperation operation, Set<String> flags) {
+        var request = StoreFlags.newBuilder()
+                .setSelection(toProto(selection))
+                .setOperation(FlagOperation.valueOf("FLAG_OPERATION_" + operation))
+                .setFlags(Flags.parse(flags));
+        var verb = new Verb.SetFlags(operation, Placement.normalizeFlags(flags));
+        executeOnMessages(createRequest().setStoreFlags(request), verb, resolveUids(selection));
+    }
+
+    void transferMessages(UidSelection selection, String destination, boolean isMove) {
+        var transfer =
+                TransferMessages.newBuilder().setSelection(toProto(selection)).setDestination(destination);
+        var request =
+                isMove ? createRequest().setMove(transfer) : createRequest().setCopy(transfer);
+        if (!model.hasFolder(destination)) {
+            mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_NO_SUCH_DESTINATION);
+            return;
+        }
+        executeOnMessages(
+                request, isMove ? new Verb.Move(destination) : new Verb.Copy(destination), resolveUids(selection));
+    }
+
+    /** {@code UID EXPUNGE}, or a plain {@code EXPUNGE} if {@code wholeFolder}. */
+    void expungeMessages(UidSelection selection, boolean wholeFolder) {
+        String folder = selection.folder();
+        Set<Long> presentUids = mailbox.getObservation().listFolder(folder).keySet();
+        List<Resolved> messages =
+                resolveUids(wholeFolder ? new UidSelection(folder, presentUids, UidSet.EMPTY, true) : selection);
+        messages.removeIf(
+                message -> !model.findMessage(message.named().key()).flags().contains(Placement.DELETED));
+        var request = ExpungeMessages.newBuilder()
+                .setSelection(toProto(wholeFolder ? new UidSelection(folder, Set.of(), UidSet.EMPTY, true) : selection))
+                .setFirstUid(wholeFolder ? 1 : 0);
+        executeOnMessages(createRequest().setExpunge(request), new Verb.Expunge(), messages);
+    }
+
+    void createFolder(String name) {
+        var request =
+                createRequest().setCreateFolder(CreateFolderRequest.newBuilder().setName(name));
+        if (model.hasFolder(name)) {
+            mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_ALREADY_EXISTS);
+        } else {
+            execute(request, new Verb.CreateFolder(name), List.of());
+        }
+    }
+
+    /** Requires that {@code source} exists and {@code destination} does not. */
+    void renameFolder(String source, String destination) {
+        var request = createRequest()
+                .setRenameFolder(
+                        RenameFolderRequest.newBuilder().setSource(source).setDestination(destination));
+        if (!source.equals("INBOX")) {
+            execute(request, new Verb.RenameFolder(source, destination), List.of());
+            return;
+        }
+        List<Named> messages = nameAll(source);
+        mailbox.call(request);
+        mailbox.compareAfter(() -> {
+            model.logClientVerb(client, new Verb.CreateFolder(destination), List.of());
+            if (!messages.isEmpty()) {
+                model.logClientVerb(client, new Verb.Move(destination), messages);
+            }
+        });
+        messages.forEach(message -> mailbox.forwards.remove(message.key()));
+    }
+
+    void deleteFolder(String name) {
+        var request =
+                createRequest().setDeleteFolder(DeleteFolderRequest.newBuilder().setName(name));
+        execute(request, new Verb.DeleteFolder(name), nameAll(name));
+    }
+
+    void setSubscription(String name, boolean subscribed) {
+        var request = createRequest()
+                .setSubscribe(SubscribeRequest.newBuilder().setName(name).setSubscribed(subscribed));
+        execute(request, new Verb.Subscribe(name, subscribed), List.of());
+    }
+
+    void checkDeletedMailboxRefusesWrites() {
+        var request =
+                createRequest().setCreateFolder(CreateFolderRequest.newBuilder().setName("Work"));
+        mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX);
+    }
+
+    private List<Named> nameAll(String folder) {
+        return model.listFolder(folder).stream().map(model::nameMessage).toList();
+    }
+
+    /** Returns the messages in the order of their lowest UIDs, each once. */
+    private List<Resolved> resolveUids(UidSelection selection) {
+        long folderId = getFolder(selection).id();
+        Map<Long, MessageKey> present = mailbox.getObservation().listFolder(selection.folder());
+        Set<Long> uids = new TreeSet<>(selection.uids());
+        if (!selection.listed()
+                && selection.unlistedRange().stream()
+                        .allMatch(uid -> present.containsKey(uid) || mailbox.forwards.find(folderId, uid) != null)) {
+            selection.unlistedRange().stream()
+                    .filter(uid -> !present.containsKey(uid))
+                    .forEach(uids::add);
+        }
+        Map<MessageKey, Resolved> messages = new LinkedHashMap<>();
+        for (long uid : uids) {
+            Forward forward = mailbox.forwards.find(folderId, uid);
+            MessageKey key = forward != null ? forward.message() : present.get(uid);
+            if (key != null) {
+                var named = model.nameMessage(key, selection.folder());
+                messages.putIfAbsent(key, new Resolved(named, forward == null ? 0 : forward.undo()));
+            }
+        }
+        return new ArrayList<>(messages.values());
+    }
+
+    private void execute(MailboxRequest.Builder request, Verb verb, List<Named> messages) {
+        mailbox.call(request);
+        mailbox.compareAfter(() -> model.logClientVerb(client, verb, messages));
+    }
+
+    private void executeOnMessages(MailboxRequest.Builder request, Verb verb, List<Resolved> messages) {
+        mailbox.call(request);
+        mailbox.compareAfter(() -> {
+            if (!messages.isEmpty()) {
+                List<Named> named = messages.stream().map(Resolved::named).toList();
+                checkFollowUps(model.logClientVerb(client, verb, named), messages);
+            }
+        });
+        for (Resolved message : messages) {
+            if (message.forwardingUndo() != 0) {
+                statistics.count("forwarded UIDs");
+            } else if (verb instanceof Verb.Move) {
+                mailbox.forwards.remove(message.named().key());
+            }
+        }
+    }
+
+    /** Each skipped message is a compensation, which its undo's follow-up notice lists with the earlier ones. */
+    private void checkFollowUps(Entry entry, List<Resolved> messages) {
+        Set<Long> undos = new TreeSet<>();
+        for (Resolved message : messages) {
+            MessageKey key = message.named().key();
+            if (entry.skipped().contains(key)) {
+                Placement kept = model.findMessage(key);
+                Placement requested = entry.verb() instanceof Verb.Move(String destination)
+                        ? new Placement(kept.emailId(), destination, kept.flags())
+                        : null;
+                followUpRecords
+                        .computeIfAbsent(message.forwardingUndo(), _ -> new HashMap<>())
+                        .put(key, new Change(requested, kept, "delete-overridden", true));
+                undos.add(message.forwardingUndo());
+            }
+        }
+        for (long undo : undos) {
+            ACKNOWLEDGED_VERB_SURVIVES.checkEqual(
+                    mailbox.readNotice(model.logFollowUp(undo)),
+                    NoticeRecords.of(undo, followUpRecords.get(undo).values(), List.of()),
+                    "the follow-up notice");
+            statistics.count("follow-up notices");
+        }
+    }
+
+    private Selection toProto(UidSelection selection) {
+        FolderState folder = getFolder(selection);
+        return Selection.newBuilder()
+                .setFolderId(folder.id())
+                .setUids(toUidSet(selection.uids()).toProto())
+                .setUnlistedRanges(selection.unlistedRange().toProto())
+                .setListedModseq(selection.listed() ? folder.highestModseq() : 0)
+                .build();
+    }
+
+    private FolderState getFolder(UidSelection selection) {
+        return mailbox.getObservation().folders().get(selection.folder());
+    }
+
+    private MailboxRequest.Builder createRequest() {
+        return MailboxRequest.newBuilder().setClientAddress(client);
+    }
+
+    private static UidSet toUidSet(Set<Long> uids) {
+        return UidSet.of(uids.stream().flatMapToLong(LongStream::of).toArray());
+    }
+
+    private static EmailContent createContent(Email email) {
+        ByteString data = ByteString.copyFromUtf8("Message-ID: <" + email.number() + "@example.org>\r\nSubject: Email "
+                + email.number() + "\r\nX-Category: " + email.category() + "\r\n\r\nText\r\n");
+        return EmailContent.newBuilder().setData(data).setSizeBytes(data.size()).build();
+    }
+}

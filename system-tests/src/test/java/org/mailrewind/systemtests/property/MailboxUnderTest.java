@@ -1,0 +1,121 @@
+package org.mailrewind.systemtests.property;
+
+import static org.mailrewind.systemtests.property.Checker.ACKNOWLEDGED_VERB_SURVIVES;
+import static org.mailrewind.systemtests.property.Checker.HISTORY_KEEPS_ORDER;
+import static org.mailrewind.systemtests.property.Checker.RESPONSE_EQUALS_MODEL;
+import static org.mailrewind.systemtests.property.Checker.STORE_EQUALS_MODEL;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.store.HistoryCursor;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.systemtests.reference.ReferenceMailbox;
+import org.mailrewind.systemtests.reference.Rule;
+import org.mailrewind.systemtests.reference.Verb;
+
+/**
+ * One mailbox in the store, and its model. The model takes only positions and UIDs from the store, since the
+ * specification leaves their values open.
+ */
+final class MailboxUnderTest {
+    private record LoggedVerb(long position, String action) {}
+
+    final String address;
+    final MailboxId id;
+    final ReferenceMailbox model;
+    final UidChecker uidChecker = new UidChecker();
+    final Forwards forwards = new Forwards();
+
+    private final SteppedShard shard;
+    private final Queue<LoggedVerb> unmatchedVerbs = new ArrayDeque<>();
+    private long lastPosition;
+    private Observation observation;
+    private Object lastRequest = "none";
+
+    MailboxUnderTest(SteppedShard shard, String address, Set<Rule> disabledRules) {
+        this.shard = shard;
+        this.address = address;
+        id = MailboxId.of(new Address(address));
+        model = new ReferenceMailbox(this::takePosition, disabledRules);
+        compareAfter(() -> {});
+    }
+
+    /** Returns the state after the last step. */
+    Observation getObservation() {
+        return observation;
+    }
+
+    MailboxResponse call(MailboxRequest.Builder request) {
+        MailboxResponse response = send(request);
+        RESPONSE_EQUALS_MODEL.check(!response.hasFailure(), () -> "refused: " + response.getFailure());
+        return response;
+    }
+
+    /** Requires that the shard refuses {@code request} and applies nothing. */
+    void checkRefusal(MailboxRequest.Builder request, FailureCode expectedCode) {
+        RESPONSE_EQUALS_MODEL.checkEqual(send(request).getFailure().getCode(), expectedCode, "the refusal");
+        compareAfter(() -> {});
+    }
+
+    /** Ends a step: {@code modelStep} must log the verbs that the store has logged, and reach the same contents. */
+    void compareAfter(Runnable modelStep) {
+        Observation actual;
+        try (ShardView view = shard.openView()) {
+            StoredMailbox mailbox = view.findMailbox(id);
+            try (HistoryCursor history = mailbox.getHistory().open(lastPosition)) {
+                history.forEachRemaining(record -> {
+                    lastPosition = record.getPosition();
+                    String action = record.getVerb().getActionCase().name().replace("_", "");
+                    unmatchedVerbs.add(new LoggedVerb(lastPosition, action));
+                });
+            }
+            actual = Observation.read(mailbox);
+        }
+        modelStep.run();
+        HISTORY_KEEPS_ORDER.checkEqual(List.copyOf(unmatchedVerbs), List.of(), "verbs that no request explains");
+        STORE_EQUALS_MODEL.checkEqual(actual.contents(), model.getContents(), "the contents");
+        uidChecker.checkStep(actual);
+        observation = actual;
+        forwards.removeIfMissing(actual.uids().keySet());
+    }
+
+    NoticeRecords readNotice(long emailId) {
+        try (ShardView view = shard.openView()) {
+            return NoticeRecords.parseNotice(view.findMailbox(id).getEmails().readWhole(new EmailId(emailId)));
+        }
+    }
+
+    /** Adds the history to any failure of {@code step}. */
+    void runStep(Runnable step) {
+        try {
+            step.run();
+        } catch (AssertionError | RuntimeException e) {
+            e.addSuppressed(new AssertionError(address + " after the request " + lastRequest + "\n" + observation + "\n"
+                    + model.getHistory().stream().map(Object::toString).collect(Collectors.joining("\n"))));
+            throw e;
+        }
+    }
+
+    private MailboxResponse send(MailboxRequest.Builder request) {
+        lastRequest = request;
+        return shard.call(request.setAddress(address));
+    }
+
+    private long takePosition(Verb verb) {
+        LoggedVerb logged = unmatchedVerbs.poll();
+        ACKNOWLEDGED_VERB_SURVIVES.check(logged != null, () -> "the history lacks " + verb);
+        HISTORY_KEEPS_ORDER.check(
+                logged.action().equalsIgnoreCase(verb.getName()), () -> "the history has " + logged + ", not " + verb);
+        return logged.position();
+    }
+}

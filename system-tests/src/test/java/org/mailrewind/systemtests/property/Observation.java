@@ -1,0 +1,65 @@
+package org.mailrewind.systemtests.property;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.systemtests.reference.Contents;
+import org.mailrewind.systemtests.reference.MessageKey;
+import org.mailrewind.systemtests.reference.Placement;
+
+/** A mailbox as the store holds it at one instant. A deleted mailbox has nothing. */
+record Observation(Contents contents, Map<String, FolderState> folders, Map<MessageKey, FolderUid> uids) {
+    record FolderState(long id, long uidValidity, long uidNext, long highestModseq) {}
+
+    record FolderUid(long folderId, long uid) {}
+
+    static Observation read(StoredMailbox mailbox) {
+        if (mailbox.isDeleted()) {
+            return new Observation(Contents.DELETED, Map.of(), Map.of());
+        }
+        Map<MessageKey, Placement> messages = new TreeMap<>();
+        Map<String, FolderState> folders = new TreeMap<>();
+        Map<MessageKey, FolderUid> uids = new HashMap<>();
+        for (Folder folder : mailbox.getFolders().listAll()) {
+            folders.put(
+                    folder.getName(),
+                    new FolderState(
+                            folder.getId(), folder.getUidValidity(), folder.getUidNext(), folder.getHighestModseq()));
+            if (folder.getUidNext() == 1) {
+                continue;
+            }
+            mailbox.getMessages().visit(folder.getId(), 1, UidSet.MAX_UID, message -> {
+                var key = new MessageKey(message.id().getPosition(), message.id().getOrdinal());
+                if (uids.put(key, new FolderUid(folder.getId(), message.uid())) != null) {
+                    throw new AssertionError("message " + key + " has two UIDs");
+                }
+                messages.put(key, toPlacement(message.emailId().value(), folder.getName(), message.flags()));
+                return true;
+            });
+        }
+        var subscriptions = new TreeSet<>(mailbox.getFolders().listSubscriptions());
+        return new Observation(new Contents(messages, folders.keySet(), subscriptions), folders, uids);
+    }
+
+    static Placement toPlacement(long emailId, String folder, FlagSet flags) {
+        return new Placement(emailId, folder, Placement.normalizeFlags(Flags.toNames(flags)));
+    }
+
+    /** Returns an existing folder's messages by UID. */
+    TreeMap<Long, MessageKey> listFolder(String name) {
+        long folderId = folders.get(name).id();
+        TreeMap<Long, MessageKey> keys = new TreeMap<>();
+        uids.forEach((key, location) -> {
+            if (location.folderId() == folderId) {
+                keys.put(location.uid(), key);
+            }
+        });
+        return keys;
+    }
+}

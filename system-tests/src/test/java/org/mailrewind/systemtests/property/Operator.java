@@ -1,0 +1,208 @@
+package org.mailrewind.systemtests.property;
+
+import static org.mailrewind.systemtests.property.Checker.RECORDS_EQUAL_MODEL;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.DeleteMailboxRequest;
+import org.mailrewind.client.proto.InspectUndo;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.PurgeRequest;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.client.proto.UpdateAccount;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.systemtests.property.UndoPlan.KnownPoint;
+import org.mailrewind.systemtests.reference.Change;
+import org.mailrewind.systemtests.reference.Entry.Named;
+import org.mailrewind.systemtests.reference.Filter;
+import org.mailrewind.systemtests.reference.ReferenceMailbox.Outcome;
+import org.mailrewind.systemtests.reference.Repair;
+import org.mailrewind.systemtests.reference.Verb;
+
+/** The operator's and the coordinator's requests to the shard, mirrored in the models. */
+final class Operator {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+    private static final int MAX_POLL_COUNT = 20_000;
+
+    /** In ascending order of position. */
+    final List<KnownPoint> points = new ArrayList<>();
+
+    /** Each operation's id, and the position before it. */
+    final Map<Long, Long> operationPositions = new LinkedHashMap<>();
+
+    final List<Long> committedUndos = new ArrayList<>();
+
+    private final SteppedShard shard;
+    private final Statistics statistics;
+    private ActiveFilter activeFilter = ActiveFilter.BUILT_IN;
+    private long undo;
+    private long directiveCount;
+
+    Operator(SteppedShard shard, Statistics statistics) {
+        this.shard = shard;
+        this.statistics = statistics;
+    }
+
+    ActiveFilter getActiveFilter() {
+        return activeFilter;
+    }
+
+    KnownPoint createSnapshot() {
+        String name = "point" + points.size();
+        shard.call(ControlRequest.newBuilder().setCreateSnapshot(name));
+        points.add(new KnownPoint(Point.newBuilder().setSnapshot(name).build(), shard.getPosition()));
+        return points.getLast();
+    }
+
+    void activateFilter(Filter filter) {
+        assignFilterVersion(filter);
+        shard.call(ControlRequest.newBuilder().setActivateFilter(activeFilter.toProto()));
+    }
+
+    /** Makes {@code filter} the one that the next directive activates. */
+    void assignFilterVersion(Filter filter) {
+        activeFilter = new ActiveFilter(activeFilter.version() + 1, filter);
+        Point point =
+                Point.newBuilder().setFilterVersion(activeFilter.version()).build();
+        points.add(new KnownPoint(point, shard.getPosition()));
+    }
+
+    void purgeFolder(String folder, Collection<MailboxUnderTest> allMailboxes) {
+        long operationId = beginOperation();
+        var request = ControlRequest.newBuilder()
+                .setPurge(PurgeRequest.newBuilder()
+                        .setOperationId(operationId)
+                        .setFolder(folder)
+                        .setReceivedBeforeMs(Long.MAX_VALUE));
+        do {
+            request.setPage(shard.call(request).getNextPage());
+        } while (!request.getPage().isEmpty());
+        for (MailboxUnderTest mailbox : allMailboxes) {
+            List<Named> messages = mailbox.model.listFolder(folder).stream()
+                    .map(mailbox.model::nameMessage)
+                    .toList();
+            mailbox.runStep(() -> mailbox.compareAfter(() -> {
+                if (!messages.isEmpty() && !mailbox.model.isDeleted()) {
+                    mailbox.model.logOperatorVerb(operationId, new Verb.Purge(), messages);
+                }
+            }));
+        }
+    }
+
+    void deleteMailbox(MailboxUnderTest mailbox) {
+        long operationId = beginOperation();
+        shard.call(ControlRequest.newBuilder()
+                .setDeleteMailbox(DeleteMailboxRequest.newBuilder()
+                        .setAddress(mailbox.address)
+                        .setOperationId(operationId)));
+        mailbox.compareAfter(() -> mailbox.model.logOperatorVerb(operationId, new Verb.DeleteMailbox(), List.of()));
+    }
+
+    void setQuota(MailboxUnderTest mailbox, long quotaBytes) {
+        shard.call(ControlRequest.newBuilder()
+                .setUpdateAccount(
+                        UpdateAccount.newBuilder().setAddress(mailbox.address).setQuotaBytes(quotaBytes)));
+    }
+
+    /** Opens a new undo, and returns its number. */
+    long rewind(UndoPlan plan) {
+        runStep(plan.toDirective(++undo), UndoStep.UNDO_STEP_REWIND, () -> {}, () -> {});
+        return undo;
+    }
+
+    /** @param interference runs between the engine's tasks */
+    UndoTotals replay(UndoPlan plan, Runnable interference) {
+        return runStep(plan.toDirective(undo), UndoStep.UNDO_STEP_REPLAY, () -> {}, interference);
+    }
+
+    void abort(UndoPlan plan) {
+        runStep(plan.toDirective(undo), UndoStep.UNDO_STEP_ABORT, () -> {}, () -> {});
+    }
+
+    UndoTotals verify(UndoPlan plan, Runnable interference) {
+        return runStep(plan.toDirective(undo), UndoStep.UNDO_STEP_VERIFY, () -> {}, interference);
+    }
+
+    /** Returns what the latest undo will change, or changed, in the mailbox. */
+    NoticeRecords readReport(MailboxUnderTest mailbox) {
+        var request = ControlRequest.newBuilder()
+                .setInspectUndo(InspectUndo.newBuilder().setUndo(undo).setAddress(mailbox.address));
+        return NoticeRecords.parseJson(
+                shard.callUndoEngine(request, () -> {}).getUndoMailbox().getChangesJson());
+    }
+
+    /** Commits the replayed undo, and checks each mailbox of {@code inScope} as soon as it is cut over. */
+    void commit(UndoPlan plan, Repair repair, List<MailboxUnderTest> inScope, Runnable interference) {
+        List<MailboxUnderTest> pending = new ArrayList<>(inScope);
+        List<Outcome> outcomes = new ArrayList<>();
+        long[] checkedPosition = {shard.getPosition()};
+        Runnable checkNewCutovers = () -> {
+            try (ShardView view = shard.openView()) {
+                if (view.getPosition() == checkedPosition[0]) {
+                    return;
+                }
+                checkedPosition[0] = view.getPosition();
+                for (MailboxUnderTest mailbox : List.copyOf(pending)) {
+                    if (view.findMailbox(mailbox.id).getLastUndo() == undo) {
+                        pending.remove(mailbox);
+                        mailbox.runStep(() -> outcomes.add(CutoverChecks.checkCutover(mailbox, repair)));
+                    }
+                }
+            }
+        };
+        UndoTotals totals = runStep(plan.toDirective(undo), UndoStep.UNDO_STEP_COMMIT, checkNewCutovers, interference);
+        RECORDS_EQUAL_MODEL.checkEqual(pending.size(), 0, "the number of mailboxes without a cutover");
+        checkTotals(totals, outcomes);
+        committedUndos.add(undo);
+        statistics.add("cutovers", outcomes.size());
+        outcomes.forEach(outcome ->
+                outcome.changes().values().forEach(change -> statistics.count(change.getKind() + ", " + change.reason())));
+    }
+
+    private static void checkTotals(UndoTotals totals, List<Outcome> outcomes) {
+        List<Change> changes = outcomes.stream()
+                .flatMap(outcome -> outcome.changes().values().stream())
+                .toList();
+        RECORDS_EQUAL_MODEL.checkEqual(
+                List.of(totals.getMailboxesChanged(), totals.getChanges(), totals.getCompensations()),
+                List.of(
+                        outcomes.stream().filter(Outcome::needsNotice).count(),
+                        (long) changes.size(),
+                        changes.stream().filter(Change::compensation).count()),
+                "the totals of changed mailboxes, changes and compensations");
+    }
+
+    private UndoTotals runStep(
+            UndoDirective.Builder directive, UndoStep step, Runnable afterTask, Runnable interference) {
+        directive.setStep(step).setSequence(++directiveCount).setActiveFilter(activeFilter.toProto());
+        var request = ControlRequest.newBuilder().setDirectUndo(directive);
+        for (int pollCount = 0; pollCount < MAX_POLL_COUNT; pollCount++) {
+            UndoProgress progress = shard.callUndoEngine(request, afterTask).getUndoProgress();
+            if (progress.getErrorsCount() > 0) {
+                throw new AssertionError(step + " failed: " + progress.getErrorsList());
+            }
+            if (progress.getDone()) {
+                return progress.getTotals();
+            }
+            for (Duration timeout = POLL_INTERVAL; shard.runUndoTask(timeout); timeout = Duration.ZERO) {
+                afterTask.run();
+                interference.run();
+            }
+        }
+        throw new AssertionError(step + " is not done after " + MAX_POLL_COUNT + " polls");
+    }
+
+    private long beginOperation() {
+        long operationId = operationPositions.size() + 1L;
+        operationPositions.put(operationId, shard.getPosition());
+        return operationId;
+    }
+}

@@ -1,0 +1,160 @@
+package org.mailrewind.systemtests.property;
+
+import static org.mailrewind.systemtests.reference.Verb.FlagOperation.ADD;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.systemtests.property.MailboxActions.Email;
+import org.mailrewind.systemtests.property.MailboxActions.UidSelection;
+import org.mailrewind.systemtests.reference.Verb;
+
+/** One mailbox's senders and mail programs. Some programs lack MOVE, and some use UIDs that are no longer current. */
+final class RandomUser {
+    private static final int MAX_MESSAGE_COUNT = 12;
+
+    final MailboxUnderTest mailbox;
+    final MailboxActions actions;
+
+    private final Choices choices;
+    private final boolean supportsMove;
+    private final int stalePercent;
+    private int emailCount;
+    private boolean overQuota;
+    private UidSelection lastSelection;
+
+    RandomUser(MailboxUnderTest mailbox, Choices choices, Statistics statistics) {
+        this.mailbox = mailbox;
+        this.choices = choices;
+        actions = new MailboxActions(mailbox, statistics);
+        supportsMove = choices.withPercent(60);
+        stalePercent = choices.pickOne(List.of(10, 50, 80));
+    }
+
+    void setOverQuota(boolean isOverQuota) {
+        overQuota = isOverQuota;
+        mailbox.model.setOverQuota(isOverQuota);
+    }
+
+    /** @param readOnly sends no request that a hold on the mailbox's writes would delay */
+    void runAction(ActiveFilter filter, boolean readOnly) {
+        mailbox.runStep(() -> {
+            if (mailbox.model.isDeleted()) {
+                if (!readOnly) {
+                    actions.checkDeletedMailboxRefusesWrites();
+                }
+                return;
+            }
+            actions.setClient(choices.pickOne(Choices.CLIENTS));
+            int messageCount = mailbox.getObservation().uids().size();
+            if (readOnly) {
+                actions.fetchMessages(pickSelection(), choices.withPercent(50));
+            } else if (choices.withPercent(messageCount < 2 ? 60 : messageCount < 6 ? 20 : 6)) {
+                actions.deliverEmail(pickEmail(20), filter);
+            } else if (choices.withPercent(15)) {
+                runFolderAction();
+            } else {
+                runMessageAction(pickSelection(), !overQuota && messageCount < MAX_MESSAGE_COUNT);
+            }
+        });
+    }
+
+    /** Returns a new email or, with {@code repeatPercent}, one that has been delivered. */
+    Email pickEmail(int repeatPercent) {
+        List<Email> delivered = actions.listDeliveredEmails();
+        return !delivered.isEmpty() && choices.withPercent(repeatPercent)
+                ? choices.pickOne(delivered)
+                : new Email(++emailCount, choices.pickBelow(Choices.CATEGORY_COUNT));
+    }
+
+    private void runMessageAction(UidSelection selection, boolean mayAddMessages) {
+        switch (choices.pickBelow(mayAddMessages ? 13 : 11)) {
+            case 0, 1 -> actions.fetchMessages(selection, choices.withPercent(40));
+            case 2, 3 -> {
+                actions.fetchMessages(selection, true);
+                actions.storeFlags(selection, ADD, Set.of("\\Seen"));
+            }
+            case 4, 5 ->
+                actions.storeFlags(
+                        selection, choices.pickOne(List.of(Verb.FlagOperation.values())), choices.pickFlags());
+            case 6, 7 -> deleteMessages(selection);
+            case 8 -> actions.expungeMessages(selection, choices.withPercent(50));
+            case 9, 10 -> {
+                if (supportsMove || !mayAddMessages) {
+                    actions.transferMessages(selection, choices.pickFolder(), true);
+                } else {
+                    actions.transferMessages(selection, choices.pickFolder(), false);
+                    deleteMessages(selection);
+                }
+            }
+            case 11 -> actions.transferMessages(selection, choices.pickFolder(), false);
+            default -> actions.appendEmail(pickEmail(70), choices.pickFolder(), choices.pickFlags());
+        }
+    }
+
+    private void deleteMessages(UidSelection selection) {
+        actions.storeFlags(selection, ADD, Set.of("\\Deleted"));
+        if (choices.withPercent(80)) {
+            actions.expungeMessages(selection, choices.withPercent(50));
+        }
+    }
+
+    private void runFolderAction() {
+        String name = choices.pickOne(Choices.USER_FOLDERS);
+        String otherName = choices.pickOne(Choices.USER_FOLDERS);
+        if (choices.withPercent(15)) {
+            actions.setSubscription(name, choices.withPercent(60));
+        } else if (!mailbox.model.hasFolder(name) && choices.withPercent(10)) {
+            actions.renameFolder("INBOX", name);
+        } else if (!mailbox.model.hasFolder(name) || choices.withPercent(5)) {
+            actions.createFolder(name);
+        } else if (!mailbox.model.hasFolder(otherName)) {
+            actions.renameFolder(name, otherName);
+        } else {
+            actions.deleteFolder(name);
+        }
+    }
+
+    /** Often repeats the last selection, since the rules concern several verbs on one message. */
+    private UidSelection pickSelection() {
+        if (lastSelection == null || !mailbox.model.hasFolder(lastSelection.folder()) || choices.withPercent(65)) {
+            lastSelection = createSelection(choices.withPercent(stalePercent));
+        }
+        return lastSelection;
+    }
+
+    private UidSelection createSelection(boolean stale) {
+        Observation observation = mailbox.getObservation();
+        List<String> folders = new ArrayList<>();
+        observation.contents().messages().values().forEach(message -> folders.add(message.folder()));
+        observation.folders().forEach((name, state) -> {
+            if (stale && mailbox.forwards.hasAny(state.id())) {
+                folders.addAll(List.of(name, name, name));
+            }
+        });
+        String folder = folders.isEmpty() ? "INBOX" : choices.pickOne(folders);
+        long folderId = observation.folders().get(folder).id();
+        Set<Long> present = observation.listFolder(folder).keySet();
+        TreeSet<Long> candidates = new TreeSet<>(present);
+        for (long uid : stale ? mailbox.uidChecker.getAssignedUids(folderId) : Set.<Long>of()) {
+            if (mailbox.forwards.find(folderId, uid) != null || choices.withPercent(30)) {
+                candidates.add(uid);
+            }
+        }
+        if (candidates.isEmpty()) {
+            return new UidSelection(folder, Set.of(1L), UidSet.EMPTY, true);
+        }
+        long firstUid = choices.pickOne(candidates);
+        if (stale && choices.withPercent(25)) {
+            UidSet range = UidSet.ofRange(firstUid, firstUid + choices.pickBelow(3));
+            Set<Long> uids = new TreeSet<>(present);
+            uids.removeIf(uid -> !range.contains(uid));
+            return new UidSelection(folder, uids, range, choices.withPercent(30));
+        }
+        Set<Long> uids = choices.pickSubset(candidates, choices.pickOne(List.of(0, 0, 0, 50, 100)));
+        uids.add(firstUid);
+        return new UidSelection(folder, uids, UidSet.EMPTY, !stale);
+    }
+}

@@ -1,0 +1,208 @@
+package org.mailrewind.systemtests.property;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.mailrewind.client.ShardMethods;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.RequestId;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.raft.LocalRaftGroup;
+import org.mailrewind.rpc.InMemoryNetwork;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.shard.ShardHost;
+import org.mailrewind.shard.ShardOptions;
+import org.mailrewind.shard.extension.ShardContext;
+import org.mailrewind.shard.extension.ShardExtension;
+import org.mailrewind.shard.undo.UndoOptions;
+import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.store.ShardView;
+
+/**
+ * A real shard, on RocksDB and a single-replica group, whose undo engine advances only in {@link #runUndoTask}. Each
+ * proposal of the engine is a task of its own, so a test can place a write between preparing a cutover and logging it.
+ */
+final class SteppedShard implements AutoCloseable {
+    private static final NodeAddress ADDRESS = NodeAddress.parse("shard:1");
+
+    /** It only ends a test that has already failed. */
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final BlockingQueue<Runnable> undoTasks = new LinkedBlockingQueue<>();
+    private final Set<MailboxId> heldMailboxes = ConcurrentHashMap.newKeySet();
+    private final RpcClient client;
+    private final ShardHost host;
+    private LocalRaftGroup<?, ?> group;
+    private ShardContext<?> context;
+    private long requestCount;
+
+    SteppedShard(Path directory, UndoOptions undoOptions) throws IOException {
+        InMemoryNetwork network = new InMemoryNetwork(Runnable::run);
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        client = network.newClient(ADDRESS);
+        host = new ShardHost(
+                ShardOptions.defaults(directory).withMemoryBytes(64 << 20),
+                new SingleReplicaNode(ADDRESS),
+                network.newServer(ADDRESS),
+                interceptContext(new UndoService(undoOptions, undoTasks::add, registry)),
+                registry);
+        startReplica();
+    }
+
+    MailboxResponse call(MailboxRequest.Builder request) {
+        requestCount++;
+        request.setRequestId(
+                RequestId.newBuilder().setClient(1).setSequence(requestCount).setCompletedBelow(requestCount));
+        return client.call(ADDRESS, ShardMethods.MAILBOX, request.build(), TIMEOUT)
+                .join();
+    }
+
+    /** Executes a request that does not need the undo engine. */
+    ControlResponse call(ControlRequest.Builder request) {
+        return checkResponse(request, send(request).join());
+    }
+
+    /** Executes a request to the undo engine. Its tasks run meanwhile, each followed by {@code afterTask}. */
+    ControlResponse callUndoEngine(ControlRequest.Builder request, Runnable afterTask) {
+        CompletableFuture<ControlResponse> response = send(request);
+        // Wakes the loop if another thread completes the response.
+        response.whenComplete((_, _) -> undoTasks.add(() -> {}));
+        while (!response.isDone()) {
+            runUndoTask(TIMEOUT);
+            afterTask.run();
+        }
+        return checkResponse(request, response.join());
+    }
+
+    /** Runs the engine's next task, and returns false if there is none within {@code timeout}. */
+    boolean runUndoTask(Duration timeout) {
+        try {
+            Runnable task = undoTasks.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            if (task != null) {
+                task.run();
+            }
+            return task != null;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new AssertionError("interrupted while waiting for an undo task", e);
+        }
+    }
+
+    /** Returns whether a write to the mailbox would wait for the undo engine. */
+    boolean isHeld(MailboxId mailbox) {
+        return heldMailboxes.contains(mailbox);
+    }
+
+    ShardView openView() {
+        return context.openView();
+    }
+
+    long getPosition() {
+        try (ShardView view = openView()) {
+            return view.getPosition();
+        }
+    }
+
+    /** Begins a new term, in which the engine has only what the log holds. */
+    void changeLeader() {
+        group.stopLeadership().join();
+        group.startLeadership().join();
+    }
+
+    private void startReplica() throws IOException {
+        group = (LocalRaftGroup<?, ?>) host.startReplica(0, List.of(ADDRESS));
+        group.startLeadership().join();
+    }
+
+    private CompletableFuture<ControlResponse> send(ControlRequest.Builder request) {
+        return client.call(ADDRESS, ShardMethods.CONTROL, request.build(), TIMEOUT);
+    }
+
+    private static ControlResponse checkResponse(ControlRequest.Builder request, ControlResponse response) {
+        if (response.hasFailure()) {
+            throw new AssertionError(request + " failed: " + response.getFailure());
+        }
+        return response;
+    }
+
+    private <R> ShardExtension.Factory<R> interceptContext(ShardExtension.Factory<R> factory) {
+        return realContext -> {
+            context = realContext;
+            return factory.create(new SteppedContext<>(realContext));
+        };
+    }
+
+    @Override
+    public void close() {
+        host.close();
+    }
+
+    private final class SteppedContext<R> implements ShardContext<R> {
+        private final ShardContext<R> delegate;
+
+        SteppedContext(ShardContext<R> delegate) {
+            this.delegate = delegate;
+        }
+
+        @Override
+        public CompletableFuture<R> propose(ByteString command) {
+            return CompletableFuture.supplyAsync(() -> delegate.propose(command).join(), undoTasks::add);
+        }
+
+        @Override
+        public CompletableFuture<Void> holdWrites(MailboxId mailbox, Duration timeout) {
+            heldMailboxes.add(mailbox);
+            return CompletableFuture.completedFuture(
+                    delegate.holdWrites(mailbox, timeout).join());
+        }
+
+        @Override
+        public void releaseWrites(MailboxId mailbox) {
+            delegate.releaseWrites(mailbox);
+            heldMailboxes.remove(mailbox);
+        }
+
+        @Override
+        public int getShard() {
+            return delegate.getShard();
+        }
+
+        @Override
+        public NodeAddress getNodeAddress() {
+            return delegate.getNodeAddress();
+        }
+
+        @Override
+        public long getTimeMs() {
+            return delegate.getTimeMs();
+        }
+
+        @Override
+        public CompletableFuture<Void> readBarrier() {
+            return delegate.readBarrier();
+        }
+
+        @Override
+        public ShardView openView() {
+            return delegate.openView();
+        }
+
+        @Override
+        public void reportIfCorrupt(Throwable failure) {
+            delegate.reportIfCorrupt(failure);
+        }
+    }
+}

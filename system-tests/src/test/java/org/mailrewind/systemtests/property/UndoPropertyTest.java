@@ -1,0 +1,62 @@
+package org.mailrewind.systemtests.property;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.mailrewind.systemtests.reference.Rule;
+
+/**
+ * Compares the real store with the reference model, and runs every {@link Checker}. The system properties {@code
+ * oracle.seed}, {@code oracle.histories} and {@code oracle.threads} select another run.
+ */
+final class UndoPropertyTest {
+    private static final int DEFAULT_HISTORY_COUNT = 10_000;
+    private static final long FIRST_SEED = Long.getLong("oracle.seed", 1);
+    private static final long HISTORY_COUNT = Long.getLong("oracle.histories", DEFAULT_HISTORY_COUNT);
+
+    @Test
+    void storeMatchesModel(@TempDir Path directory) {
+        Statistics statistics = new Statistics();
+        long seedCount = Math.ceilDiv(HISTORY_COUNT, Scenario.HISTORY_COUNT);
+        System.out.println("Seeds " + FIRST_SEED + " to " + (FIRST_SEED + seedCount - 1));
+
+        Map<Long, Throwable> failures = ScenarioRunner.runSeeds(FIRST_SEED, seedCount, directory, Set.of(), statistics);
+
+        statistics.getCounts().forEach((event, count) -> System.out.println(event + ": " + count));
+        failures.forEach((seed, failure) -> {
+            throw new AssertionError("Repeat with -Doracle.seed=" + seed + " -Doracle.histories=1", failure);
+        });
+        if (HISTORY_COUNT >= DEFAULT_HISTORY_COUNT) {
+            assertThat(statistics.getCounts())
+                    .containsKeys(
+                            "filtered repeats",
+                            "ignored repeats",
+                            "forwarded UIDs",
+                            "follow-up notices",
+                            "leader changes",
+                            "repeated undos",
+                            "earlier rewind points",
+                            "flags, filter",
+                            "removed, verb-cancelled",
+                            "moved, kept-seen",
+                            "moved, folder-deleted",
+                            "restored, delete-overridden");
+        }
+    }
+
+    /** The store and the model then differ by one rule, exactly as they would if the product had lost it. */
+    @ParameterizedTest
+    @EnumSource
+    void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory) {
+        Map<Long, Throwable> failures = ScenarioRunner.runSeeds(
+                1, DEFAULT_HISTORY_COUNT / Scenario.HISTORY_COUNT, directory, Set.of(rule), new Statistics());
+
+        assertThat(failures.values()).isNotEmpty().hasOnlyElementsOfType(Checker.Violation.class);
+    }
+}

@@ -1,0 +1,19 @@
+package org.mailrewind.systemtests.reference;
+
+import java.util.Comparator;
+
+/** A message's identity: the position of the verb that created it, and its ordinal among that verb's messages. */
+public record MessageKey(long position, int ordinal) implements Comparable<MessageKey> {
+    private static final Comparator<MessageKey> ORDER =
+            Comparator.comparingLong(MessageKey::position).thenComparingInt(MessageKey::ordinal);
+
+    @Override
+    public int compareTo(MessageKey other) {
+        return ORDER.compare(this, other);
+    }
+
+    @Override
+    public String toString() {
+        return position + "." + ordinal;
+    }
+}

@@ -1,0 +1,258 @@
+package org.mailrewind.systemtests.reference;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.systemtests.reference.Entry.Named;
+
+/** One mailbox: its whole history, its live timeline, and what each undo must do to it. */
+public final class ReferenceMailbox {
+    /** What a cutover must do. */
+    public record Outcome(Map<MessageKey, Change> changes, List<String> folderChanges) {
+        public boolean needsNotice() {
+            return !changes.isEmpty() || !folderChanges.isEmpty();
+        }
+    }
+
+    /** A repair, and the position at which it ends in this mailbox. */
+    private record AppliedRepair(Repair repair, long cutoverPosition) {}
+
+    private final ToLongFunction<Verb> positionSource;
+    private final Set<Rule> disabledRules;
+    private final List<Entry> history = new ArrayList<>();
+    private final List<AppliedRepair> committedRepairs = new ArrayList<>();
+    private final Set<MessageKey> metadataShown = new HashSet<>();
+    private final Set<MessageKey> bodyShown = new HashSet<>();
+    private final Map<Long, Integer> maxTargetCounts = new HashMap<>();
+    private final Map<Long, MessageKey> followUpNotices = new HashMap<>();
+    private Timeline live;
+    private boolean overQuota;
+
+    /** @param positionSource gives the position of each new verb; positions ascend */
+    public ReferenceMailbox(ToLongFunction<Verb> positionSource, Set<Rule> disabledRules) {
+        this.positionSource = positionSource;
+        this.disabledRules = disabledRules;
+        live = new Timeline(disabledRules);
+    }
+
+    public Contents getContents() {
+        return live.getContents();
+    }
+
+    public List<Entry> getHistory() {
+        return Collections.unmodifiableList(history);
+    }
+
+    public @Nullable Placement findMessage(MessageKey key) {
+        return live.deleted ? null : live.messages.get(key);
+    }
+
+    public List<MessageKey> listFolder(String folder) {
+        return live.listFolder(folder);
+    }
+
+    public boolean hasFolder(String name) {
+        return live.folders.contains(name);
+    }
+
+    public boolean isDeleted() {
+        return live.deleted;
+    }
+
+    public boolean isDiscarded(long emailId) {
+        return live.discardedEmails.contains(emailId);
+    }
+
+    public boolean isSeen(MessageKey key) {
+        return history.stream().anyMatch(entry -> entry.client() != null && entry.namesOrCreatesMessage(key));
+    }
+
+    /** Returns the most targets that any timeline's verdict has given the email, or 1 if it was not delivered. */
+    public int getMaxTargetCount(long emailId) {
+        return maxTargetCounts.getOrDefault(emailId, 1);
+    }
+
+    public void setOverQuota(boolean isOverQuota) {
+        overQuota = isOverQuota;
+    }
+
+    /** Refers to a live message, as found by a client in {@code observedFolder}. */
+    public Named nameMessage(MessageKey key, String observedFolder) {
+        return new Named(key, live.messages.get(key).emailId(), observedFolder, bodyShown.contains(key));
+    }
+
+    public Named nameMessage(MessageKey key) {
+        return nameMessage(key, live.messages.get(key).folder());
+    }
+
+    /** Logs a delivery, or a repeat if {@code firstEmailId} is nonzero, and returns the email's id. */
+    public long deliverEmail(long firstEmailId, int category, long filterVersion, Filter filter) {
+        var verb = new Verb.Deliver(
+                firstEmailId, category, filterVersion, filter.evaluate(category, live.folders), new HashMap<>());
+        long position = addEntry(null, 0, verb, List.of()).position();
+        verb.liveOrdinals().putAll(applyDelivery(live, position, verb, verb.verdict()));
+        return firstEmailId != 0 ? firstEmailId : position;
+    }
+
+    /** Logs a {@code Fetch} of those live messages that have not yet been shown at this level. */
+    public void showMessages(String client, List<MessageKey> keys, boolean includeBody) {
+        Set<MessageKey> shown = includeBody ? bodyShown : metadataShown;
+        List<Named> named = keys.stream()
+                .filter(key -> !shown.contains(key))
+                .map(this::nameMessage)
+                .toList();
+        if (!named.isEmpty()) {
+            logClientVerb(client, new Verb.Fetch(), named);
+        }
+        shown.addAll(keys);
+        metadataShown.addAll(keys);
+    }
+
+    public Entry logClientVerb(String client, Verb verb, List<Named> messages) {
+        return applyLive(addEntry(client, 0, verb, messages));
+    }
+
+    public void logOperatorVerb(long operationId, Verb verb, List<Named> messages) {
+        applyLive(addEntry(null, operationId, verb, messages));
+    }
+
+    /** Replaces the undo's follow-up notice, and returns the new one's email id. */
+    public long logFollowUp(long undo) {
+        Entry entry = applyLive(addEntry(null, 0, new Verb.FollowUp(followUpNotices.get(undo)), List.of()));
+        followUpNotices.put(undo, new MessageKey(entry.position(), 0));
+        return entry.position();
+    }
+
+    public Outcome previewUndo(Repair repair) {
+        return compareWithLive(repair, replayHistory(repair));
+    }
+
+    public Outcome cutOver(Repair repair) {
+        Timeline repaired = replayHistory(repair);
+        Outcome outcome = compareWithLive(repair, repaired);
+        outcome.changes().forEach((key, change) -> {
+            if (change.from() == null) {
+                metadataShown.remove(key);
+                bodyShown.remove(key);
+            }
+        });
+        live = repaired;
+        Entry entry = applyLive(addEntry(null, 0, new Verb.Cutover(repair.undo(), outcome.needsNotice()), List.of()));
+        committedRepairs.add(new AppliedRepair(repair, entry.position()));
+        return outcome;
+    }
+
+    /** Returns the verbs that no committed repair in force cancels. */
+    public List<Entry> listEffectiveVerbs() {
+        List<AppliedRepair> repairs = listRepairsInForce(committedRepairs);
+        return history.stream().filter(entry -> !isCancelled(entry, repairs)).toList();
+    }
+
+    private Entry addEntry(@Nullable String client, long operationId, Verb verb, List<Named> messages) {
+        history.add(new Entry(positionSource.applyAsLong(verb), client, operationId, verb, messages, new TreeSet<>()));
+        return history.getLast();
+    }
+
+    private Entry applyLive(Entry entry) {
+        entry.skipped().addAll(live.applyVerb(entry));
+        return entry;
+    }
+
+    private Map<String, Integer> applyDelivery(
+            Timeline timeline, long position, Verb.Deliver deliver, List<Filter.Target> verdict) {
+        long emailId = deliver.firstEmailId() != 0 ? deliver.firstEmailId() : position;
+        maxTargetCounts.merge(emailId, verdict.size(), Math::max);
+        return timeline.applyDelivery(position, deliver, verdict);
+    }
+
+    private Timeline replayHistory(Repair newRepair) {
+        List<AppliedRepair> candidates = new ArrayList<>(committedRepairs);
+        candidates.add(new AppliedRepair(newRepair, Long.MAX_VALUE));
+        List<AppliedRepair> repairs = listRepairsInForce(candidates);
+        boolean enforcesQuota = overQuota && disabledRules.contains(Rule.RULE_11_LIMITS);
+        Timeline timeline = new Timeline(disabledRules);
+        for (Entry entry : history) {
+            if (isCancelled(entry, repairs) || (enforcesQuota && entry.verb() instanceof Verb.Copy)) {
+                continue;
+            }
+            if (entry.verb() instanceof Verb.Deliver deliver) {
+                List<Filter.Target> verdict = repairs.stream()
+                        .filter(applied -> entry.position() < applied.cutoverPosition()
+                                && applied.repair().coversDelivery(entry.position(), deliver)
+                                && !disabledRules.contains(Rule.RULE_1_DELIVERIES))
+                        .findFirst()
+                        .map(applied -> applied.repair().filter().evaluate(deliver.category(), timeline.folders))
+                        .orElse(deliver.verdict());
+                applyDelivery(timeline, entry.position(), deliver, verdict);
+            } else {
+                timeline.applyVerb(entry);
+            }
+        }
+        return timeline;
+    }
+
+    /** Returns the latest repair first. */
+    private List<AppliedRepair> listRepairsInForce(List<AppliedRepair> oldestFirst) {
+        List<AppliedRepair> inForce = new ArrayList<>();
+        for (AppliedRepair applied : oldestFirst.reversed()) {
+            long undo = applied.repair().undo();
+            if (disabledRules.contains(Rule.REVERTS)
+                    || inForce.stream()
+                            .noneMatch(later -> later.repair().revertedUndos().contains(undo))) {
+                inForce.add(applied);
+            }
+        }
+        return inForce;
+    }
+
+    private static boolean isCancelled(Entry entry, List<AppliedRepair> repairs) {
+        return repairs.stream()
+                .anyMatch(applied -> entry.position() < applied.cutoverPosition()
+                        && applied.repair().cancelsVerb(entry));
+    }
+
+    private Outcome compareWithLive(Repair repair, Timeline repaired) {
+        Contents before = live.getContents();
+        Contents after = repaired.getContents();
+        List<Entry> cancelled = history.stream().filter(repair::cancelsVerb).toList();
+        long firstEventPosition = Math.min(
+                Math.min(
+                        repair.filter() == null ? Long.MAX_VALUE : repair.getRangeStart() + 1,
+                        cancelled.isEmpty()
+                                ? Long.MAX_VALUE
+                                : cancelled.getFirst().position()),
+                getFirstRevertedPosition(repair));
+        Map<MessageKey, Change> changes = new TreeMap<>();
+        for (MessageKey key : before.listChangedMessages(after)) {
+            Placement to = after.messages().get(key);
+            Timeline.Event event = repaired.events.get(key);
+            String reason;
+            if (to != null && event != null && event.position() >= firstEventPosition) {
+                reason = event.reason();
+            } else if (repair.filter() == null || cancelled.stream().anyMatch(e -> e.namesOrCreatesMessage(key))) {
+                reason = "verb-cancelled";
+            } else {
+                reason = "filter";
+            }
+            changes.put(key, new Change(before.messages().get(key), to, reason, isSeen(key)));
+        }
+        return new Outcome(changes, before.listFolderChanges(after));
+    }
+
+    private long getFirstRevertedPosition(Repair repair) {
+        return committedRepairs.stream()
+                .map(AppliedRepair::repair)
+                .filter(earlier -> repair.revertedUndos().contains(earlier.undo()))
+                .mapToLong(earlier -> Math.min(earlier.rewindPosition() + 1, getFirstRevertedPosition(earlier)))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+}

@@ -1,0 +1,42 @@
+package org.mailrewind.systemtests.reference;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One undo's repair. A point is the position of the last verb before it.
+ *
+ * @param lastFilterVersion a later activation ends the range of {@code filter}
+ */
+public record Repair(
+        long undo,
+        long rewindPosition,
+        long sincePosition,
+        long untilPosition,
+        @Nullable Filter filter,
+        long lastFilterVersion,
+        Set<Long> cancelledOperations,
+        Set<String> cancelledClients,
+        Set<Long> revertedUndos) {
+
+    long getRangeStart() {
+        return Math.max(rewindPosition, sincePosition);
+    }
+
+    boolean coversDelivery(long position, Verb.Deliver deliver) {
+        return filter != null && isInRange(position) && deliver.filterVersion() <= lastFilterVersion;
+    }
+
+    boolean cancelsVerb(Entry entry) {
+        if (entry.client() != null) {
+            return !(entry.verb() instanceof Verb.Fetch)
+                    && cancelledClients.contains(entry.client())
+                    && isInRange(entry.position());
+        }
+        return entry.position() > rewindPosition && cancelledOperations.contains(entry.operationId());
+    }
+
+    private boolean isInRange(long position) {
+        return position > getRangeStart() && position <= untilPosition;
+    }
+}

@@ -1,0 +1,59 @@
+package org.mailrewind.systemtests.reference;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A logged action, without the messages that it names. The simple class names are those of the specification. */
+public sealed interface Verb {
+    enum FlagOperation {
+        ADD,
+        REMOVE,
+        REPLACE
+    }
+
+    /**
+     * @param firstEmailId the email that this delivery repeats, or zero
+     * @param liveOrdinals by folder, filled in when the verb first applies
+     */
+    record Deliver(
+            long firstEmailId,
+            int category,
+            long filterVersion,
+            List<Filter.Target> verdict,
+            Map<String, Integer> liveOrdinals)
+            implements Verb {}
+
+    record Append(String folder, Set<String> flags) implements Verb {}
+
+    record Fetch() implements Verb {}
+
+    record SetFlags(FlagOperation operation, Set<String> flags) implements Verb {}
+
+    record Copy(String destination) implements Verb {}
+
+    record Move(String destination) implements Verb {}
+
+    record Expunge() implements Verb {}
+
+    record CreateFolder(String name) implements Verb {}
+
+    record RenameFolder(String source, String destination) implements Verb {}
+
+    record DeleteFolder(String name) implements Verb {}
+
+    record Subscribe(String name, boolean subscribed) implements Verb {}
+
+    record Purge() implements Verb {}
+
+    record DeleteMailbox() implements Verb {}
+
+    record Cutover(long undo, boolean hasNotice) implements Verb {}
+
+    record FollowUp(@Nullable MessageKey previousNotice) implements Verb {}
+
+    default String getName() {
+        return getClass().getSimpleName();
+    }
+}
