@@ -14,9 +14,6 @@ import org.mailrewind.store.StoredMailbox;
 
 /** A cutover whose diff and notice fit into one command. */
 final class InlineCutover {
-    /** Applying this many changes takes a few milliseconds. */
-    private static final int MAX_CHANGE_COUNT = 256;
-
     private static final int MAX_SIZE_BYTES = 128 * 1024;
 
     private InlineCutover() {}
@@ -24,8 +21,9 @@ final class InlineCutover {
     /** Returns the cutover of a replayer that has caught up with {@code mailbox}, or null if it must be staged. */
     static @Nullable MailboxCutover prepare(StepContext step, MailboxReplayer replayer, StoredMailbox mailbox) {
         MailboxDiff diff = replayer.computeDiff(mailbox);
-        if (diff.getChangesCount() + diff.getHiddenChangesCount() > MAX_CHANGE_COUNT
-                || diff.getDiscardedEmailsCount() + diff.getUndiscardedEmailsCount() > MAX_CHANGE_COUNT) {
+        int maxChangeCount = step.resources.options().maxInlineChangeCount();
+        if (diff.getChangesCount() + diff.getHiddenChangesCount() > maxChangeCount
+                || diff.getDiscardedEmailsCount() + diff.getUndiscardedEmailsCount() > maxChangeCount) {
             return null;
         }
         MailboxCutover.Builder cutover = MailboxCutover.newBuilder()

@@ -121,8 +121,11 @@ final class Scenario {
 
     /** Runs between two tasks of the undo engine. */
     private void interfere() {
-        for (int count = choices.pickBelow(3); count > 0; count--) {
-            RandomUser user = choices.pickOne(users);
+        List<RandomUser> usersInCutover = users.stream()
+                .filter(user -> shard.getProposedMailboxes().contains(user.mailbox.id))
+                .toList();
+        if (choices.withPercent(40)) {
+            RandomUser user = choices.pickOne(usersInCutover.isEmpty() ? users : usersInCutover);
             user.runAction(operator.getActiveFilter(), shard.isHeld(user.mailbox.id));
         }
         if (choices.withPercent(1)) {

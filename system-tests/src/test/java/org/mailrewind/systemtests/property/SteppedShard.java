@@ -1,6 +1,8 @@
 package org.mailrewind.systemtests.property;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import org.mailrewind.shard.proto.UndoCommand;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,9 +47,10 @@ final class SteppedShard implements AutoCloseable {
     private final Set<MailboxId> heldMailboxes = ConcurrentHashMap.newKeySet();
     private final RpcClient client;
     private final ShardHost host;
-    private LocalRaftGroup<?, ?> group;
+    private final LocalRaftGroup<?, ?> group;
     private ShardContext<?> context;
     private long requestCount;
+    private volatile List<MailboxId> proposedMailboxes = List.of();
 
     SteppedShard(Path directory, UndoOptions undoOptions) throws IOException {
         InMemoryNetwork network = new InMemoryNetwork(Runnable::run);
@@ -59,7 +62,8 @@ final class SteppedShard implements AutoCloseable {
                 network.newServer(ADDRESS),
                 interceptContext(new UndoService(undoOptions, undoTasks::add, registry)),
                 registry);
-        startReplica();
+        group = (LocalRaftGroup<?, ?>) host.startReplica(0, List.of(ADDRESS));
+        group.startLeadership().join();
     }
 
     MailboxResponse call(MailboxRequest.Builder request) {
@@ -106,6 +110,11 @@ final class SteppedShard implements AutoCloseable {
         return heldMailboxes.contains(mailbox);
     }
 
+    /** Returns the mailboxes of the engine's latest proposal, which a write would now most likely disturb. */
+    List<MailboxId> getProposedMailboxes() {
+        return proposedMailboxes;
+    }
+
     ShardView openView() {
         return context.openView();
     }
@@ -122,9 +131,17 @@ final class SteppedShard implements AutoCloseable {
         group.startLeadership().join();
     }
 
-    private void startReplica() throws IOException {
-        group = (LocalRaftGroup<?, ?>) host.startReplica(0, List.of(ADDRESS));
-        group.startLeadership().join();
+    private void noteProposal(ByteString bytes) {
+        try {
+            UndoCommand command = UndoCommand.parseFrom(bytes);
+            proposedMailboxes = command.hasStage()
+                    ? List.of(new MailboxId(command.getStage().getMailbox()))
+                    : command.getCutovers().getCutoversList().stream()
+                            .map(cutover -> new MailboxId(cutover.getMailbox()))
+                            .toList();
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError("the undo engine proposed a malformed command", e);
+        }
     }
 
     private CompletableFuture<ControlResponse> send(ControlRequest.Builder request) {
@@ -159,6 +176,7 @@ final class SteppedShard implements AutoCloseable {
 
         @Override
         public CompletableFuture<R> propose(ByteString command) {
+            noteProposal(command);
             return CompletableFuture.supplyAsync(() -> delegate.propose(command).join(), undoTasks::add);
         }
 
