@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -77,10 +78,9 @@ final class MessageCommands {
             log.apply(Verb.newBuilder().setSetFlags(setFlags), named);
         }
         for (Selected selected : named) {
-            if (selected.forward() == null) {
-                result.addMessages(
-                        Responses.toInfo(getMessage(selected.message().id()))
-                                .setPreviousModseq(selected.message().modseq()));
+            StoredMessage message = findAfterVerb(selected);
+            if (message != null && selected.forward() == null) {
+                result.addMessages(Responses.toInfo(message).setPreviousModseq(selected.message().modseq()));
             }
         }
         return startResponse(page).setStoredFlags(result).build();
@@ -134,8 +134,8 @@ final class MessageCommands {
                     page.messages());
         }
         for (Selected selected : page.messages()) {
-            StoredMessage moved = getMessage(selected.message().id());
-            if (moved.folderId() == destination.getId()) {
+            StoredMessage moved = findAfterVerb(selected);
+            if (moved != null && moved.folderId() == destination.getId()) {
                 placed.addSourceUids((int) selected.getUid()).addUids((int) moved.uid());
             }
         }
@@ -158,6 +158,11 @@ final class MessageCommands {
             log.apply(Verb.newBuilder().setPurge(Purge.getDefaultInstance()), page.messages());
         }
         return page.messages().size();
+    }
+
+    /** Returns null for a follow-up notice that the verb both named and, by skipping another message, replaced. */
+    private @Nullable StoredMessage findAfterVerb(Selected selected) {
+        return mailbox.findMessage(selected.message().id());
     }
 
     private StoredMessage getMessage(MessageId id) {
