@@ -1,9 +1,9 @@
 package org.mailrewind.shard.machine;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ExpungeMessages;
 import org.mailrewind.client.proto.FetchMessages;
@@ -80,7 +80,8 @@ final class MessageCommands {
         for (Selected selected : named) {
             StoredMessage message = findAfterVerb(selected);
             if (message != null && selected.forward() == null) {
-                result.addMessages(Responses.toInfo(message).setPreviousModseq(selected.message().modseq()));
+                result.addMessages(Responses.toInfo(message)
+                        .setPreviousModseq(selected.message().modseq()));
             }
         }
         return startResponse(page).setStoredFlags(result).build();

@@ -37,7 +37,9 @@ enum Checker {
     }
 
     void checkEqual(Object actual, Object expected, String subject) {
-        check(Objects.equals(actual, expected), () -> subject + "\n  actual:   " + actual + "\n  expected: " + expected);
+        check(
+                Objects.equals(actual, expected),
+                () -> subject + "\n  actual:   " + actual + "\n  expected: " + expected);
     }
 
     /** A property does not hold. Any other exception is a fault of the test or a crash of the product. */

@@ -3,7 +3,6 @@ package org.mailrewind.systemtests.property;
 import static org.mailrewind.systemtests.property.Checker.DELIVERY_HAPPENS_ONCE;
 import static org.mailrewind.systemtests.property.Checker.MESSAGE_COUNT_IS_BOUNDED;
 import static org.mailrewind.systemtests.property.Checker.NOTICE_LISTS_EVERY_DIFFERENCE;
-import static org.mailrewind.systemtests.property.Checker.RECORDS_EQUAL_MODEL;
 import static org.mailrewind.systemtests.property.Checker.SHOWN_MESSAGE_SURVIVES;
 import static org.mailrewind.systemtests.property.Checker.TIMELINE_NEVER_REGRESSES;
 
@@ -19,6 +18,7 @@ import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.FolderSync;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Poll;
+import org.mailrewind.systemtests.property.Forwards.Forward;
 import org.mailrewind.systemtests.reference.Change;
 import org.mailrewind.systemtests.reference.Contents;
 import org.mailrewind.systemtests.reference.Entry;
@@ -32,9 +32,10 @@ import org.mailrewind.systemtests.reference.Verb;
 final class CutoverChecks {
     private CutoverChecks() {}
 
-    /** Cuts the model over too, and returns its records. */
-    static Outcome checkCutover(MailboxUnderTest mailbox, Repair repair) {
+    /** Cuts the model over too, and returns the notice's records. */
+    static NoticeRecords checkCutover(MailboxUnderTest mailbox, Repair repair) {
         Observation before = mailbox.getObservation();
+        Observation knownToClients = mailbox.uidChecker.getLastUndeleted();
         List<Outcome> outcomes = new ArrayList<>();
         mailbox.compareAfter(() -> outcomes.add(mailbox.model.cutOver(repair)));
         Outcome outcome = outcomes.getFirst();
@@ -45,7 +46,7 @@ final class CutoverChecks {
                 ? mailbox.readNotice(cutoverPosition)
                 : NoticeRecords.of(repair.undo(), List.of(), List.of());
         checkNoticeListsEveryDifference(notice, before.contents(), after.contents(), cutoverPosition);
-        RECORDS_EQUAL_MODEL.checkEqual(notice, NoticeRecords.of(repair.undo(), outcome), "the notice");
+        notice.checkEqualsModel(repair.undo(), outcome, "the notice");
         UidChecker.checkCutover(before, after);
         if (!mailbox.model.isDeleted()) {
             List<Entry> effectiveVerbs = mailbox.model.listEffectiveVerbs();
@@ -54,12 +55,16 @@ final class CutoverChecks {
             checkMessageCounts(mailbox, after.contents());
             checkSessionsReachNewTimeline(mailbox, before, after);
         }
-        outcome.changes().forEach((key, change) -> {
-            if (change.getKind().equals("moved") && mailbox.model.isSeen(key)) {
-                mailbox.forwards.add(before.uids().get(key), key, repair.undo());
+        knownToClients.contents().messages().forEach((key, from) -> {
+            Placement to = after.contents().messages().get(key);
+            boolean isSeen = mailbox.model.mayHaveBecomeUnseen(key)
+                    ? knownToClients.seenMessages().contains(key)
+                    : mailbox.model.isSeen(key);
+            if (to != null && !to.folder().equals(from.folder()) && isSeen) {
+                mailbox.forwards.add(knownToClients.uids().get(key), new Forward(key, from.folder(), repair.undo()));
             }
         });
-        return outcome;
+        return notice;
     }
 
     private static void checkNoticeListsEveryDifference(
@@ -140,8 +145,9 @@ final class CutoverChecks {
                     .getChanges();
             view.keySet().removeIf(UidSet.fromProto(changes.getVanished())::contains);
             if (changes.hasExisting()) {
-                view.keySet().removeIf(uid -> !UidSet.fromProto(changes.getExisting())
-                        .contains(uid));
+                view.keySet()
+                        .removeIf(
+                                uid -> !UidSet.fromProto(changes.getExisting()).contains(uid));
             }
             changes.getMessagesList()
                     .forEach(info -> view.put(
@@ -170,7 +176,7 @@ final class CutoverChecks {
     private static Map<Long, Set<String>> listFlags(Observation observation, String folder) {
         Map<Long, Set<String>> flagsByUid = new TreeMap<>();
         observation
-                .listFolder(folder)
+                .listFolder(observation.folders().get(folder).id())
                 .forEach((uid, key) -> flagsByUid.put(
                         uid, observation.contents().messages().get(key).flags()));
         return flagsByUid;

@@ -1,6 +1,7 @@
 package org.mailrewind.systemtests.property;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +10,13 @@ import org.mailrewind.systemtests.reference.MessageKey;
 
 /** The model of one mailbox's forwarded UIDs. */
 final class Forwards {
-    record Forward(MessageKey message, long undo) {}
+    /** @param folder the name that the UID's folder had before the cutover */
+    record Forward(MessageKey message, String folder, long undo) {}
 
     private final Map<FolderUid, Forward> forwards = new HashMap<>();
 
-    void add(FolderUid retiredUid, MessageKey message, long undo) {
-        forwards.put(retiredUid, new Forward(message, undo));
+    void add(FolderUid retiredUid, Forward forward) {
+        forwards.put(retiredUid, forward);
     }
 
     @Nullable
@@ -22,8 +24,9 @@ final class Forwards {
         return forwards.get(new FolderUid(folderId, uid));
     }
 
-    boolean hasAny(long folderId) {
-        return forwards.keySet().stream().anyMatch(uid -> uid.folderId() == folderId);
+    /** Returns the folder of each forwarded UID, in ascending order. */
+    List<Long> listFolderIds() {
+        return forwards.keySet().stream().map(FolderUid::folderId).sorted().toList();
     }
 
     void remove(MessageKey message) {

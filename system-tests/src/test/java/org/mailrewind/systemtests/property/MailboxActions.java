@@ -36,7 +36,6 @@ import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.systemtests.property.Forwards.Forward;
-import org.mailrewind.systemtests.property.Observation.FolderState;
 import org.mailrewind.systemtests.reference.Change;
 import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.Entry.Named;
@@ -53,11 +52,12 @@ final class MailboxActions {
     /**
      * The UIDs of a write.
      *
+     * @param folderId may be that of a folder that has been removed
      * @param uids single UIDs, which may be stale
      * @param unlistedRange a range that the session's view does not hold, or empty
      * @param listed whether the session has listed the folder since every cutover
      */
-    record UidSelection(String folder, Set<Long> uids, UidSet unlistedRange, boolean listed) {}
+    record UidSelection(long folderId, Set<Long> uids, UidSet unlistedRange, boolean listed) {}
 
     /** @param forwardingUndo the undo that retired the UID, or zero if the UID is current */
     private record Resolved(Named named, long forwardingUndo) {}
@@ -133,11 +133,16 @@ final class MailboxActions {
     }
 
     void fetchMessages(UidSelection selection, boolean includeBody) {
-        TreeMap<Long, MessageKey> present = mailbox.getObservation().listFolder(selection.folder());
+        TreeMap<Long, MessageKey> present = mailbox.getObservation().listFolder(selection.folderId());
         present.keySet().retainAll(selection.uids());
+        String folder =
+                mailbox.getObservation().findFolderName(selection.folderId()).orElse(null);
+        if (folder == null) {
+            return;
+        }
         List<MessageInfo> messages = mailbox.call(createRequest()
                         .setFetchMessages(FetchMessages.newBuilder()
-                                .setFolderId(getFolder(selection).id())
+                                .setFolderId(selection.folderId())
                                 .setUids(toUidSet(selection.uids()).toProto())
                                 .setShow(includeBody ? ShownLevel.SHOWN_LEVEL_BODY : ShownLevel.SHOWN_LEVEL_METADATA)))
                 .getMessages()
@@ -145,7 +150,7 @@ final class MailboxActions {
         mailbox.compareAfter(() -> model.showMessages(client, List.copyOf(present.values()), includeBody));
         RESPONSE_EQUALS_MODEL.checkEqual(
                 messages.stream()
-                        .map(info -> Observation.toPlacement(info.getEmailId(), selection.folder(), info.getFlags()))
+                        .map(info -> Observation.toPlacement(info.getEmailId(), folder, info.getFlags()))
                         .toList(),
                 present.values().stream().map(model::findMessage).toList(),
                 "the fetched messages");
@@ -175,7 +180,7 @@ final class MailboxActions {
 
     /** {@code UID EXPUNGE}, or a plain {@code EXPUNGE} if {@code wholeFolder}. */
     void expungeMessages(UidSelection selection, boolean wholeFolder) {
-        String folder = selection.folder();
+        long folder = selection.folderId();
         Set<Long> presentUids = mailbox.getObservation().listFolder(folder).keySet();
         List<Resolved> messages =
                 resolveUids(wholeFolder ? new UidSelection(folder, presentUids, UidSet.EMPTY, true) : selection);
@@ -241,22 +246,25 @@ final class MailboxActions {
 
     /** Returns the messages in the order of their lowest UIDs, each once. */
     private List<Resolved> resolveUids(UidSelection selection) {
-        long folderId = getFolder(selection).id();
-        Map<Long, MessageKey> present = mailbox.getObservation().listFolder(selection.folder());
+        long folderId = selection.folderId();
+        Map<Long, MessageKey> present = mailbox.getObservation().listFolder(selection.folderId());
         Set<Long> uids = new TreeSet<>(selection.uids());
+        List<Long> absentUids = selection.unlistedRange().stream()
+                .filter(uid -> !present.containsKey(uid))
+                .boxed()
+                .toList();
         if (!selection.listed()
-                && selection.unlistedRange().stream()
-                        .allMatch(uid -> present.containsKey(uid) || mailbox.forwards.find(folderId, uid) != null)) {
-            selection.unlistedRange().stream()
-                    .filter(uid -> !present.containsKey(uid))
-                    .forEach(uids::add);
+                && !absentUids.isEmpty()
+                && absentUids.stream().allMatch(uid -> mailbox.forwards.find(folderId, uid) != null)) {
+            selection.unlistedRange().stream().forEach(uids::add);
         }
         Map<MessageKey, Resolved> messages = new LinkedHashMap<>();
         for (long uid : uids) {
             Forward forward = mailbox.forwards.find(folderId, uid);
             MessageKey key = forward != null ? forward.message() : present.get(uid);
             if (key != null) {
-                var named = model.nameMessage(key, selection.folder());
+                var named = model.nameMessage(
+                        key, mailbox.getObservation().findFolderName(folderId).orElseGet(() -> forward.folder()));
                 messages.putIfAbsent(key, new Resolved(named, forward == null ? 0 : forward.undo()));
             }
         }
@@ -269,7 +277,8 @@ final class MailboxActions {
     }
 
     private void executeOnMessages(MailboxRequest.Builder request, Verb verb, List<Resolved> messages) {
-        mailbox.call(request);
+        // A write that names nothing is answered OK or, if its folder is gone, refused.
+        mailbox.call(request, messages.isEmpty());
         mailbox.compareAfter(() -> {
             if (!messages.isEmpty()) {
                 List<Named> named = messages.stream().map(Resolved::named).toList();
@@ -311,17 +320,17 @@ final class MailboxActions {
     }
 
     private Selection toProto(UidSelection selection) {
-        FolderState folder = getFolder(selection);
+        Observation observation = mailbox.getObservation();
+        long modseq = observation
+                .findFolderName(selection.folderId())
+                .map(name -> observation.folders().get(name).highestModseq())
+                .orElse(Long.MAX_VALUE);
         return Selection.newBuilder()
-                .setFolderId(folder.id())
+                .setFolderId(selection.folderId())
                 .setUids(toUidSet(selection.uids()).toProto())
                 .setUnlistedRanges(selection.unlistedRange().toProto())
-                .setListedModseq(selection.listed() ? folder.highestModseq() : 0)
+                .setListedModseq(selection.listed() ? modseq : 0)
                 .build();
-    }
-
-    private FolderState getFolder(UidSelection selection) {
-        return mailbox.getObservation().folders().get(selection.folder());
     }
 
     private MailboxRequest.Builder createRequest() {

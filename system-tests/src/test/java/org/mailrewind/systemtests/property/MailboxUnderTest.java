@@ -56,8 +56,15 @@ final class MailboxUnderTest {
     }
 
     MailboxResponse call(MailboxRequest.Builder request) {
+        return call(request, false);
+    }
+
+    MailboxResponse call(MailboxRequest.Builder request, boolean folderMayBeMissing) {
         MailboxResponse response = send(request);
-        RESPONSE_EQUALS_MODEL.check(!response.hasFailure(), () -> "refused: " + response.getFailure());
+        boolean isFolderMissing = response.getFailure().getCode() == FailureCode.FAILURE_CODE_NO_SUCH_FOLDER;
+        RESPONSE_EQUALS_MODEL.check(
+                !response.hasFailure() || (isFolderMissing && folderMayBeMissing),
+                () -> "refused: " + response.getFailure());
         return response;
     }
 
@@ -86,7 +93,7 @@ final class MailboxUnderTest {
         STORE_EQUALS_MODEL.checkEqual(actual.contents(), model.getContents(), "the contents");
         uidChecker.checkStep(actual);
         observation = actual;
-        forwards.removeIfMissing(actual.uids().keySet());
+        forwards.removeIfMissing(uidChecker.getLastUndeleted().uids().keySet());
     }
 
     NoticeRecords readNotice(long emailId) {

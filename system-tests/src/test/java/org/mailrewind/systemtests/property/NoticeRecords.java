@@ -10,6 +10,7 @@ import jakarta.mail.util.ByteArrayDataSource;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.systemtests.reference.Change;
 import org.mailrewind.systemtests.reference.Placement;
@@ -18,10 +19,6 @@ import org.mailrewind.systemtests.reference.ReferenceMailbox.Outcome;
 /** The content of a {@code changes.json}, in a form that compares without regard to order. */
 record NoticeRecords(long undo, List<Change> changes, List<String> folderChanges) {
     private static final ObjectMapper JSON = new ObjectMapper();
-
-    static NoticeRecords of(long undo, Outcome outcome) {
-        return of(undo, outcome.changes().values(), outcome.folderChanges());
-    }
 
     static NoticeRecords of(long undo, Collection<Change> changes, List<String> folderChanges) {
         return new NoticeRecords(undo, sortByText(changes), sortByText(folderChanges));
@@ -48,8 +45,22 @@ record NoticeRecords(long undo, List<Change> changes, List<String> folderChanges
         }
     }
 
-    boolean isEmpty() {
-        return changes.isEmpty() && folderChanges.isEmpty();
+    void checkEqualsModel(long expectedUndo, Outcome outcome, String subject) {
+        NoticeRecords expected = of(expectedUndo, outcome.changes().values(), outcome.folderChanges());
+        Set<Long> emailIds = outcome.redeliveredEmails();
+        Checker.RECORDS_EQUAL_MODEL.checkEqual(
+                withoutCompensationFlags(emailIds), expected.withoutCompensationFlags(emailIds), subject);
+    }
+
+    NoticeRecords withoutCompensationFlags(Set<Long> emailIds) {
+        return of(
+                undo,
+                changes.stream()
+                        .map(change -> emailIds.contains(change.getEmailId())
+                                ? new Change(change.from(), change.to(), change.reason(), false)
+                                : change)
+                        .toList(),
+                folderChanges);
     }
 
     /** Keeps only what two observations of a mailbox can confirm. */

@@ -23,7 +23,6 @@ import org.mailrewind.systemtests.property.UndoPlan.KnownPoint;
 import org.mailrewind.systemtests.reference.Change;
 import org.mailrewind.systemtests.reference.Entry.Named;
 import org.mailrewind.systemtests.reference.Filter;
-import org.mailrewind.systemtests.reference.ReferenceMailbox.Outcome;
 import org.mailrewind.systemtests.reference.Repair;
 import org.mailrewind.systemtests.reference.Verb;
 
@@ -38,7 +37,7 @@ final class Operator {
     /** Each operation's id, and the position before it. */
     final Map<Long, Long> operationPositions = new LinkedHashMap<>();
 
-    final List<Long> committedUndos = new ArrayList<>();
+    final List<Repair> committedRepairs = new ArrayList<>();
 
     private final SteppedShard shard;
     private final Statistics statistics;
@@ -142,7 +141,7 @@ final class Operator {
     /** Commits the replayed undo, and checks each mailbox of {@code inScope} as soon as it is cut over. */
     void commit(UndoPlan plan, Repair repair, List<MailboxUnderTest> inScope, Runnable interference) {
         List<MailboxUnderTest> pending = new ArrayList<>(inScope);
-        List<Outcome> outcomes = new ArrayList<>();
+        List<NoticeRecords> notices = new ArrayList<>();
         long[] checkedPosition = {shard.getPosition()};
         Runnable checkNewCutovers = () -> {
             try (ShardView view = shard.openView()) {
@@ -153,28 +152,30 @@ final class Operator {
                 for (MailboxUnderTest mailbox : List.copyOf(pending)) {
                     if (view.findMailbox(mailbox.id).getLastUndo() == undo) {
                         pending.remove(mailbox);
-                        mailbox.runStep(() -> outcomes.add(CutoverChecks.checkCutover(mailbox, repair)));
+                        mailbox.runStep(() -> notices.add(CutoverChecks.checkCutover(mailbox, repair)));
                     }
                 }
             }
         };
         UndoTotals totals = runStep(plan.toDirective(undo), UndoStep.UNDO_STEP_COMMIT, checkNewCutovers, interference);
         RECORDS_EQUAL_MODEL.checkEqual(pending.size(), 0, "the number of mailboxes without a cutover");
-        checkTotals(totals, outcomes);
-        committedUndos.add(undo);
-        statistics.add("cutovers", outcomes.size());
-        outcomes.forEach(outcome ->
-                outcome.changes().values().forEach(change -> statistics.count(change.getKind() + ", " + change.reason())));
+        checkTotals(totals, notices);
+        committedRepairs.add(repair);
+        statistics.add("cutovers", notices.size());
+        notices.forEach(notice ->
+                notice.changes().forEach(change -> statistics.count(change.getKind() + ", " + change.reason())));
     }
 
-    private static void checkTotals(UndoTotals totals, List<Outcome> outcomes) {
-        List<Change> changes = outcomes.stream()
-                .flatMap(outcome -> outcome.changes().values().stream())
-                .toList();
+    private static void checkTotals(UndoTotals totals, List<NoticeRecords> notices) {
+        List<Change> changes =
+                notices.stream().flatMap(notice -> notice.changes().stream()).toList();
         RECORDS_EQUAL_MODEL.checkEqual(
                 List.of(totals.getMailboxesChanged(), totals.getChanges(), totals.getCompensations()),
                 List.of(
-                        outcomes.stream().filter(Outcome::needsNotice).count(),
+                        notices.stream()
+                                .filter(notice -> !notice.changes().isEmpty()
+                                        || !notice.folderChanges().isEmpty())
+                                .count(),
                         (long) changes.size(),
                         changes.stream().filter(Change::compensation).count()),
                 "the totals of changed mailboxes, changes and compensations");

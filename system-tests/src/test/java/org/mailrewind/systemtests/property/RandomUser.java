@@ -119,7 +119,7 @@ final class RandomUser {
 
     /** Often repeats the last selection, since the rules concern several verbs on one message. */
     private UidSelection pickSelection() {
-        if (lastSelection == null || !mailbox.model.hasFolder(lastSelection.folder()) || choices.withPercent(65)) {
+        if (lastSelection == null || choices.withPercent(65)) {
             lastSelection = createSelection(choices.withPercent(stalePercent));
         }
         return lastSelection;
@@ -127,16 +127,16 @@ final class RandomUser {
 
     private UidSelection createSelection(boolean stale) {
         Observation observation = mailbox.getObservation();
-        List<String> folders = new ArrayList<>();
-        observation.contents().messages().values().forEach(message -> folders.add(message.folder()));
-        observation.folders().forEach((name, state) -> {
-            if (stale && mailbox.forwards.hasAny(state.id())) {
-                folders.addAll(List.of(name, name, name));
-            }
-        });
-        String folder = folders.isEmpty() ? "INBOX" : choices.pickOne(folders);
-        long folderId = observation.folders().get(folder).id();
-        Set<Long> present = observation.listFolder(folder).keySet();
+        List<Long> folderIds = new ArrayList<>(stale ? mailbox.forwards.listFolderIds() : List.of());
+        if (folderIds.isEmpty() || choices.withPercent(25)) {
+            observation
+                    .contents()
+                    .messages()
+                    .keySet()
+                    .forEach(key -> folderIds.add(observation.uids().get(key).folderId()));
+        }
+        long folderId = folderIds.isEmpty() ? observation.folders().get("INBOX").id() : choices.pickOne(folderIds);
+        Set<Long> present = observation.listFolder(folderId).keySet();
         TreeSet<Long> candidates = new TreeSet<>(present);
         for (long uid : stale ? mailbox.uidChecker.getAssignedUids(folderId) : Set.<Long>of()) {
             if (mailbox.forwards.find(folderId, uid) != null || choices.withPercent(30)) {
@@ -144,17 +144,17 @@ final class RandomUser {
             }
         }
         if (candidates.isEmpty()) {
-            return new UidSelection(folder, Set.of(1L), UidSet.EMPTY, true);
+            return new UidSelection(folderId, Set.of(1L), UidSet.EMPTY, true);
         }
         long firstUid = choices.pickOne(candidates);
         if (stale && choices.withPercent(25)) {
             UidSet range = UidSet.ofRange(firstUid, firstUid + choices.pickBelow(3));
             Set<Long> uids = new TreeSet<>(present);
             uids.removeIf(uid -> !range.contains(uid));
-            return new UidSelection(folder, uids, range, choices.withPercent(30));
+            return new UidSelection(folderId, uids, range, choices.withPercent(30));
         }
         Set<Long> uids = choices.pickSubset(candidates, choices.pickOne(List.of(0, 0, 0, 50, 100)));
         uids.add(firstUid);
-        return new UidSelection(folder, uids, UidSet.EMPTY, !stale);
+        return new UidSelection(folderId, uids, UidSet.EMPTY, !stale);
     }
 }

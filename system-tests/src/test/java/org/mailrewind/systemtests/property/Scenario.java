@@ -3,7 +3,6 @@ package org.mailrewind.systemtests.property;
 import static org.mailrewind.systemtests.property.Checker.DELIVERIES_EQUAL_REPAIRED_FILTER;
 import static org.mailrewind.systemtests.property.Checker.EMPTY_REPAIR_CHANGES_NOTHING;
 import static org.mailrewind.systemtests.property.Checker.HISTORY_KEEPS_ORDER;
-import static org.mailrewind.systemtests.property.Checker.RECORDS_EQUAL_MODEL;
 import static org.mailrewind.systemtests.property.Checker.REPEATED_UNDO_CHANGES_NOTHING;
 import static org.mailrewind.systemtests.property.Checker.REWIND_POINT_IS_IRRELEVANT;
 
@@ -44,6 +43,8 @@ final class Scenario {
     private final Operator operator;
     private final List<RandomUser> users = new ArrayList<>();
     private final List<Repair> repairs = new ArrayList<>();
+
+    private int remainingInterferenceCount;
 
     private Scenario(SteppedShard shard, Choices choices, Set<Rule> disabledRules, Statistics statistics) {
         this.shard = shard;
@@ -124,11 +125,12 @@ final class Scenario {
         List<RandomUser> usersInCutover = users.stream()
                 .filter(user -> shard.getProposedMailboxes().contains(user.mailbox.id))
                 .toList();
-        if (choices.withPercent(40)) {
+        if (remainingInterferenceCount > 0 && choices.withPercent(35)) {
+            remainingInterferenceCount--;
             RandomUser user = choices.pickOne(usersInCutover.isEmpty() ? users : usersInCutover);
             user.runAction(operator.getActiveFilter(), shard.isHeld(user.mailbox.id));
         }
-        if (choices.withPercent(1)) {
+        if (choices.pickBelow(300) == 0) {
             shard.changeLeader();
             statistics.count("leader changes");
         }
@@ -137,6 +139,7 @@ final class Scenario {
     private void runUndo() {
         UndoPlan plan = pickPlan(choices.pickOne(operator.points), pickScope());
         Runnable interference = choices.withPercent(60) ? this::interfere : NO_INTERFERENCE;
+        remainingInterferenceCount = 3 * HISTORY_COUNT;
         List<RandomUser> usersOverQuota = List.copyOf(choices.pickSubset(users, 10));
         setOverQuota(usersOverQuota, true);
         if (choices.withPercent(25)) {
@@ -185,7 +188,7 @@ final class Scenario {
                 choices.withPercent(20) ? choices.pickOne(operator.points) : null,
                 operations,
                 choices.pickSubset(Choices.CLIENTS, 12),
-                choices.pickSubset(operator.committedUndos, 25));
+                List.copyOf(choices.pickSubset(operator.committedRepairs, 25)));
     }
 
     private UndoScope pickScope() {
@@ -225,8 +228,8 @@ final class Scenario {
     }
 
     private void checkReport(MailboxUnderTest mailbox, Repair repair) {
-        NoticeRecords expected = NoticeRecords.of(repair.undo(), mailbox.model.previewUndo(repair));
-        RECORDS_EQUAL_MODEL.checkEqual(operator.readReport(mailbox), expected, "the report before the commit");
+        operator.readReport(mailbox)
+                .checkEqualsModel(repair.undo(), mailbox.model.previewUndo(repair), "the report before the commit");
     }
 
     private void checkEmptyRepair() {
@@ -241,8 +244,8 @@ final class Scenario {
     /** No undo has edited the history: it is still the acknowledged verbs, in their order. */
     private void checkHistory(RandomUser user) {
         List<String> actual = new ArrayList<>();
-        var request =
-                ControlRequest.newBuilder().setGetHistory(GetHistory.newBuilder().setAddress(user.mailbox.address));
+        var request = ControlRequest.newBuilder()
+                .setGetHistory(GetHistory.newBuilder().setAddress(user.mailbox.address));
         do {
             ControlResponse response = shard.call(request);
             response.getHistoryList().forEach(entry -> actual.add(entry.getPosition() + entry.getVerb()));

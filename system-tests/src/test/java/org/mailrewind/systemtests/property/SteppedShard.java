@@ -2,7 +2,6 @@ package org.mailrewind.systemtests.property;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import org.mailrewind.shard.proto.UndoCommand;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +28,7 @@ import org.mailrewind.shard.ShardHost;
 import org.mailrewind.shard.ShardOptions;
 import org.mailrewind.shard.extension.ShardContext;
 import org.mailrewind.shard.extension.ShardExtension;
+import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.undo.UndoOptions;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.store.ShardView;

@@ -25,6 +25,11 @@ final class UidChecker {
     private final Map<MessageKey, Long> emailIds = new HashMap<>();
     private Observation lastUndeleted;
 
+    /** Returns the latest observation in which the mailbox was not deleted. */
+    Observation getLastUndeleted() {
+        return lastUndeleted;
+    }
+
     /** Returns every UID that the folder has ever had. */
     Set<Long> getAssignedUids(long folderId) {
         return assignedUids.getOrDefault(folderId, new TreeSet<>());

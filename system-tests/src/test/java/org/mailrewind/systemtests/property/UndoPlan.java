@@ -1,5 +1,6 @@
 package org.mailrewind.systemtests.property;
 
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.Point;
@@ -17,13 +18,13 @@ record UndoPlan(
         @Nullable KnownPoint until,
         Set<Long> cancelledOperations,
         Set<String> cancelledClients,
-        Set<Long> revertedUndos) {
+        List<Repair> revertedRepairs) {
 
     /** A point, and the position of the last verb before it. */
     record KnownPoint(Point point, long position) {}
 
     static UndoPlan ofFilter(KnownPoint rewindPoint, UndoScope scope, @Nullable Filter filter) {
-        return new UndoPlan(rewindPoint, scope, filter, null, null, Set.of(), Set.of(), Set.of());
+        return new UndoPlan(rewindPoint, scope, filter, null, null, Set.of(), Set.of(), List.of());
     }
 
     boolean isInScope(String address) {
@@ -36,7 +37,7 @@ record UndoPlan(
     UndoPlan withEarlierRewindPoint(KnownPoint earlierPoint) {
         KnownPoint rangeStart = since == null || since.position() < rewindPoint.position() ? rewindPoint : since;
         return new UndoPlan(
-                earlierPoint, scope, filter, rangeStart, until, cancelledOperations, cancelledClients, revertedUndos);
+                earlierPoint, scope, filter, rangeStart, until, cancelledOperations, cancelledClients, revertedRepairs);
     }
 
     Repair toModel(long undo, long lastFilterVersion) {
@@ -49,7 +50,7 @@ record UndoPlan(
                 lastFilterVersion,
                 cancelledOperations,
                 cancelledClients,
-                revertedUndos);
+                revertedRepairs);
     }
 
     UndoDirective.Builder toDirective(long undo) {
@@ -61,7 +62,7 @@ record UndoPlan(
                 .getRepairBuilder()
                 .addAllCancelledOperations(cancelledOperations)
                 .addAllCancelledClients(cancelledClients)
-                .addAllRevertedUndos(revertedUndos);
+                .addAllRevertedUndos(revertedRepairs.stream().map(Repair::undo).toList());
         if (filter != null) {
             repair.setFilterSource(filter.toSieve());
         }

@@ -4,6 +4,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A change record of a notice. */
 public record Change(@Nullable Placement from, @Nullable Placement to, String reason, boolean compensation) {
+    public long getEmailId() {
+        return (from != null ? from : to).emailId();
+    }
+
     public String getKind() {
         if (from == null) {
             return "restored";

@@ -10,13 +10,18 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.systemtests.reference.Entry.Named;
 
 /** One mailbox: its whole history, its live timeline, and what each undo must do to it. */
 public final class ReferenceMailbox {
-    /** What a cutover must do. */
-    public record Outcome(Map<MessageKey, Change> changes, List<String> folderChanges) {
+    /**
+     * What a cutover must do.
+     *
+     * @param redeliveredEmails those with a changed message for which {@link #mayHaveBecomeUnseen} holds
+     */
+    public record Outcome(Map<MessageKey, Change> changes, List<String> folderChanges, Set<Long> redeliveredEmails) {
         public boolean needsNotice() {
             return !changes.isEmpty() || !folderChanges.isEmpty();
         }
@@ -33,6 +38,7 @@ public final class ReferenceMailbox {
     private final Set<MessageKey> bodyShown = new HashSet<>();
     private final Map<Long, Integer> maxTargetCounts = new HashMap<>();
     private final Map<Long, MessageKey> followUpNotices = new HashMap<>();
+    private final Map<MessageKey, Long> lastRepeatPositions = new HashMap<>();
     private Timeline live;
     private boolean overQuota;
 
@@ -73,6 +79,19 @@ public final class ReferenceMailbox {
 
     public boolean isSeen(MessageKey key) {
         return history.stream().anyMatch(entry -> entry.client() != null && entry.namesOrCreatesMessage(key));
+    }
+
+    /**
+     * Returns whether a repeat has created the message again, on any timeline, since a client last named it. It then
+     * counts as seen only if the other timeline still had it, which depends on the timeline that was live at the time.
+     */
+    public boolean mayHaveBecomeUnseen(MessageKey key) {
+        long repeatPosition = lastRepeatPositions.getOrDefault(key, 0L);
+        return repeatPosition != 0
+                && isSeen(key)
+                && history.stream()
+                        .noneMatch(entry ->
+                                entry.position() > repeatPosition && entry.client() != null && entry.namesMessage(key));
     }
 
     /** Returns the most targets that any timeline's verdict has given the email, or 1 if it was not delivered. */
@@ -170,7 +189,13 @@ public final class ReferenceMailbox {
             Timeline timeline, long position, Verb.Deliver deliver, List<Filter.Target> verdict) {
         long emailId = deliver.firstEmailId() != 0 ? deliver.firstEmailId() : position;
         maxTargetCounts.merge(emailId, verdict.size(), Math::max);
-        return timeline.applyDelivery(position, deliver, verdict);
+        Map<String, Integer> ordinals = timeline.applyDelivery(position, deliver, verdict);
+        if (emailId != position) {
+            ordinals.values()
+                    .forEach(ordinal ->
+                            lastRepeatPositions.merge(new MessageKey(emailId, ordinal), position, Math::max));
+        }
+        return ordinals;
     }
 
     private Timeline replayHistory(Repair newRepair) {
@@ -205,8 +230,7 @@ public final class ReferenceMailbox {
         for (AppliedRepair applied : oldestFirst.reversed()) {
             long undo = applied.repair().undo();
             if (disabledRules.contains(Rule.REVERTS)
-                    || inForce.stream()
-                            .noneMatch(later -> later.repair().revertedUndos().contains(undo))) {
+                    || inForce.stream().noneMatch(later -> later.repair().revertsUndo(undo))) {
                 inForce.add(applied);
             }
         }
@@ -229,7 +253,7 @@ public final class ReferenceMailbox {
                         cancelled.isEmpty()
                                 ? Long.MAX_VALUE
                                 : cancelled.getFirst().position()),
-                getFirstRevertedPosition(repair));
+                repair.getFirstRevertedPosition());
         Map<MessageKey, Change> changes = new TreeMap<>();
         for (MessageKey key : before.listChangedMessages(after)) {
             Placement to = after.messages().get(key);
@@ -244,15 +268,10 @@ public final class ReferenceMailbox {
             }
             changes.put(key, new Change(before.messages().get(key), to, reason, isSeen(key)));
         }
-        return new Outcome(changes, before.listFolderChanges(after));
-    }
-
-    private long getFirstRevertedPosition(Repair repair) {
-        return committedRepairs.stream()
-                .map(AppliedRepair::repair)
-                .filter(earlier -> repair.revertedUndos().contains(earlier.undo()))
-                .mapToLong(earlier -> Math.min(earlier.rewindPosition() + 1, getFirstRevertedPosition(earlier)))
-                .min()
-                .orElse(Long.MAX_VALUE);
+        Set<Long> redeliveredEmails = changes.keySet().stream()
+                .filter(this::mayHaveBecomeUnseen)
+                .map(MessageKey::position)
+                .collect(Collectors.toSet());
+        return new Outcome(changes, before.listFolderChanges(after), redeliveredEmails);
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.systemtests.reference;
 
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,19 @@ public record Repair(
         long lastFilterVersion,
         Set<Long> cancelledOperations,
         Set<String> cancelledClients,
-        Set<Long> revertedUndos) {
+        List<Repair> revertedRepairs) {
+
+    boolean revertsUndo(long otherUndo) {
+        return revertedRepairs.stream().anyMatch(reverted -> reverted.undo == otherUndo);
+    }
+
+    /** Returns the first position after the rewind point of any undo that this one reverts, directly or not. */
+    long getFirstRevertedPosition() {
+        return revertedRepairs.stream()
+                .mapToLong(reverted -> Math.min(reverted.rewindPosition + 1, reverted.getFirstRevertedPosition()))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
 
     long getRangeStart() {
         return Math.max(rewindPosition, sincePosition);
