@@ -80,6 +80,21 @@ class ForwardingTest {
         assertThat(readText(inbox.getLast())).contains("X-Mailrewind-Undo: u1", "m0", "m1");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeCanNameTheFollowUpNoticeThatItReplaces(boolean isMove) {
+        misfileAndRepair(2, "Junk", false);
+        shard.write(addFlags(select(JUNK, UidSet.of(1)), "\\Deleted"));
+        shard.write(move(select(INBOX, UidSet.of(3)), "Junk"));
+
+        Selection.Builder retiredUidAndNotice = select(JUNK, UidSet.of(2, 3));
+        shard.write(isMove ? move(retiredUidAndNotice, "Trash") : addFlags(retiredUidAndNotice, "\\Deleted"));
+
+        assertThat(shard.listMessages("Junk")).isEmpty();
+        assertThat(shard.listMessages("Trash")).isEmpty();
+        assertThat(readText(shard.listMessages("INBOX").getLast())).contains("m0", "m1");
+    }
+
     @Test
     void longFollowUpNoticeIsLeftToTheLeader() {
         misfileAndRepair(300, "Junk", false);

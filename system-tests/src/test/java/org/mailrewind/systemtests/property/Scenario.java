@@ -34,8 +34,6 @@ import org.mailrewind.systemtests.reference.Rule;
 final class Scenario {
     static final int HISTORY_COUNT = 25;
 
-    private static final Runnable NO_INTERFERENCE = () -> {};
-
     private final SteppedShard shard;
     private final Choices choices;
     private final Set<Rule> disabledRules;
@@ -138,7 +136,8 @@ final class Scenario {
 
     private void runUndo() {
         UndoPlan plan = pickPlan(choices.pickOne(operator.points), pickScope());
-        Runnable interference = choices.withPercent(60) ? this::interfere : NO_INTERFERENCE;
+        boolean hasInterference = choices.withPercent(60);
+        Runnable interference = hasInterference ? this::interfere : () -> {};
         remainingInterferenceCount = 3 * HISTORY_COUNT;
         List<RandomUser> usersOverQuota = List.copyOf(choices.pickSubset(users, 10));
         setOverQuota(usersOverQuota, true);
@@ -170,7 +169,7 @@ final class Scenario {
             checkNoChanges(EMPTY_REPAIR_CHANGES_NOTHING, operator.verify(plan, interference));
         }
         // Later verbs would be in the range of the repetition only.
-        if (interference == NO_INTERFERENCE && !superseded) {
+        if (!hasInterference && !superseded) {
             checkNoChanges(REPEATED_UNDO_CHANGES_NOTHING, previewUndo(plan));
             statistics.count("repeated undos");
         }
@@ -204,7 +203,7 @@ final class Scenario {
 
     private UndoTotals previewUndo(UndoPlan plan) {
         operator.rewind(plan);
-        UndoTotals totals = operator.replay(plan, NO_INTERFERENCE);
+        UndoTotals totals = operator.replay(plan, () -> {});
         operator.abort(plan);
         return totals;
     }
@@ -218,7 +217,7 @@ final class Scenario {
 
     private List<NoticeRecords> listReports(UndoPlan plan) {
         operator.rewind(plan);
-        operator.replay(plan, NO_INTERFERENCE);
+        operator.replay(plan, () -> {});
         List<NoticeRecords> reports = listMailboxesInScope(plan).stream()
                 .map(operator::readReport)
                 .map(report -> new NoticeRecords(0, report.changes(), report.folderChanges()))
@@ -279,9 +278,9 @@ final class Scenario {
         UndoPlan plan = UndoPlan.ofFilter(rewindPoint, scope, filter);
         Repair repair =
                 plan.toModel(operator.rewind(plan), operator.getActiveFilter().version());
-        operator.replay(plan, NO_INTERFERENCE);
+        operator.replay(plan, () -> {});
         operator.assignFilterVersion(filter);
-        operator.commit(plan, repair, List.of(repaired.mailbox), NO_INTERFERENCE);
+        operator.commit(plan, repair, List.of(repaired.mailbox), () -> {});
         emails.forEach(email -> control.actions.deliverEmail(email, operator.getActiveFilter()));
         DELIVERIES_EQUAL_REPAIRED_FILTER.checkEqual(
                 describeDeliveredMail(repaired), describeDeliveredMail(control), "the mailbox");

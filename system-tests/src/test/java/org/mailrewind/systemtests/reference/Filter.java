@@ -15,6 +15,8 @@ public record Filter(List<Branch> branches) {
     public record Target(String folder, Set<String> flags, boolean create) {}
 
     /**
+     * The verdict for one category.
+     *
      * @param targets empty for discard
      * @param requiredFolder unless null, the branch keeps the email in INBOX while this folder does not exist
      */

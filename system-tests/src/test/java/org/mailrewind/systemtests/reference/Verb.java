@@ -14,6 +14,8 @@ public sealed interface Verb {
     }
 
     /**
+     * A delivery, or a repeat of one.
+     *
      * @param firstEmailId the email that this delivery repeats, or zero
      * @param liveOrdinals by folder, filled in when the verb first applies
      */
