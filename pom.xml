@@ -27,6 +27,7 @@
     <module>server</module>
     <module>bench</module>
     <module>cli</module>
+    <module>fault-tests</module>
     <module>system-tests</module>
   </modules>
 

@@ -54,6 +54,12 @@ class ModuleOrderTest {
     }
 
     @Test
+    void faultTestsShareNoCodeWithTheProduct() {
+        forbidDependencies(List.of("faulttests"), MODULES);
+        forbidDependencies(MODULES, List.of("faulttests"));
+    }
+
+    @Test
     void pureModulesOpenNoFileOrSocket() {
         noClasses()
                 .that()

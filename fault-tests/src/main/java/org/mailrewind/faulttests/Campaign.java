@@ -1,0 +1,125 @@
+package org.mailrewind.faulttests;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.faulttests.check.Checker;
+import org.mailrewind.faulttests.check.Violation;
+import org.mailrewind.faulttests.check.Waits;
+import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.fault.FaultInjector;
+import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.MailboxHistory;
+import org.mailrewind.faulttests.history.Timelines;
+import org.mailrewind.faulttests.history.UndoHistory;
+import org.mailrewind.faulttests.workload.Frontend;
+import org.mailrewind.faulttests.workload.Workload;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs rounds. A round has new mailboxes, which bounds the record, and undos that all rewind to its start. Its record is
+ * checked at its end, and its mailboxes are read and checked again after the next round's faults.
+ */
+final class Campaign {
+    private static final Logger LOG = LoggerFactory.getLogger(Campaign.class);
+    private static final int MAILBOX_COUNT = 32;
+    private static final Duration WARMUP = Duration.ofSeconds(2);
+
+    private record Round(List<MailboxHistory> mailboxes, Timelines timelines) {}
+
+    private final AdminClient admin;
+    private final @Nullable FaultInjector injector;
+    private final List<Checker> checkers;
+    private final Duration phaseDuration;
+    private final Random random;
+    private final Report report;
+    private final Path outputDirectory;
+    private final List<Frontend> frontends;
+    private @Nullable Round previousRound;
+    private int generation;
+
+    Campaign(
+            AdminClient admin,
+            @Nullable FaultInjector injector,
+            List<Checker> checkers,
+            Duration phaseDuration,
+            Random random,
+            Report report,
+            Path outputDirectory) {
+        this.admin = admin;
+        this.injector = injector;
+        this.checkers = checkers;
+        this.phaseDuration = phaseDuration;
+        this.random = random;
+        this.report = report;
+        this.outputDirectory = outputDirectory;
+        frontends = admin.listFrontends();
+    }
+
+    void runRound(List<UndoPlan> plans) throws IOException {
+        String name = "round" + UUID.randomUUID().toString().substring(0, 8);
+        List<MailboxHistory> mailboxes = IntStream.range(0, MAILBOX_COUNT)
+                .mapToObj(index -> new MailboxHistory("user" + index + "@" + name + ".example"))
+                .toList();
+        admin.createMailboxes(mailboxes.stream().map(MailboxHistory::address).toList());
+        Round round = new Round(mailboxes, new Timelines(++generation, new ArrayList<>()));
+        JsonNode filter = admin.post("/filters", Map.of("source", EmailKind.buildFilter(generation)));
+        admin.post("/snapshots", Map.of("name", name));
+        List<String> rewindPoints =
+                List.of("filter:" + filter.required("version").asText(), "snapshot:" + name);
+        try (Workload workload = new Workload(mailboxes, frontends, random.nextLong())) {
+            Operator operator = new Operator(
+                    admin, injector, workload, mailboxes.getFirst().address(), phaseDuration, random, report);
+            workload.start();
+            workload.waitUntilServing();
+            Waits.sleep(WARMUP);
+            for (UndoPlan plan : plans) {
+                UndoHistory undo = operator.runUndo(plan, rewindPoints.get(random.nextInt(2)), ++generation);
+                round.timelines().undos().add(undo);
+                report.countUndo(undo);
+            }
+            workload.stop();
+            workload.readEverything();
+            mailboxes.forEach(report::countTraffic);
+            checkRound(round);
+            UndoHistory lastUndo = round.timelines().undos().getLast();
+            if (lastUndo.commit() != null && !report.hasViolations()) {
+                operator.verifyUndo(lastUndo.id());
+            }
+        }
+        if (previousRound != null) {
+            try (Workload reader = new Workload(previousRound.mailboxes(), frontends, random.nextLong())) {
+                reader.readEverything();
+            }
+            checkRound(previousRound);
+        }
+        // From here on, only the final contents matter.
+        mailboxes.forEach(mailbox -> mailbox.listings().removeIf(listing -> !listing.quiescent()));
+        previousRound = round;
+        LOG.info("Checked {}: {}", name, report.formatJson());
+    }
+
+    private void checkRound(Round round) throws IOException {
+        for (MailboxHistory mailbox : round.mailboxes()) {
+            List<Violation> violations = new ArrayList<>();
+            checkers.forEach(checker -> checker.check(mailbox, round.timelines(), violations::add));
+            violations.forEach(violation -> report.addViolation(mailbox.address(), violation));
+            if (!violations.isEmpty()) {
+                File recordFile =
+                        outputDirectory.resolve(mailbox.address() + ".json").toFile();
+                new ObjectMapper().writeValue(recordFile, Map.of("timelines", round.timelines(), "mailbox", mailbox));
+            }
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package org.mailrewind.faulttests;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.faulttests.check.Promise;
+import org.mailrewind.faulttests.check.ViolationException;
+import org.mailrewind.faulttests.check.Waits;
+import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.cluster.Node;
+import org.mailrewind.faulttests.fault.Fault;
+import org.mailrewind.faulttests.fault.FaultInjector;
+import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.Interval;
+import org.mailrewind.faulttests.history.UndoHistory;
+import org.mailrewind.faulttests.workload.Workload;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Drives one undo through its phases, and has each planned fault injected while the undo is in that phase. */
+final class Operator {
+    private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
+    private static final int MAX_INJECTION_DELAY_MILLIS = 40;
+
+    private final AdminClient admin;
+    private final @Nullable FaultInjector injector;
+    private final Workload workload;
+    private final String busiestMailbox;
+    private final Duration phaseDuration;
+    private final Random random;
+    private final Report report;
+
+    /** @param phaseDuration how long each phase is held open for faults that come from outside */
+    Operator(
+            AdminClient admin,
+            @Nullable FaultInjector injector,
+            Workload workload,
+            String busiestMailbox,
+            Duration phaseDuration,
+            Random random,
+            Report report) {
+        this.admin = admin;
+        this.injector = injector;
+        this.workload = workload;
+        this.busiestMailbox = busiestMailbox;
+        this.phaseDuration = phaseDuration;
+        this.random = random;
+        this.report = report;
+    }
+
+    UndoHistory runUndo(UndoPlan plan, String rewindPoint, int generation) throws IOException {
+        if (plan.ending() == UndoPlan.Ending.KILLED_COMMAND) {
+            return runKilledCommand(plan, rewindPoint, generation);
+        }
+        runPhase(plan, UndoPlan.Phase.IDLE, null);
+        long startNanos = System.nanoTime();
+        String id = sendStep("/undo/rewind", Map.of("to", rewindPoint))
+                .required("id")
+                .asText();
+        waitForState(id, "rewound");
+        sendStep("/undo/repair", Map.of("filter", EmailKind.buildFilter(generation)));
+        waitForState(id, "rewound");
+        runPhase(plan, UndoPlan.Phase.REWOUND, null);
+        runPhase(plan, UndoPlan.Phase.REPLAYING, () -> sendStep("/undo/replay", Map.of()));
+        waitForState(id, "replayed");
+        runPhase(plan, UndoPlan.Phase.REPLAYED, null);
+        if (plan.ending() == UndoPlan.Ending.ABORT) {
+            sendStep("/undo/abort", Map.of());
+            waitForState(id, "aborted");
+            return new UndoHistory(id, generation, Interval.endNow(startNanos), null, false);
+        }
+        AtomicLong commitStartNanos = new AtomicLong();
+        runPhase(plan, UndoPlan.Phase.COMMITTING, () -> {
+            commitStartNanos.set(System.nanoTime());
+            sendStep("/undo/commit", Map.of());
+        });
+        waitForState(id, "committed");
+        boolean faultFree = injector != null && plan.faults().isEmpty();
+        return new UndoHistory(
+                id, generation, Interval.endNow(startNanos), Interval.endNow(commitStartNanos.get()), faultFree);
+    }
+
+    /** Has the cluster replay the last committed undo again and compare the result with the mailboxes. */
+    void verifyUndo(String id) {
+        sendStep("/undo/verify?id=" + id, Map.of());
+        Waits.waitUntil(Promise.UNDO_COMPLETES_OR_ABORTS, "the verification of " + id, () -> {
+            JsonNode verification = admin.get("/undo?id=" + id).required("verification");
+            if (verification.path("state").asText().equals("failed")) {
+                throw new ViolationException(Promise.UNDO_COMPLETES_OR_ABORTS, "undo verify found " + verification);
+            }
+            return verification.path("state").asText().equals("passed");
+        });
+    }
+
+    private UndoHistory runKilledCommand(UndoPlan plan, String rewindPoint, int generation) throws IOException {
+        Fault fault = plan.faults().get(UndoPlan.Phase.REPLAYING);
+        Node node = fault == null ? null : requireNonNull(injector).prepareFault(fault, busiestMailbox);
+        Path filterFile =
+                Files.writeString(Files.createTempFile("repair", ".sieve"), EmailKind.buildFilter(generation));
+        String previousId = admin.get("/undo").path("id").asText();
+        long startNanos = System.nanoTime();
+        Process command =
+                admin.startCommand("undo", "run", "--to", rewindPoint, "--filter", filterFile.toString(), "--yes");
+        Waits.waitUntil(
+                "the start of `undo run`",
+                () -> !admin.get("/undo").path("id").asText().equals(previousId));
+        command.destroyForcibly();
+        Files.delete(filterFile);
+        JsonNode status = admin.get("/undo");
+        report.countFault("KILL_COMMAND", "COMMAND", status.required("state").asText());
+        if (fault != null && node != null) {
+            injectFault(fault, node, status.required("state").asText());
+        }
+        String id = status.required("id").asText();
+        boolean committed = waitForState(id, "committed", "aborted").equals("committed");
+        Interval interval = Interval.endNow(startNanos);
+        return new UndoHistory(id, generation, interval, committed ? interval : null, false);
+    }
+
+    /** @param startCommand starts the phase, if it is one that ends by itself */
+    private void runPhase(UndoPlan plan, UndoPlan.Phase phase, @Nullable Runnable startCommand) throws IOException {
+        Fault fault = plan.faults().get(phase);
+        Node node = fault == null ? null : requireNonNull(injector).prepareFault(fault, busiestMailbox);
+        String state = phase.name().toLowerCase(Locale.ROOT);
+        if (startCommand != null) {
+            startCommand.run();
+            if (phaseDuration.isPositive()) {
+                LOG.info(
+                        "The undo is paused while {}",
+                        admin.post("/undo/pause", Map.of()).path("state").asText("done"));
+                Waits.sleep(phaseDuration);
+                admin.post("/undo/resume", Map.of());
+            } else if (fault != null) {
+                Waits.sleep(Duration.ofMillis(random.nextInt(MAX_INJECTION_DELAY_MILLIS)));
+                state = admin.get("/undo").required("state").asText();
+            }
+        } else if (phase == UndoPlan.Phase.IDLE) {
+            Waits.sleep(Duration.ofSeconds(1));
+        }
+        if (fault != null && node != null) {
+            injectFault(fault, node, state);
+        }
+    }
+
+    private void injectFault(Fault fault, Node node, String state) throws IOException {
+        LOG.info("Fault {} on {} ({}) while {}", fault.kind(), node, fault.target(), state);
+        long startNanos = System.nanoTime();
+        requireNonNull(injector).injectFault(fault.kind(), node);
+        workload.waitUntilServing();
+        LOG.info("Healthy and serving after {}", Interval.endNow(startNanos));
+        report.countFault(fault.kind().name(), fault.target().name(), state);
+    }
+
+    private JsonNode sendStep(String path, Map<String, ?> body) {
+        JsonNode response = admin.post(path, body);
+        if (response.has("code")) {
+            throw new ViolationException(Promise.UNDO_COMPLETES_OR_ABORTS, path + " was refused: " + response);
+        }
+        return response;
+    }
+
+    /** Waits until no phase of the undo runs and it is in one of {@code states}, and returns that state. */
+    private String waitForState(String id, String... states) {
+        AtomicReference<String> reachedState = new AtomicReference<>();
+        Waits.waitUntil(Promise.UNDO_COMPLETES_OR_ABORTS, id + " to be " + List.of(states), () -> {
+            JsonNode status = admin.get("/undo?wait_ms=1000&id=" + id);
+            reachedState.set(status.required("state").asText());
+            if (status.required("running").asBoolean() || !List.of(states).contains(reachedState.get())) {
+                throw new IOException(status.toString());
+            }
+            return true;
+        });
+        LOG.info("Undo {} is {}", id, reachedState.get());
+        return requireNonNull(reachedState.get());
+    }
+}

@@ -1,0 +1,60 @@
+package org.mailrewind.faulttests;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.mailrewind.faulttests.check.Violation;
+import org.mailrewind.faulttests.history.Attempt;
+import org.mailrewind.faulttests.history.MailboxHistory;
+import org.mailrewind.faulttests.history.UndoHistory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The counts and violations of one run. Only the main thread uses it. */
+final class Report {
+    private static final Logger LOG = LoggerFactory.getLogger(Report.class);
+    private static final int MAX_LOGGED_VIOLATIONS_PER_PROMISE = 5;
+
+    private final Map<String, Map<String, Long>> sections = new TreeMap<>();
+
+    void countFault(String kind, String target, String undoState) {
+        addCount("totals", "faults", 1);
+        addCount("faults_by_kind", kind, 1);
+        addCount("faults_by_target", target, 1);
+        addCount("faults_by_undo_state", undoState, 1);
+    }
+
+    void countUndo(UndoHistory undo) {
+        addCount("totals", undo.commit() == null ? "undos_aborted" : "undos_committed", 1);
+    }
+
+    void countTraffic(MailboxHistory mailbox) {
+        addCount("totals", "listings", mailbox.listings().size());
+        addCount("totals", "emails", mailbox.emailsBySubject().size());
+        for (Attempt attempt : mailbox.attempts()) {
+            addCount(
+                    "totals",
+                    attempt.write() ? "writes_" + attempt.outcome().name().toLowerCase(Locale.ROOT) : "reads_failed",
+                    1);
+        }
+    }
+
+    void addViolation(String context, Violation violation) {
+        if (addCount("violations", violation.promise().name(), 1) <= MAX_LOGGED_VIOLATIONS_PER_PROMISE) {
+            LOG.error("VIOLATION of {} in {}: {}", violation.promise(), context, violation.evidence());
+        }
+    }
+
+    boolean hasViolations() {
+        return sections.containsKey("violations");
+    }
+
+    String formatJson() {
+        return new ObjectMapper().valueToTree(sections).toString();
+    }
+
+    private long addCount(String section, String name, long count) {
+        return sections.computeIfAbsent(section, _ -> new TreeMap<>()).merge(name, count, Long::sum);
+    }
+}

@@ -1,0 +1,19 @@
+package org.mailrewind.faulttests.check;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.mailrewind.faulttests.history.MailboxHistory;
+import org.mailrewind.faulttests.history.Timelines;
+
+/** A pure function of one mailbox's record. It reports only what no allowed execution can explain. */
+public interface Checker {
+    /** The checkers whose results do not depend on the speed of the machine. */
+    List<Checker> SAFETY = List.of(
+            new MessageStateChecker(),
+            new IdentityChecker(),
+            new UidChecker(),
+            new NoticeChecker(),
+            new BounceChecker());
+
+    void check(MailboxHistory mailbox, Timelines timelines, Consumer<Violation> violations);
+}

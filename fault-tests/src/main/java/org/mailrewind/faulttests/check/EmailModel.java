@@ -1,0 +1,54 @@
+package org.mailrewind.faulttests.check;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.faulttests.history.EmailHistory;
+import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.Write;
+
+/**
+ * The undo rules for one email, restricted to what the workload does: it never deletes a message that an undo can
+ * displace, copies an email at most once, and writes nothing to mail that a filter discards.
+ */
+final class EmailModel {
+    private EmailModel() {}
+
+    /**
+     * Returns the flags of the email's message in {@code folder}, or null if it has none there.
+     *
+     * @param writeCount how many of the email's writes have applied
+     * @param reinstated whether a client was shown the email, so that rule 2 keeps it from being discarded
+     */
+    static @Nullable Set<String> predictFlags(
+            EmailHistory email, int writeCount, int generation, boolean reinstated, String folder) {
+        if (writeCount == 0) {
+            return null;
+        }
+        boolean faulty = generation % 2 == 1;
+        if (faulty && email.kind() == EmailKind.DISCARDED) {
+            return reinstated && folder.equals("Junk") ? Set.of() : null;
+        }
+        String location = faulty && email.kind() == EmailKind.MISFILED ? "Junk" : "INBOX";
+        Set<String> flags = new HashSet<>();
+        if (email.kind() != EmailKind.APPENDED) {
+            flags.add(EmailKind.getGenerationKeyword(generation));
+        }
+        for (Write write : List.copyOf(email.writes()).subList(1, writeCount)) {
+            switch (write.verb()) {
+                case ADD_FLAG -> flags.add(write.argument());
+                case REMOVE_FLAG -> flags.remove(write.argument());
+                case MOVE -> location = write.argument();
+                case EXPUNGE -> location = "";
+                case COPY -> {
+                    if (write.argument().equals(folder)) {
+                        return flags;
+                    }
+                }
+                case CREATE -> throw new IllegalArgumentException(email.subject() + " was created twice");
+            }
+        }
+        return location.equals(folder) ? flags : null;
+    }
+}

@@ -1,0 +1,4 @@
+package org.mailrewind.faulttests.check;
+
+/** Evidence that a promise was broken. */
+public record Violation(Promise promise, String evidence) {}

@@ -1,0 +1,49 @@
+package org.mailrewind.faulttests.check;
+
+import java.io.IOException;
+import java.time.Duration;
+
+/** Waiting, where a timeout is evidence that the cluster does not recover. */
+public final class Waits {
+    /** Far above any recovery time, so that a slow machine does not cause a violation. */
+    public static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** An {@link IOException} means "not yet", and its message explains a timeout. */
+    public interface Condition {
+        boolean isMet() throws IOException;
+    }
+
+    private Waits() {}
+
+    public static void waitUntil(String description, Condition condition) {
+        waitUntil(Promise.SERVICE_RESUMES, description, condition);
+    }
+
+    public static void waitUntil(Promise promise, String description, Condition condition) {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        String lastError = "none";
+        while (System.nanoTime() < deadlineNanos) {
+            try {
+                if (condition.isMet()) {
+                    return;
+                }
+            } catch (IOException e) {
+                lastError = e.toString();
+            }
+            sleep(POLL_INTERVAL);
+        }
+        throw new ViolationException(
+                promise, "Waited " + TIMEOUT + " for " + description + "; last error: " + lastError);
+    }
+
+    public static void sleep(Duration duration) {
+        try {
+            Thread.sleep(duration);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
+        }
+    }
+}

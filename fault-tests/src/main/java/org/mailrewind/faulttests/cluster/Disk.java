@@ -1,0 +1,151 @@
+package org.mailrewind.faulttests.cluster;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** One node's ext4 file system on a loop device. Except where stated, the node must be stopped during a call. */
+public final class Disk {
+    private static final String SIZE = "3G";
+    private static final long EXT4_IOC_SHUTDOWN = 0x8004587DL;
+    private static final int EXT4_GOING_FLAGS_NOLOGFLUSH = 2;
+    private static final int CORRUPTED_BYTES = 64;
+
+    private final Path image;
+    private final Path mountPoint;
+    private final Path backup;
+    private final Path ballast;
+
+    Disk(Path directory) throws IOException {
+        image = directory.resolve("disk.img");
+        mountPoint = Files.createDirectories(directory.resolve("disk"));
+        backup = directory.resolve("backup");
+        ballast = mountPoint.resolve("ballast");
+        Programs.runProgram("mkfs.ext4", "-q", "-m0", "-E", "lazy_itable_init=0,lazy_journal_init=0", image, SIZE);
+        mountImage();
+    }
+
+    public Path getDataDirectory() {
+        return mountPoint.resolve("data");
+    }
+
+    /** Loses everything that was written without a sync, as a power failure does. */
+    public void dropUnsyncedWrites() throws IOException {
+        shutDownFileSystem();
+        Programs.runProgram("umount", mountPoint);
+        mountImage();
+    }
+
+    public void eraseData() throws IOException {
+        Programs.runProgram("rm", "-rf", getDataDirectory());
+    }
+
+    public boolean hasBackup() {
+        return Files.exists(backup);
+    }
+
+    /** The node may be frozen instead of stopped. */
+    public void createBackup() throws IOException {
+        Programs.runProgram("rm", "-rf", backup);
+        Programs.runProgram("cp", "-a", getDataDirectory(), backup);
+    }
+
+    public void restoreBackup() throws IOException {
+        eraseData();
+        Programs.runProgram("cp", "-a", backup, getDataDirectory());
+        Programs.runProgram("sync", "--file-system", mountPoint);
+    }
+
+    /** Takes all free space. The node may be running. */
+    public void fillSpace() throws IOException {
+        long sizeBytes = 0;
+        for (long stepBytes = 1L << 31; stepBytes >= 4096; stepBytes /= 2) {
+            if (Files.getFileStore(mountPoint).getUsableSpace() >= stepBytes) {
+                // It can run out of space itself, which is the purpose, so its exit status is ignored.
+                new ProcessBuilder("fallocate", "-o", "" + sizeBytes, "-l", "" + stepBytes, ballast.toString())
+                        .start()
+                        .onExit()
+                        .join();
+                sizeBytes += stepBytes;
+            }
+        }
+    }
+
+    /** Undoes {@link #fillSpace}. The node may be running. */
+    public void releaseSpace() throws IOException {
+        Files.deleteIfExists(ballast);
+    }
+
+    /** Inverts some bytes of a random file, and returns which. */
+    public String corruptFile(Random random) throws IOException {
+        Map<String, List<Path>> filesByType = new TreeMap<>();
+        try (Stream<Path> files = Files.find(
+                getDataDirectory(),
+                Integer.MAX_VALUE,
+                (_, attributes) -> attributes.isRegularFile() && attributes.size() > 0)) {
+            files.sorted()
+                    .forEach(file -> filesByType
+                            .computeIfAbsent(
+                                    file.getFileName().toString().replaceAll("\\d+", ""), _ -> new ArrayList<>())
+                            .add(file));
+        }
+        List<Path> candidates = List.copyOf(filesByType.values()).get(random.nextInt(filesByType.size()));
+        Path file = candidates.get(random.nextInt(candidates.size()));
+        byte[] content = Files.readAllBytes(file);
+        // Damage in the preallocated zeros at the end of a file would test little.
+        int usedBytes = content.length;
+        while (usedBytes > 1 && content[usedBytes - 1] == 0) {
+            usedBytes--;
+        }
+        int offset = random.nextInt(usedBytes);
+        for (int index = offset; index < Math.min(usedBytes, offset + CORRUPTED_BYTES); index++) {
+            content[index] ^= (byte) 0xff;
+        }
+        Files.write(file, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        return getDataDirectory().relativize(file) + " at " + offset + " of " + usedBytes;
+    }
+
+    private void mountImage() throws IOException {
+        Programs.runProgram("mount", "-o", "loop,discard", image, mountPoint);
+    }
+
+    /** Stops all I/O of the file system without flushing its journal or the page cache. */
+    private void shutDownFileSystem() throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MethodHandle open = bindFunction("open", 2, ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
+            MethodHandle ioctl =
+                    bindFunction("ioctl", 2, ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.ADDRESS);
+            int descriptor = (int) open.invokeExact(arena.allocateFrom(mountPoint.toString()), 0);
+            MemorySegment flags = arena.allocateFrom(ValueLayout.JAVA_INT, EXT4_GOING_FLAGS_NOLOGFLUSH);
+            int result = (int) ioctl.invokeExact(descriptor, EXT4_IOC_SHUTDOWN, flags);
+            result |= (int) bindFunction("close", 1, ValueLayout.JAVA_INT).invokeExact(descriptor);
+            if (result != 0) {
+                throw new IOException("a system call returned " + result);
+            }
+        } catch (Throwable e) {
+            throw new IOException("EXT4_IOC_SHUTDOWN failed on " + mountPoint, e);
+        }
+    }
+
+    private static MethodHandle bindFunction(String name, int fixedParameterCount, ValueLayout... parameters) {
+        Linker linker = Linker.nativeLinker();
+        MemorySegment function = linker.defaultLookup().findOrThrow(name);
+        FunctionDescriptor signature = FunctionDescriptor.of(ValueLayout.JAVA_INT, parameters);
+        return fixedParameterCount < parameters.length
+                ? linker.downcallHandle(function, signature, Linker.Option.firstVariadicArg(fixedParameterCount))
+                : linker.downcallHandle(function, signature);
+    }
+}

@@ -1,0 +1,256 @@
+package org.mailrewind.faulttests.fault;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.mailrewind.faulttests.check.Promise;
+import org.mailrewind.faulttests.check.ViolationException;
+import org.mailrewind.faulttests.check.Waits;
+import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.cluster.Node;
+import org.mailrewind.faulttests.cluster.Sandbox;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies faults to a sandbox, one at a time. It repairs only the cause of each: recovery is the cluster's job. */
+public final class FaultInjector {
+    private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+    private static final Duration DIVERGENCE_TIME = Duration.ofMillis(1500);
+
+    /** The time that a restarted node is given to start and to win an election that it should not. */
+    private static final Duration ELECTION_TIME = Duration.ofSeconds(8);
+
+    private final Sandbox sandbox;
+    private final AdminClient admin;
+    private final Random random;
+
+    public FaultInjector(Sandbox sandbox, AdminClient admin, Random random) {
+        this.sandbox = sandbox;
+        this.admin = admin;
+        this.random = random;
+    }
+
+    /** Chooses the node and does the slow preparations, so that {@link #injectFault} can hit a short undo phase. */
+    public Node prepareFault(Fault fault, String busiestMailbox) throws IOException {
+        Node node = chooseNode(fault.target(), busiestMailbox);
+        switch (fault.kind()) {
+            case OLD_DISK, OLD_DISK_WITH_STALE_PEER -> {
+                if (!node.getDisk().hasBackup() || random.nextBoolean()) {
+                    node.sendSignal("STOP");
+                    Waits.sleep(Duration.ofMillis(100));
+                    node.getDisk().createBackup();
+                    node.sendSignal("CONT");
+                    waitUntilHealthy();
+                    Waits.sleep(DIVERGENCE_TIME);
+                }
+            }
+            case CLOCK_SKEW -> {
+                node.kill();
+                node.startWithAdjustableClock();
+                waitUntilHealthy();
+            }
+            default -> {}
+        }
+        return node;
+    }
+
+    /** Injects the fault, keeps it for a random time, removes its cause and waits for a healthy cluster. */
+    public void injectFault(FaultKind kind, Node node) throws IOException {
+        Duration duration = Duration.ofMillis(random.nextInt(8) == 0 ? 12_000 : 300 + random.nextInt(3700));
+        List<Node> others = listOthers(sandbox.getNodes(), List.of(node));
+        List<Node> peers = listOthers(sandbox.getStorageNodes(), List.of(node));
+        switch (kind) {
+            case KILL, POWER_LOSS -> crashNodes(List.of(node), kind == FaultKind.POWER_LOSS, duration);
+            case CLUSTER_CRASH, CLUSTER_POWER_LOSS ->
+                crashNodes(sandbox.getNodes(), kind == FaultKind.CLUSTER_POWER_LOSS, Duration.ZERO);
+            case RESTART -> {
+                node.sendSignal("TERM");
+                Waits.waitUntil("the exit of " + node + " after SIGTERM", () -> !node.isRunning());
+                node.start();
+            }
+            case FREEZE -> {
+                node.sendSignal("STOP");
+                Waits.sleep(duration);
+                node.sendSignal("CONT");
+            }
+            case ISOLATE -> holdPartition(List.of(node), others, true, duration);
+            case DROP_INBOUND -> holdPartition(others, List.of(node), false, duration);
+            case DROP_OUTBOUND -> holdPartition(List.of(node), others, false, duration);
+            case SPLIT -> {
+                List<Node> minority = List.of(node, pickNode(sandbox.getFrontends()));
+                holdPartition(minority, listOthers(sandbox.getNodes(), minority), true, duration.plusSeconds(2));
+            }
+            case CUT_LINK -> holdPartition(List.of(node), List.of(pickNode(peers)), true, duration);
+            case CLOCK_SKEW -> skewClock(node, duration);
+            case EMPTY_DISK, OLD_DISK, CORRUPT_FILE -> {
+                node.kill();
+                damageDisk(kind, node);
+                node.start();
+            }
+            case OLD_DISK_WITH_STALE_PEER -> restoreBesideStalePeer(node, pickNode(peers));
+            case FULL_DISK -> {
+                node.getDisk().fillSpace();
+                Waits.sleep(duration);
+                node.getDisk().releaseSpace();
+            }
+            case CHANGE_MEMBERSHIP -> changeMembership();
+        }
+        waitUntilHealthy(kind == FaultKind.FULL_DISK || kind == FaultKind.CORRUPT_FILE ? List.of(node) : List.of());
+    }
+
+    public void waitUntilHealthy() {
+        waitUntilHealthy(List.of());
+    }
+
+    /** A node in {@code restartable} may exit, and is started again as its systemd unit would. No other node may. */
+    private void waitUntilHealthy(List<Node> restartable) {
+        Waits.waitUntil("a healthy cluster", () -> {
+            for (Node node : sandbox.getNodes()) {
+                if (!node.isRunning()) {
+                    if (!restartable.contains(node)) {
+                        throw new ViolationException(Promise.SERVICE_RESUMES, node + " exited; see its log");
+                    }
+                    LOG.info("{} exited by itself and is started again", node);
+                    node.start();
+                }
+            }
+            for (Node frontend : sandbox.getFrontends()) {
+                new Socket(frontend.getHost(), Sandbox.LMTP_PORT).close();
+            }
+            return admin.requireHealthy();
+        });
+    }
+
+    private Node chooseNode(FaultTarget target, String busiestMailbox) {
+        int shard = admin.get("/mailboxes/" + busiestMailbox).required("shard").asInt();
+        JsonNode status = admin.get("/cluster");
+        Set<String> leaderNames = status.required("nodes")
+                .valueStream()
+                .filter(node -> node.path("leader_shards").valueStream().anyMatch(led -> led.asInt() == shard))
+                .map(node -> node.required("name").asText())
+                .collect(Collectors.toSet());
+        List<Node> candidates = sandbox.getNodes().stream()
+                .filter(node -> sandbox.getFrontends().contains(node) == (target == FaultTarget.FRONTEND))
+                .filter(node -> switch (target) {
+                    case SHARD_LEADER -> leaderNames.contains(node.getName());
+                    case FOLLOWER -> !leaderNames.contains(node.getName());
+                    case COORDINATOR_LEADER ->
+                        status.path("coordinator_leader").asText().equals(node.getName());
+                    case FRONTEND -> true;
+                })
+                .toList();
+        // There is no candidate during a leadership transfer.
+        return pickNode(candidates.isEmpty() ? sandbox.getStorageNodes() : candidates);
+    }
+
+    private static void crashNodes(List<Node> nodes, boolean powerLoss, Duration downtime) throws IOException {
+        nodes.forEach(Node::sendKillSignal);
+        for (Node node : nodes) {
+            node.awaitExit();
+            if (powerLoss) {
+                node.getDisk().dropUnsyncedWrites();
+            }
+        }
+        Waits.sleep(downtime);
+        for (Node node : nodes) {
+            node.start();
+        }
+    }
+
+    private void holdPartition(List<Node> senders, List<Node> receivers, boolean bothWays, Duration duration)
+            throws IOException {
+        dropPackets(senders, receivers);
+        if (bothWays) {
+            dropPackets(receivers, senders);
+        }
+        Waits.sleep(duration);
+        healNetwork();
+    }
+
+    private static void dropPackets(List<Node> senders, List<Node> receivers) throws IOException {
+        for (Node receiver : receivers) {
+            receiver.dropPacketsFrom(senders);
+        }
+    }
+
+    private void healNetwork() throws IOException {
+        for (Node node : sandbox.getNodes()) {
+            node.acceptAllPackets();
+        }
+    }
+
+    private void skewClock(Node node, Duration duration) throws IOException {
+        Duration offset =
+                Duration.ofSeconds((random.nextBoolean() ? 1 : -1) * (long) Math.pow(3600, random.nextDouble()));
+        LOG.info("The clock of {} is off by {}", node, offset);
+        node.setClockOffset(offset);
+        Waits.sleep(duration.plusSeconds(2));
+        node.setClockOffset(Duration.ZERO);
+    }
+
+    private void damageDisk(FaultKind kind, Node node) throws IOException {
+        switch (kind) {
+            case EMPTY_DISK -> node.getDisk().eraseData();
+            case OLD_DISK -> node.getDisk().restoreBackup();
+            default -> LOG.info("Corrupted {} on {}", node.getDisk().corruptFile(random), node);
+        }
+    }
+
+    /** Plain Raft loses acknowledged writes here: the two nodes that lack them are a majority. */
+    private void restoreBesideStalePeer(Node node, Node stalePeer) throws IOException {
+        List<Node> currentPeers = listOthers(sandbox.getStorageNodes(), List.of(node, stalePeer));
+        dropPackets(listOthers(sandbox.getStorageNodes(), List.of(stalePeer)), List.of(stalePeer));
+        dropPackets(List.of(stalePeer), listOthers(sandbox.getStorageNodes(), List.of(stalePeer)));
+        Waits.sleep(DIVERGENCE_TIME.multipliedBy(2));
+        node.kill();
+        damageDisk(random.nextBoolean() ? FaultKind.OLD_DISK : FaultKind.EMPTY_DISK, node);
+        dropPackets(listOthers(sandbox.getNodes(), currentPeers), currentPeers);
+        node.acceptAllPackets();
+        stalePeer.acceptAllPackets();
+        dropPackets(currentPeers, List.of(node, stalePeer));
+        node.start();
+        Waits.sleep(ELECTION_TIME);
+        healNetwork();
+    }
+
+    private void changeMembership() throws IOException {
+        List<Node> nodes = sandbox.getStorageNodes();
+        if (nodes.size() == sandbox.getInitialNodeCount()) {
+            Node node = sandbox.startStorageNode();
+            LOG.info("Adding {}", node);
+            Waits.waitUntil("the start of " + node, () -> {
+                new Socket(node.getHost(), Sandbox.RPC_PORT).close();
+                return true;
+            });
+            admin.runCommand(
+                    "cluster", "add-node", node.getName(), "--address", node.getHost() + ":" + Sandbox.RPC_PORT);
+            return;
+        }
+        // The first two stay, because the configuration files name only the initial nodes.
+        Node node = pickNode(nodes.subList(2, nodes.size()));
+        LOG.info("Draining {}", node);
+        admin.runCommand("cluster", "drain-node", node.getName(), "--no-wait");
+        Waits.waitUntil(
+                "the drain of " + node,
+                () -> admin.get("/cluster")
+                        .required("nodes")
+                        .valueStream()
+                        .anyMatch(status -> status.path("name").asText().equals(node.getName())
+                                && status.path("membership").asText().equals("drained")));
+        admin.runCommand("cluster", "remove-node", node.getName());
+        sandbox.discardStorageNode(node);
+    }
+
+    private Node pickNode(List<Node> nodes) {
+        return nodes.get(random.nextInt(nodes.size()));
+    }
+
+    private static List<Node> listOthers(List<Node> nodes, List<Node> excluded) {
+        return nodes.stream().filter(node -> !excluded.contains(node)).toList();
+    }
+}

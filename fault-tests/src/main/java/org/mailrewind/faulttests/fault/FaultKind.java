@@ -1,0 +1,45 @@
+package org.mailrewind.faulttests.fault;
+
+/** A failure, or an operator's action, that the cluster must tolerate. */
+public enum FaultKind {
+    KILL(true),
+    /** SIGTERM and a start. */
+    RESTART(true),
+    /** SIGSTOP, then SIGCONT. */
+    FREEZE(true),
+    /** The target exchanges no packets with any other node. */
+    ISOLATE(true),
+    /** The target receives no packets from other nodes. */
+    DROP_INBOUND(true),
+    /** Other nodes receive no packets from the target. */
+    DROP_OUTBOUND(true),
+    /** The target and one front-end are cut off from the other nodes, so a deposed leader still has clients. */
+    SPLIT(false),
+    /** The target and one other storage node cannot reach each other, but both reach the rest. */
+    CUT_LINK(false),
+    /** The target's wall clock jumps by up to an hour in either direction, and later jumps back. */
+    CLOCK_SKEW(true),
+    POWER_LOSS(true),
+    EMPTY_DISK(false),
+    /** The target restarts from an earlier copy of its data. */
+    OLD_DISK(false),
+    /** As {@link #OLD_DISK}, after which the target can reach only a peer that missed the same writes. */
+    OLD_DISK_WITH_STALE_PEER(false),
+    FULL_DISK(true),
+    CORRUPT_FILE(false),
+    /** SIGKILL for every node. */
+    CLUSTER_CRASH(false),
+    CLUSTER_POWER_LOSS(false),
+    /** Adds a storage node or, if one was added before, drains and removes one. */
+    CHANGE_MEMBERSHIP(false);
+
+    private final boolean applicableToFrontend;
+
+    FaultKind(boolean applicableToFrontend) {
+        this.applicableToFrontend = applicableToFrontend;
+    }
+
+    public boolean isApplicableToFrontend() {
+        return applicableToFrontend;
+    }
+}

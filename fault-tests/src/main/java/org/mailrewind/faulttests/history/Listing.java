@@ -1,0 +1,38 @@
+package org.mailrewind.faulttests.history;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A complete read of one folder. The server may have taken each part at any instant of {@code interval}.
+ *
+ * @param uidNext as reported before the messages were fetched, or 0 if the session had the folder selected already
+ * @param quiescent whether every writer had stopped before the read
+ */
+public record Listing(
+        String folder,
+        String frontend,
+        Interval interval,
+        long uidValidity,
+        long uidNext,
+        boolean quiescent,
+        List<Message> messages) {
+    /**
+     * One FETCH response.
+     *
+     * @param bodyChecksum null if the body was not fetched
+     * @param noticeUndoId the {@code X-Mailrewind-Undo} header of a notice
+     */
+    public record Message(
+            long uid,
+            String emailId,
+            String subject,
+            Set<String> flags,
+            @Nullable Long bodyChecksum,
+            @Nullable String noticeUndoId) {}
+
+    public String describe() {
+        return "the listing of " + folder + " through " + frontend + " at " + interval;
+    }
+}

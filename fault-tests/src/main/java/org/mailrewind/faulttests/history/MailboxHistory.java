@@ -1,0 +1,37 @@
+package org.mailrewind.faulttests.history;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Everything that clients sent to one mailbox and received from it. Any thread may add to the collections. */
+public record MailboxHistory(
+        String address,
+        Map<String, EmailHistory> emailsBySubject,
+        Queue<Listing> listings,
+        Queue<Notice> notices,
+        Queue<Attempt> attempts) {
+    public MailboxHistory(String address) {
+        this(
+                address,
+                new ConcurrentHashMap<>(),
+                new ConcurrentLinkedQueue<>(),
+                new ConcurrentLinkedQueue<>(),
+                new ConcurrentLinkedQueue<>());
+    }
+
+    public void addEmail(String subject, EmailKind kind, long bodyChecksum, Write creation) {
+        emailsBySubject.put(
+                subject, new EmailHistory(subject, kind, bodyChecksum, new CopyOnWriteArrayList<>(List.of(creation))));
+    }
+
+    public List<Listing> sortListingsByStart() {
+        return listings.stream()
+                .sorted(Comparator.comparingLong(listing -> listing.interval().startNanos()))
+                .toList();
+    }
+}

@@ -1,0 +1,17 @@
+package org.mailrewind.faulttests.history;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One undo. It replaces the filter of all of a round's mail with that of {@code generation}.
+ *
+ * @param interval from the rewind request until the operator saw the final state
+ * @param commit from the first request that allowed a commit until the operator saw {@code committed}; null if aborted
+ * @param faultFree whether the cluster was healthy at the start and no fault was injected
+ */
+public record UndoHistory(
+        String id,
+        int generation,
+        Interval interval,
+        @Nullable Interval commit,
+        boolean faultFree) {}

@@ -1,0 +1,197 @@
+package org.mailrewind.faulttests.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.faulttests.history.Attempt;
+import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.Interval;
+import org.mailrewind.faulttests.history.Listing;
+import org.mailrewind.faulttests.history.MailboxHistory;
+import org.mailrewind.faulttests.history.Notice;
+import org.mailrewind.faulttests.history.Outcome;
+import org.mailrewind.faulttests.history.Timelines;
+import org.mailrewind.faulttests.history.UndoHistory;
+import org.mailrewind.faulttests.history.Write;
+
+/** Each promise's check fires on a minimal bad record, and stays silent on the nearest good one. Times are in ms. */
+class CheckerTest {
+    private static final String SUBJECT = "delivered1";
+
+    private final MailboxHistory mailbox = new MailboxHistory("ann@example.com");
+    private final List<UndoHistory> undos = new ArrayList<>();
+
+    @Test
+    void acknowledgedDeliveryMustSurvive() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        mailbox.listings().add(new Listing("INBOX", "frontend1", toInterval(20, 21), 1, 0, true, List.of()));
+        assertThat(listBrokenPromises()).containsExactly(Promise.DELIVERED_EXACTLY_ONCE);
+    }
+
+    @Test
+    void acknowledgedFlagMustSurvive() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.ADD_FLAG, "red", 10, Outcome.ACKNOWLEDGED);
+        mailbox.listings()
+                .add(new Listing("INBOX", "frontend1", toInterval(20, 21), 1, 0, true, List.of(toMessage(1, "gen2"))));
+        assertThat(listBrokenPromises()).containsExactly(Promise.ACKNOWLEDGED_VERB_SURVIVES);
+    }
+
+    @Test
+    void deliveryAndCopyMustNotRepeat() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.COPY, "Drafts", 10, Outcome.UNKNOWN);
+        addListing("INBOX", 20, toMessage(1, "gen2"), toMessage(2, "gen2"));
+        addListing("Drafts", 30, toMessage(1, "gen2"), toMessage(2, "gen2"));
+        assertThat(listBrokenPromises()).containsExactly(Promise.DELIVERED_EXACTLY_ONCE, Promise.VERB_APPLIES_ONCE);
+    }
+
+    @Test
+    void unknownWriteMayApplyLateButNotRevert() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.ADD_FLAG, "red", 10, Outcome.UNKNOWN);
+        addListing("INBOX", 20, toMessage(1, "gen2"));
+        addListing("INBOX", 30, toMessage(1, "gen2", "red"));
+        addListing("INBOX", 31, toMessage(1, "gen2"));
+        assertThat(listBrokenPromises()).isEmpty();
+        addListing("INBOX", 40, toMessage(1, "gen2"));
+        assertThat(listBrokenPromises()).containsExactly(Promise.READS_ARE_NEVER_STALE);
+    }
+
+    @Test
+    void refusedDeliveryMustNotAppear() {
+        addDelivery(EmailKind.STABLE, Outcome.REFUSED);
+        addListing("INBOX", 10);
+        assertThat(listBrokenPromises()).isEmpty();
+        addListing("INBOX", 20, toMessage(1, "gen2"));
+        assertThat(listBrokenPromises()).containsExactly(Promise.REFUSED_WRITE_HAS_NO_EFFECT);
+    }
+
+    @Test
+    void laterWriteMustNotApplyWithoutEarlierWrite() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.ADD_FLAG, "red", 10, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.ADD_FLAG, "green", 20, Outcome.ACKNOWLEDGED);
+        addListing("INBOX", 30, toMessage(1, "gen2", "green"));
+        assertThat(listBrokenPromises()).containsExactly(Promise.VERBS_KEEP_THEIR_ORDER);
+    }
+
+    @Test
+    void noticeEndsTheOldTimelineWhileTheCommitStillRuns() {
+        addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
+        addUndo(toInterval(10, 90));
+        addListing("INBOX", 20, toMessage(1, "gen2"));
+        addListing("INBOX", 30, toNotice(2));
+        assertThat(listBrokenPromises()).isEmpty();
+        addListing("Junk", 40);
+        assertThat(listBrokenPromises()).containsExactly(Promise.TIMELINE_NEVER_REGRESSES);
+    }
+
+    @Test
+    void abortedUndoMustStayInvisible() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addUndo(null);
+        addListing("INBOX", 20, toMessage(1, "gen3"));
+        assertThat(listBrokenPromises()).containsExactly(Promise.UNCOMMITTED_UNDO_IS_INVISIBLE);
+    }
+
+    @Test
+    void onlyMailThatWasNeverShownMayBeDiscarded() {
+        addDelivery(EmailKind.DISCARDED, Outcome.ACKNOWLEDGED);
+        addUndo(toInterval(20, 30));
+        addListing("Junk", 40);
+        assertThat(listBrokenPromises()).isEmpty();
+        addListing("INBOX", 10, toMessage(1, "gen2"));
+        assertThat(listBrokenPromises()).containsExactly(Promise.SHOWN_MESSAGE_SURVIVES);
+    }
+
+    @Test
+    void changedMailboxNeedsExactlyOneCompleteNotice() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addUndo(toInterval(10, 20));
+        addListing("INBOX", 30, toMessage(1, "gen3"), toNotice(2));
+        assertThat(listBrokenPromises()).isEmpty();
+        addListing("INBOX", 40, toMessage(1, "gen3"), toNotice(2), toNotice(3));
+        addListing("INBOX", 50, toMessage(1, "gen3"));
+        mailbox.notices().add(new Notice("u1", Map.of()));
+        assertThat(listBrokenPromises())
+                .containsExactly(
+                        Promise.ONE_NOTICE_PER_UNDO, Promise.ONE_NOTICE_PER_UNDO, Promise.NOTICE_LISTS_EVERY_CHANGE);
+    }
+
+    @Test
+    void identityAndBodyMustBeThoseDelivered() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addListing("INBOX", 10, new Listing.Message(1, "M2", SUBJECT, Set.of("gen2"), 8L, null));
+        assertThat(listBrokenPromises()).containsExactly(Promise.IDENTITY_IS_STABLE, Promise.BYTES_ARE_INTACT);
+    }
+
+    @Test
+    void uidsMustAscendUnderOneValidity() {
+        addDelivery(EmailKind.STABLE, Outcome.UNKNOWN);
+        mailbox.listings().add(new Listing("INBOX", "frontend1", toInterval(10, 11), 2, 5, false, List.of()));
+        addListing("INBOX", 20, toMessage(4, "gen2"));
+        assertThat(listBrokenPromises()).containsExactly(Promise.UID_VALIDITY_IS_CONSTANT, Promise.UIDS_ASCEND);
+    }
+
+    @Test
+    void attemptsMustNotBounceOrFailDuringAnUndo() {
+        addUndo(toInterval(10, 20));
+        mailbox.attempts().add(new Attempt(true, toInterval(1, 2), Outcome.BOUNCED, "550"));
+        mailbox.attempts().add(new Attempt(true, toInterval(11, 2000), Outcome.REFUSED, "451"));
+        mailbox.attempts().add(new Attempt(true, toInterval(11, 3000), Outcome.ACKNOWLEDGED, "250"));
+        mailbox.attempts().add(new Attempt(false, toInterval(11, 12), Outcome.REFUSED, "NO"));
+        assertThat(listBrokenPromises())
+                .containsExactly(
+                        Promise.MAIL_NEVER_BOUNCES, Promise.AVAILABLE_DURING_UNDO, Promise.AVAILABLE_DURING_UNDO);
+    }
+
+    private List<Promise> listBrokenPromises() {
+        List<Promise> promises = new ArrayList<>();
+        Stream.concat(Checker.SAFETY.stream(), Stream.of(new AvailabilityChecker()))
+                .forEach(checker -> checker.check(
+                        mailbox, new Timelines(2, undos), violation -> promises.add(violation.promise())));
+        return promises;
+    }
+
+    private void addDelivery(EmailKind kind, Outcome outcome) {
+        mailbox.addEmail(
+                SUBJECT,
+                kind,
+                7,
+                new Write(Write.Verb.CREATE, "SMTP", toInterval(0, 2), outcome, "250 Accepted as M1"));
+    }
+
+    private void addWrite(Write.Verb verb, String argument, long start, Outcome outcome) {
+        mailbox.emailsBySubject()
+                .get(SUBJECT)
+                .writes()
+                .add(new Write(verb, argument, toInterval(start, start + 2), outcome, ""));
+    }
+
+    private void addListing(String folder, long start, Listing.Message... messages) {
+        mailbox.listings()
+                .add(new Listing(folder, "frontend1", toInterval(start, start + 2), 1, 0, false, List.of(messages)));
+    }
+
+    private void addUndo(Interval commit) {
+        undos.add(new UndoHistory("u1", 3, toInterval(5, 100), commit, true));
+    }
+
+    private static Listing.Message toMessage(long uid, String... flags) {
+        return new Listing.Message(uid, "M1", SUBJECT, Set.of(flags), 7L, null);
+    }
+
+    private static Listing.Message toNotice(long uid) {
+        return new Listing.Message(uid, "M9", "Your mailbox was repaired", Set.of("$UndoNotice"), null, "u1");
+    }
+
+    private static Interval toInterval(long startMillis, long endMillis) {
+        return new Interval(startMillis * 1_000_000, endMillis * 1_000_000);
+    }
+}
