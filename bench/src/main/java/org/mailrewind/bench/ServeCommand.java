@@ -105,7 +105,7 @@ final class ServeCommand extends ServerCommand {
                 Duration.ofSeconds(warmupSeconds),
                 Duration.ofSeconds(seconds));
         LatencySummary summary = workload == Workload.LMTP
-                ? benchmark.measureDeliveries()
+                ? benchmark.measureDeliveries(getProgress())
                 : benchmark.measureImap(messageCount, getProgress());
         Verification verification =
                 new Verifier(server.service(), incident, connectionCount).verify(server.mailboxes(), getProgress());

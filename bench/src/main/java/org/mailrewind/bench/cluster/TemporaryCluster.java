@@ -54,13 +54,18 @@ public final class TemporaryCluster implements Closeable {
         }
         closed = true;
         killProcesses();
-        try (ports;
-                Stream<Path> paths = Files.walk(directory)) {
+        try (ports) {
+            deleteRecursively(directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot delete " + directory, e);
+        }
+    }
+
+    public static void deleteRecursively(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
                 Files.delete(path);
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot delete " + directory, e);
         }
     }
 

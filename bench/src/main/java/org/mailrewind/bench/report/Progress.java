@@ -25,7 +25,7 @@ public final class Progress {
         writer.flush();
     }
 
-    /** Prints a counter every few seconds until the returned step is closed. */
+    /** Prints a counter every few seconds until the returned step is closed. An unknown {@code total} is 0. */
     public Step startStep(String unit, LongSupplier counter, long total) {
         return new Step(unit, counter, total);
     }
@@ -42,7 +42,8 @@ public final class Progress {
                 long count = counter.getAsLong();
                 long rate = (count - previousCount) / PERIOD_SECONDS;
                 previousCount = count;
-                print(String.format(Locale.ROOT, "  %,d of %,d %s, %,d/s", count, total, unit, rate));
+                String ofTotal = total == 0 ? "" : String.format(Locale.ROOT, " of %,d", total);
+                print(String.format(Locale.ROOT, "  %,d%s %s, %,d/s", count, ofTotal, unit, rate));
             };
             scheduler.scheduleAtFixedRate(printCount, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
         }

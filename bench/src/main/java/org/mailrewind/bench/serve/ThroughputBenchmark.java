@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -29,8 +30,8 @@ public record ThroughputBenchmark(
         Duration warmup,
         Duration length) {
     /** Delivers to uniformly chosen mailboxes. */
-    public LatencySummary measureDeliveries() throws IOException {
-        return measure(_ -> random -> mailboxes.get(random.nextInt(mailboxes.size())), Client.Delivery::new);
+    public LatencySummary measureDeliveries(Progress progress) throws IOException {
+        return measure(_ -> random -> mailboxes.get(random.nextInt(mailboxes.size())), Client.Delivery::new, progress);
     }
 
     /** Gives each connection its own mailbox, as far as there are enough, filled with {@code messageCount} emails. */
@@ -43,7 +44,8 @@ public record ThroughputBenchmark(
                 () -> player.deliverBulk(used, messageCount, MailKind.PERSONAL));
         LatencySummary summary = measure(
                 connectionIndex -> _ -> used.get(connectionIndex % used.size()),
-                (context, random) -> new Client.Imap(context, random, 0));
+                (context, random) -> new Client.Imap(context, random, 0),
+                progress);
         // With nothing left to act on, users only poll, which would inflate the result.
         long remainingCount = used.stream()
                 .mapToLong(mailbox -> mailbox.expected().countMessages(Folder.INBOX)
@@ -58,20 +60,24 @@ public record ThroughputBenchmark(
 
     private LatencySummary measure(
             IntFunction<Function<SplittableRandom, MailboxRecord>> mailboxChoices,
-            BiFunction<Client.Context, SplittableRandom, Client> clientFactory)
+            BiFunction<Client.Context, SplittableRandom, Client> clientFactory,
+            Progress progress)
             throws IOException {
         LatencyRecorder recorder = LatencyRecorder.create();
         long startMillis = System.currentTimeMillis() + warmup.toMillis();
         long endMillis = startMillis + length.toMillis();
-        Workers.runAll(connectionCount, index -> {
-            Client.Context context = new Client.Context(service, emails, mailboxChoices.apply(index), recorder);
-            try (Client client =
-                    clientFactory.apply(context, emails.getIncident().newRandom(-1, index))) {
-                while (System.currentTimeMillis() < endMillis) {
-                    client.runAction(System.nanoTime());
+        LongAdder commandCount = new LongAdder();
+        try (var _ = progress.startStep("commands", commandCount::sum, 0)) {
+            Workers.runAll(connectionCount, index -> {
+                Client.Context context = new Client.Context(service, emails, mailboxChoices.apply(index), recorder);
+                try (Client client =
+                        clientFactory.apply(context, emails.getIncident().newRandom(-1, index))) {
+                    while (System.currentTimeMillis() < endMillis) {
+                        commandCount.add(client.runAction(System.nanoTime()));
+                    }
                 }
-            }
-        });
+            });
+        }
         return Interval.sum(
                         recorder.getIntervals().subMap(startMillis, endMillis).values())
                 .summarize(length.toMillis() / 1000.0);

@@ -84,6 +84,13 @@ public final class ImapConnection implements Closeable {
         readResponses("IDLE");
     }
 
+    /** Logs out. Unlike {@link #execute}, it expects the BYE. */
+    public void executeLogout() throws IOException {
+        socket.write("a LOGOUT\r\n");
+        socket.readLine();
+        readResponses("LOGOUT");
+    }
+
     private Response readResponse() throws IOException {
         String text = socket.readLine();
         byte[] literal = NO_LITERAL;
