@@ -4,7 +4,7 @@ info:
   version: "1"
   description: |
     Every storage node serves this API and gives the same answers. Times are RFC 3339 in UTC. A read-only token may
-    call every GET except those marked "admin token", and POST /api/v1/filters/test.
+    call every GET except those marked "admin token", POST /api/v1/filters/check and POST /api/v1/filters/test.
 
     Send a random `Idempotency-Key` with each mutating request. After a 503 or a lost connection, repeat the request
     with the same key on any node: it takes effect once.
@@ -218,6 +218,13 @@ paths:
     get:
       summary: One filter version, with its `source`
       responses: {"200": {$ref: "#/components/responses/Filter"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/filters/check:
+    post:
+      summary: Compile a Sieve script on the answering node. A syntax error is a 400 with `line` and `column`.
+      requestBody: {content: {application/json: {schema: {required: [source], properties: {source: {type: string}}}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {properties: {valid: {const: true}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/filters/test:
     post:
       summary: What a script would have done to the deliveries after a point

@@ -35,8 +35,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int MAX_CHUNK_BYTES = 64 << 10;
+    /** Trusted Types without a policy make the browser refuse to parse any string as markup or script. */
     private static final String CONTENT_SECURITY_POLICY =
-            "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+            "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+                    + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+                    + " require-trusted-types-for 'script'; trusted-types 'none'";
 
     private final Router router;
     private final String clientAddress;

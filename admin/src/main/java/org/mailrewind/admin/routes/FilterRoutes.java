@@ -47,6 +47,7 @@ public record FilterRoutes(Backend backend) {
         router.addQuery("/filters", _ -> listFilters());
         router.addAction("POST", "/filters", this::setFilter);
         router.addQuery("/filters/{version}", this::getFilter);
+        router.addEndpoint("POST", "/filters/check", Router.Access.READ, FilterRoutes::checkFilter);
         router.addEndpoint("POST", "/filters/test", Router.Access.READ, this::testFilter);
     }
 
@@ -88,6 +89,11 @@ public record FilterRoutes(Backend backend) {
                     true);
         }
         return describeFilter(filter, version, new VerdictCounts(Map.of(), true));
+    }
+
+    private static JsonNode checkFilter(Request request) {
+        Arguments.checkFilter(request.readFields("source").getText("source"));
+        return Json.createObject().put("valid", true);
     }
 
     private JsonNode testFilter(Request request) {

@@ -1,0 +1,101 @@
+// The operator actions that can start an incident, as candidates for the rewind point.
+
+/** @import { Filter, Operation, Snapshot, Undo, VerdictCount } from "./types.js" */
+import { getJson } from "./api.js";
+import { describeOperation, formatQuantity } from "./format.js";
+
+/** @typedef {{filters: Filter[], operations: Operation[], snapshots: Snapshot[], undos: Undo[]}} History */
+
+/**
+ * `point` is the rewind point just before the event, and `repair` the draft fields that counteract it.
+ *
+ * @typedef {{kind: "filter" | "operation" | "snapshot" | "undo", timeMs: number, label: string, description: string,
+ *   actor: string, point: string, repair: Partial<import("./draft.js").Draft>, verdicts?: VerdictCount[]}} ClusterEvent
+ */
+
+/** @returns {Promise<History>} */
+export async function fetchHistory() {
+  const responses = await Promise.all(["/filters", "/operations", "/snapshots", "/undos"].map((path) => getJson(path)));
+  return Object.assign({}, ...responses);
+}
+
+/**
+ * Returns the events, newest first.
+ *
+ * @param {History} history
+ * @returns {ClusterEvent[]}
+ */
+export function listEvents({ filters, operations, snapshots, undos }) {
+  /** @type {ClusterEvent[]} */
+  const events = [];
+  const defaultRepair = { replacesFilter: true, cancelOperations: [], revertUndos: [] };
+  for (const filter of filters) {
+    if (filter.time !== null) {
+      events.push({
+        kind: "filter",
+        timeMs: Date.parse(filter.time),
+        label: `Filter v${filter.version}`,
+        description: `${filter.active ? "Active" : "Replaced"}${filter.undo_id ? `, from undo ${filter.undo_id}` : ""}`,
+        actor: filter.actor ?? "",
+        point: `filter:${filter.version}`,
+        repair: defaultRepair,
+        verdicts: filter.verdicts,
+      });
+    }
+  }
+  for (const operation of operations) {
+    const cancellation = operation.cancelled_by.length > 0 ? `; cancelled by ${operation.cancelled_by.join(", ")}` : "";
+    events.push({
+      kind: "operation",
+      timeMs: Date.parse(operation.time),
+      label: `Operation ${operation.operation_id}`,
+      description: describeOperation(operation) + cancellation,
+      actor: operation.actor,
+      point: operation.rewind_point,
+      repair: { ...defaultRepair, replacesFilter: false, cancelOperations: [operation.operation_id] },
+    });
+  }
+  for (const snapshot of snapshots.filter(({ complete }) => complete)) {
+    events.push({
+      kind: "snapshot",
+      timeMs: Date.parse(snapshot.time),
+      label: "Snapshot",
+      description: snapshot.name,
+      actor: snapshot.actor,
+      point: `snapshot:${snapshot.name}`,
+      repair: defaultRepair,
+    });
+  }
+  for (const undo of undos.filter(({ state }) => state === "committed")) {
+    events.push({
+      kind: "undo",
+      timeMs: Date.parse(undo.finished_at ?? undo.started_at),
+      label: `Undo ${undo.id}`,
+      description: `Rewound to ${undo.to} and changed ${formatQuantity(undo.mailboxes_changed, "mailbox", "mailboxes")}`,
+      actor: undo.actor,
+      point: undo.to,
+      repair: { ...defaultRepair, replacesFilter: false, revertUndos: [undo.id] },
+    });
+  }
+  return events.sort((left, right) => right.timeMs - left.timeMs);
+}
+
+/**
+ * Returns the time of a rewind point for the chart, or NaN if it has none. The API validates the point.
+ *
+ * @param {string} point
+ * @param {ClusterEvent[]} events
+ */
+export function findPointTimeMs(point, events) {
+  const event = events.find((candidate) => candidate.kind !== "undo" && candidate.point === point);
+  if (event) {
+    return event.timeMs;
+  }
+  if (/^(\d+[dhms])+$/.test(point)) {
+    /** @type {Record<string, number>} */
+    const unitMs = { d: 86_400_000, h: 3_600_000, m: 60_000, s: 1_000 };
+    const parts = [...point.matchAll(/(\d+)(\w)/g)];
+    return parts.reduce((timeMs, [, count, unit]) => timeMs - Number(count) * unitMs[unit], Date.now());
+  }
+  return /^\d{4}-/.test(point) ? Date.parse(point) : NaN;
+}

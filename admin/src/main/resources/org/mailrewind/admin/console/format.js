@@ -1,0 +1,64 @@
+/** @import { Operation } from "./types.js" */
+
+const COUNT_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
+const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { notation: "compact", maximumFractionDigits: 1 });
+
+/** @param {number} count */
+export function formatCount(count) {
+  return COUNT_FORMAT.format(count);
+}
+
+/** @param {number} count */
+export function formatCompactCount(count) {
+  return COMPACT_FORMAT.format(count);
+}
+
+/**
+ * @param {number} count
+ * @param {string} singular
+ * @param {string} plural
+ */
+export function formatQuantity(count, singular, plural = `${singular}s`) {
+  return `${formatCount(count)} ${count === 1 ? singular : plural}`;
+}
+
+/**
+ * @param {number} count
+ * @param {number} total
+ */
+export function formatPercent(count, total) {
+  return `${(total === 0 ? 0 : (100 * count) / total).toFixed(1)}%`;
+}
+
+/** @param {number} milliseconds */
+export function formatLatency(milliseconds) {
+  return `${milliseconds < 10 ? milliseconds.toFixed(1) : formatCount(milliseconds)} ms`;
+}
+
+/** @param {number} seconds */
+export function formatDuration(seconds) {
+  const rounded = Math.ceil(seconds);
+  return rounded < 120 ? `${rounded} s` : `${Math.floor(rounded / 60)} min ${rounded % 60} s`;
+}
+
+/**
+ * Returns `YYYY-MM-DD hh:mm:ss` in UTC, the time zone of the API and the logs.
+ *
+ * @param {string | number} time RFC 3339, or milliseconds since the epoch
+ */
+export function formatTime(time) {
+  return new Date(time).toISOString().slice(0, 19).replace("T", " ");
+}
+
+/** @param {Operation} operation */
+export function describeOperation(operation) {
+  return operation.kind === "purge"
+    ? `Purge of ${operation.folder} in ${operation.mailbox ?? "every mailbox"}: ` +
+        formatQuantity(operation.messages_removed, "message")
+    : `Deletion of ${operation.mailbox}`;
+}
+
+/** @param {{count: number}[]} rows */
+export function sumCounts(rows) {
+  return rows.reduce((sum, row) => sum + row.count, 0);
+}

@@ -1,0 +1,105 @@
+// Polls the state that every view shares. The cluster holds all undo state, so a reload or a second operator sees the
+// same undo.
+
+/** @import { Cluster, Latency, Undo } from "./types.js" */
+import { getJson, postJson, waitFor } from "./api.js";
+
+const UNDO_INTERVAL_MS = 1_000;
+const CLUSTER_INTERVAL_MS = 2_000;
+const POLL_TIMEOUT_MS = 10_000;
+export const LATENCY_WINDOW_MS = 120_000;
+
+export const state = {
+  /** @type {Undo | null | undefined} null if there has been no undo, undefined until the first response */
+  undo: undefined,
+  /** @type {Cluster | undefined} */
+  cluster: undefined,
+  /** @type {{timeMs: number, p50Ms: number, p99Ms: number}[]} the maximum over the front-ends, oldest first */
+  latencySamples: [],
+  /** @type {{undo: unknown, cluster: unknown}} the error of each latest poll, or null */
+  errors: { undo: null, cluster: null },
+};
+
+const changes = new EventTarget();
+/** Counts completed actions, so that a poll that started before one cannot overwrite its result. */
+let actionCount = 0;
+
+function publishChange() {
+  changes.dispatchEvent(new Event("change"));
+}
+
+/**
+ * Calls `listener` now and after every poll, until `signal` aborts.
+ *
+ * @param {AbortSignal} signal
+ * @param {() => void} listener
+ */
+export function watchState(signal, listener) {
+  changes.addEventListener("change", listener, { signal });
+  listener();
+}
+
+/** Returns the undo that is neither committed nor aborted, or null. */
+export function getOpenUndo() {
+  return state.undo && !["committed", "aborted"].includes(state.undo.state) ? state.undo : null;
+}
+
+export async function refreshUndo() {
+  const expectedActionCount = actionCount;
+  /** @type {Undo | {id: null}} */
+  const undo = await getJson("/undo", {}, POLL_TIMEOUT_MS);
+  if (actionCount === expectedActionCount) {
+    state.undo = undo.id === null ? null : undo;
+  }
+}
+
+async function refreshCluster() {
+  /** @type {Cluster} */
+  const cluster = await getJson("/cluster", {}, POLL_TIMEOUT_MS);
+  state.cluster = cluster;
+  /** @type {Latency[]} */
+  const latencies = cluster.nodes.flatMap((node) => (node.state === "up" && node.client_latency) || []);
+  const timeMs = Date.now();
+  state.latencySamples = state.latencySamples.filter((sample) => sample.timeMs > timeMs - LATENCY_WINDOW_MS);
+  if (latencies.length > 0) {
+    state.latencySamples.push({
+      timeMs,
+      p50Ms: Math.max(...latencies.map((latency) => latency.p50_ms)),
+      p99Ms: Math.max(...latencies.map((latency) => latency.p99_ms)),
+    });
+  }
+}
+
+/**
+ * @param {"undo" | "cluster"} name
+ * @param {() => Promise<void>} refresh
+ * @param {number} intervalMs
+ * @param {AbortSignal} signal
+ */
+async function pollResource(name, refresh, intervalMs, signal) {
+  while (!signal.aborted) {
+    state.errors[name] = await refresh().then(
+      () => null,
+      (error) => error,
+    );
+    publishChange();
+    await waitFor(intervalMs);
+  }
+}
+
+/** @param {AbortSignal} signal */
+export function startPolling(signal) {
+  void pollResource("undo", refreshUndo, UNDO_INTERVAL_MS, signal);
+  void pollResource("cluster", refreshCluster, CLUSTER_INTERVAL_MS, signal);
+}
+
+/**
+ * @param {"run" | "repair" | "replay" | "commit" | "abort" | "pause" | "resume" | "verify"} action
+ * @param {Undo | null} undo the undo that the operator saw, so that the action cannot reach a later one
+ * @param {object} body
+ */
+export async function changeUndo(action, undo, body = {}) {
+  state.undo = await postJson(`/undo/${action}${undo ? `?id=${undo.id}` : ""}`, body);
+  actionCount++;
+  publishChange();
+}

@@ -1,0 +1,90 @@
+// One mailbox before and after the cutover.
+
+/** @import { Change, Inspection, TimelineFolder } from "./types.js" */
+/** @import { Tone } from "./components.js" */
+import { renderBadge, renderFolder, renderNotice, renderSubject, renderTable } from "./components.js";
+import { details, div, h3, li, p, span, summary, ul } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
+
+const MAX_CHANGE_ROW_COUNT = 500;
+
+/** @type {Record<string, Tone>} */
+const CHANGE_TONES = { restored: "success", moved: "info", removed: "danger" };
+
+/** @type {Record<string, string>} */
+const REASONS = {
+  filter: "The repaired filter gives another verdict",
+  "verb-cancelled": "An action on the message is cancelled",
+  "kept-seen": "The repair discards it, but the user has seen it",
+  "delete-overridden": "The user deleted it while it was misfiled",
+  "folder-deleted": "Its folder was deleted, so it moves to INBOX",
+};
+
+/** @type {[string, (change: Change) => Node, string?][]} */
+export const CHANGE_COLUMNS = [
+  ["Change", ({ change }) => renderBadge(CHANGE_TONES[change] ?? "neutral", change)],
+  ["From", (change) => renderFolder(change.from_folder, "absent")],
+  ["To", (change) => renderFolder(change.to_folder, "absent")],
+  ["Reason", ({ reason }) => span({ class: "reason", title: REASONS[reason] }, reason), "nowrap"],
+];
+
+/**
+ * @param {string} title
+ * @param {TimelineFolder[]} folders
+ * @param {Set<string>} changedIds
+ * @param {"removed" | "added"} changeClass
+ */
+function renderTimeline(title, folders, changedIds, changeClass) {
+  return div(
+    { class: "timeline", role: "group", "aria-label": title },
+    h3({}, title),
+    folders.length === 0 && p("muted", "The mailbox does not exist."),
+    folders.map((folder) => {
+      const changedCount = folder.messages.filter((message) => changedIds.has(message.email_id)).length;
+      const omittedCount = folder.message_count - folder.messages.length;
+      return details(
+        { open: changedCount > 0 },
+        summary({}, renderFolder(folder.name), span("muted", ` ${formatQuantity(folder.message_count, "message")}`)),
+        ul(
+          { tabindex: folder.messages.length > 0 && 0 },
+          folder.messages.map((message) =>
+            li(
+              changedIds.has(message.email_id) ? changeClass : {},
+              renderSubject(message.subject),
+              span("muted small user-text", message.flags.join(" ")),
+            ),
+          ),
+          omittedCount > 0 && li("muted", `and ${formatCount(omittedCount)} more`),
+        ),
+      );
+    }),
+  );
+}
+
+/** @param {Inspection} inspection */
+export function renderInspection({ mailbox, changes, folders, live, repaired }) {
+  const changedIds = new Set(changes.map((change) => change.email_id));
+  return [
+    changes.length + folders.length === 0 && renderNotice("info", `The undo changes nothing in ${mailbox}.`),
+    div(
+      "columns",
+      renderTimeline("Before", live, changedIds, "removed"),
+      renderTimeline("After", repaired, changedIds, "added"),
+    ),
+    folders.length > 0 &&
+      div(
+        "row",
+        folders.map(({ name, change }) => span({}, renderFolder(name), ` ${change}`)),
+      ),
+    changes.length > 0 && [
+      h3({}, `${formatQuantity(changes.length, "change")} in ${mailbox}`),
+      renderTable(changes.slice(0, MAX_CHANGE_ROW_COUNT), [
+        ["Subject", (change) => renderSubject(change.subject)],
+        ...CHANGE_COLUMNS,
+        ["Seen by the user", (change) => (change.compensation ? "Yes" : span("muted", "No")), "nowrap"],
+      ]),
+    ],
+    changes.length > MAX_CHANGE_ROW_COUNT &&
+      p("muted small", `The first ${MAX_CHANGE_ROW_COUNT}. "undo report --mailbox" lists all.`),
+  ];
+}

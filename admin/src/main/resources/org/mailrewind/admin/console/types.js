@@ -1,0 +1,104 @@
+// The fields of openapi.yaml that the console reads. A null folder means that the email is discarded or absent.
+
+/** @typedef {{name: string, read_only: boolean}} Identity */
+
+/** @typedef {{requests: number, p50_ms: number, p99_ms: number, max_ms: number}} Latency */
+
+/**
+ * @typedef {{name: string, role: "storage" | "frontend", state: "up" | "down", membership?: string, zone?: string,
+ *   host: string, coordinator?: boolean, replicas?: number, leaders?: number, clock_offset_ms?: number,
+ *   imap_port?: number, smtp_port?: number, client_latency?: Latency}} ClusterNode
+ */
+
+/**
+ * @typedef {{healthy: boolean, serving: boolean, coordinator_leader: string | null, shard_count: number,
+ *   moving_shards: number, leaderless_shards: number[], degraded_shards: number[], problems: string[],
+ *   nodes: ClusterNode[]}} Cluster
+ */
+
+/** @typedef {{folder: string | null, count: number}} VerdictCount */
+
+/** @typedef {{bucket_seconds: number, counts: (VerdictCount & {time: string})[]}} Deliveries */
+
+/**
+ * @typedef {{version: number, time: string | null, actor: string | null, undo_id: string | null, active: boolean,
+ *   verdicts: VerdictCount[]}} Filter
+ */
+
+/**
+ * @typedef {{operation_id: string, kind: "purge" | "delete-mailbox", time: string, actor: string,
+ *   mailbox: string | null, folder: string | null, messages_removed: number, rewind_point: string,
+ *   cancelled_by: string[]}} Operation
+ */
+
+/** @typedef {{name: string, time: string, actor: string, complete: boolean}} Snapshot */
+
+/**
+ * @typedef {{filter: string | null, since: string | null, until: string | null, cancel_operations: string[],
+ *   cancel_clients: string[], revert_undos: string[]}} Repair
+ */
+
+/** @typedef {"rewound" | "replaying" | "replayed" | "committing" | "committed" | "aborted"} UndoState */
+
+/**
+ * @typedef {{name: string, shards_done: number, shards_total: number, mailboxes_done: number,
+ *   mailboxes_total: number}} NodeProgress
+ */
+
+/**
+ * @typedef {{state: "running" | "passed" | "failed", mailboxes_done: number, mailboxes_total: number,
+ *   mailboxes_different: number, differences: {address: string}[]}} Verification
+ */
+
+/**
+ * @typedef {{id: string, state: UndoState, running: boolean, paused: boolean, error: string | null, actor: string,
+ *   to: string, mailboxes: string[], domains: string[], repair: Repair, activated_filter_version: number | null,
+ *   started_at: string, finished_at: string | null, verbs_replayed: number, verbs_per_second: number,
+ *   seconds_left: number | null, mailboxes_done: number, mailboxes_total: number, mailboxes_changed: number,
+ *   changes: number, compensations: number, shards_done: number, shards_total: number, blocked_shards: number[],
+ *   failed_mailboxes: {address: string, error: string}[], skipped_mailboxes: string[], nodes: NodeProgress[],
+ *   verification: Verification | null}} Undo
+ */
+
+/** @typedef {{old_folder: string | null, new_folder: string | null, count: number}} VerdictChange */
+
+/** @typedef {{deliveries: number, changed: number, verdict_changes: VerdictChange[]}} FilterTest */
+
+/** @typedef {{change: string, from_folder: string | null, to_folder: string | null, reason: string}} Change */
+
+/**
+ * @typedef {{verbs_replayed: number, mailboxes_changed: number, changes_total: number, compensations: number,
+ *   folder_changes: number, totals: (Change & {count: number, compensations: number})[],
+ *   verdict_changes: VerdictChange[],
+ *   most_changed: {address: string, changes: number, compensations: number}[]}} Report
+ */
+
+/**
+ * @typedef {{name: string, message_count: number,
+ *   messages: {email_id: string, subject: string, flags: string[]}[]}} TimelineFolder
+ */
+
+/**
+ * @typedef {{mailbox: string, changes: (Change & {email_id: string, subject: string, compensation: boolean})[],
+ *   folders: {name: string, change: string}[], live: TimelineFolder[], repaired: TimelineFolder[]}} Inspection
+ */
+
+/**
+ * @typedef {{time: string, verb: string, client_address: string | null, description: string}} Verb
+ */
+
+/**
+ * @typedef {{mailbox: string, email_id: string, time: string, sender: string, message_id: string, subject: string,
+ *   verdict: {folder: string}[], filter_version: number, duplicate: boolean, folders: string[],
+ *   events: Verb[]}} Trace
+ */
+
+/** @typedef {{time: string, actor: string, client_address: string, action: string, detail: string}} AuditEntry */
+
+/**
+ * What the router passes to a view. `signal` aborts when the operator leaves the view.
+ *
+ * @typedef {{signal: AbortSignal, parameters: URLSearchParams, readOnly: boolean}} ViewContext
+ */
+
+export {};

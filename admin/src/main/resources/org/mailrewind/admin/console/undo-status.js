@@ -1,0 +1,105 @@
+// The parts of an undo's status that several views show.
+
+/** @import { Tone } from "./components.js" */
+/** @import { Undo, UndoState } from "./types.js" */
+import { renderBadge, renderCard, renderEmptyState, renderLinkButton, renderProgressBar } from "./components.js";
+import { dd, div, dl, dt, p, span, strong } from "./dom.js";
+import { formatCount, formatDuration, formatPercent, formatQuantity, formatTime } from "./format.js";
+
+/** @type {Record<UndoState, Tone>} */
+const STATE_TONES = {
+  rewound: "info",
+  replaying: "info",
+  replayed: "info",
+  committing: "warning",
+  committed: "success",
+  aborted: "neutral",
+};
+
+/** @param {Undo} undo */
+export function renderUndoBadge(undo) {
+  return undo.paused
+    ? renderBadge("warning", `Undo ${undo.id} ${undo.state}, paused`)
+    : renderBadge(STATE_TONES[undo.state], `Undo ${undo.id} ${undo.state}`);
+}
+
+export function renderNoUndo() {
+  return div(
+    "card",
+    renderEmptyState(
+      "No undo is open",
+      "Select a rewind point, describe the repair, and replay it.",
+      renderLinkButton("#deliveries", "Select a rewind point", "primary"),
+    ),
+  );
+}
+
+/** @param {Undo} undo */
+export function renderRepairSummary(undo) {
+  const { repair } = undo;
+  const version = undo.activated_filter_version;
+  const rows = [
+    ["Rewind point", undo.to],
+    ["Scope", [...undo.mailboxes, ...undo.domains].join(", ") || "All mailboxes"],
+    ["Filter", repair.filter === null ? "Not replaced" : `Replaced${version ? `, activated as v${version}` : ""}`],
+    ["Repair from", repair.since],
+    ["Repair until", repair.until],
+    ["Cancels", [...repair.cancel_operations, ...repair.cancel_clients].join(", ")],
+    ["Reverts", repair.revert_undos.join(", ")],
+    ["Skipped", undo.skipped_mailboxes.join(", ")],
+    ["Opened", `${formatTime(undo.started_at)} by ${undo.actor}`],
+    ["Finished", undo.finished_at && formatTime(undo.finished_at)],
+  ];
+  return dl(
+    {},
+    rows.filter(([, value]) => value).map(([name, value]) => [dt({}, name), dd("user-text", value)]),
+  );
+}
+
+/**
+ * Shows the phase that is running, or the last one that ran.
+ *
+ * @param {Undo} undo
+ */
+export function renderProgress(undo) {
+  const { mailboxes_done: done, mailboxes_total: total } = undo.verification ?? undo;
+  const phase = undo.verification ? "Verification" : undo.state.startsWith("commit") ? "Cutover" : "Replay";
+  const details = [
+    `${formatCount(done)} of ${formatQuantity(total, "mailbox", "mailboxes")}`,
+    !undo.verification && `${undo.shards_done} of ${formatQuantity(undo.shards_total, "shard")}`,
+    undo.running && undo.verbs_per_second > 0 && `${formatCount(undo.verbs_per_second)} verbs/s`,
+    undo.seconds_left !== null && `about ${formatDuration(undo.seconds_left)} left`,
+  ];
+  const isComplete = !undo.running && ["replayed", "committed"].includes(undo.state);
+  const nodes = undo.nodes.toSorted((left, right) => left.name.localeCompare(right.name, "en", { numeric: true }));
+  return renderCard(
+    `${phase} progress`,
+    undo.paused && renderBadge("warning", "Paused"),
+    div(
+      isComplete ? "total-progress complete" : "total-progress",
+      p(
+        "row",
+        strong({}, isComplete ? "Complete" : formatPercent(done, total)),
+        span("muted", details.filter(Boolean).join(" · ")),
+      ),
+      isComplete ? renderProgressBar(1, 1, phase) : renderProgressBar(done, total, phase),
+    ),
+    div(
+      "node-grid",
+      nodes.map((node) => {
+        const isDone = node.shards_done === node.shards_total;
+        return div(
+          isDone ? "complete" : {},
+          div(
+            "row spread",
+            span({}, node.name),
+            span("muted small", `${node.shards_done}/${node.shards_total} shards`),
+          ),
+          isDone
+            ? renderProgressBar(1, 1, node.name)
+            : renderProgressBar(node.mailboxes_done, node.mailboxes_total, node.name),
+        );
+      }),
+    ),
+  );
+}

@@ -1,0 +1,119 @@
+// Step 4: commit, pause or abort, and follow the cutover.
+
+/** @import { Undo, Verification, ViewContext } from "./types.js" */
+import {
+  renderCard,
+  renderLinkButton,
+  renderLoading,
+  renderNotice,
+  renderPageHeader,
+  renderStatistics,
+} from "./components.js";
+import { createRegion, div, span } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
+import { renderLatencyCard } from "./latency-chart.js";
+import { state, watchState } from "./monitor.js";
+import { getControlsKey, getProblemsKey, renderControls, renderProblems } from "./undo-actions.js";
+import { renderNoUndo, renderProgress, renderRepairSummary } from "./undo-status.js";
+
+/** @param {Undo} undo */
+function renderStateNotice(undo) {
+  switch (undo.state) {
+    case "rewound":
+      return renderNotice(
+        "info",
+        span({}, "The repair has not been replayed yet."),
+        renderLinkButton("#repair", "Edit repair", "small"),
+      );
+    case "replaying":
+      return renderNotice("info", "The cluster is building the repaired timeline. Users see no change.");
+    case "replayed":
+      return renderNotice(
+        "info",
+        span({}, "Ready to commit. Users have seen no change yet."),
+        renderLinkButton("#preview", "Show preview", "small"),
+      );
+    case "committing":
+      return renderNotice(
+        "warning",
+        undo.paused
+          ? "The cutover is paused. Mail keeps flowing, and the remaining mailboxes are on their old timeline."
+          : "Mailboxes are being cut over. The cluster continues if you close this page.",
+      );
+    case "committed":
+      return renderNotice(
+        "success",
+        span({}, `Undo ${undo.id} is committed.`),
+        renderLinkButton("#preview", "Show changes", "small"),
+      );
+    case "aborted":
+      return renderNotice(
+        "neutral",
+        span({}, `Undo ${undo.id} was aborted and changed nothing.`),
+        renderLinkButton("#repair", "Edit repair", "small"),
+      );
+  }
+}
+
+/** @param {Verification} verification */
+function renderVerificationResult({ state: result, mailboxes_different: count, differences }) {
+  const addresses = differences.map(({ address }) => address).join(", ");
+  return {
+    running: null,
+    passed: renderNotice("success", "Verification passed: a second replay gives the same mailboxes."),
+    failed: renderNotice(
+      "danger",
+      `Verification failed with ${formatQuantity(count, "different mailbox", "different mailboxes")}. ${addresses}`,
+    ),
+  }[result];
+}
+
+/** @param {Undo} undo */
+function renderFigures(undo) {
+  return [
+    renderStatistics([
+      ["Mailboxes changed", formatCount(undo.mailboxes_changed)],
+      ["Messages changed", formatCount(undo.changes)],
+      ["Compensations", formatCount(undo.compensations)],
+      ["Verbs replayed", formatCount(undo.verbs_replayed)],
+    ]),
+    renderProgress(undo),
+  ];
+}
+
+/** @param {ViewContext} context */
+export function renderCommitView({ signal, readOnly }) {
+  const actions = createRegion("row");
+  const [notices, problems, figures, summary, latency] = Array.from({ length: 5 }, () => createRegion());
+  const options = { readOnly, errorOutput: div("stack") };
+
+  watchState(signal, () => {
+    const { undo } = state;
+    actions.update(undo && getControlsKey(undo), () => undo && renderControls(undo, options));
+    notices.update([undo === undefined, undo?.id, undo?.state, undo?.paused, undo?.verification?.state], () => {
+      if (!undo) {
+        return undo === null ? renderNoUndo() : renderLoading();
+      }
+      return [renderStateNotice(undo), undo.verification && renderVerificationResult(undo.verification)];
+    });
+    problems.update(undo && getProblemsKey(undo), () => undo && renderProblems(undo, options));
+    figures.update(undo, () => undo && !["rewound", "aborted"].includes(undo.state) && renderFigures(undo));
+    summary.update(
+      undo && [getControlsKey(undo), undo.skipped_mailboxes],
+      () => undo && renderCard(`Undo ${undo.id}`, null, renderRepairSummary(undo)),
+    );
+    latency.update([!undo, state.latencySamples.at(-1)], () => undo && renderLatencyCard());
+  });
+  return [
+    renderPageHeader(
+      "Commit",
+      "Switch every mailbox to the repaired timeline while mail keeps flowing.",
+      actions.element,
+    ),
+    options.errorOutput,
+    notices.element,
+    problems.element,
+    figures.element,
+    div("columns stretch", latency.element, summary.element),
+  ];
+}

@@ -1,0 +1,160 @@
+// Step 3: what the commit will change, or changed.
+
+/** @import { Report, Undo, ViewContext } from "./types.js" */
+import { getJson } from "./api.js";
+import {
+  createLoader,
+  createTextInput,
+  renderCard,
+  renderEmptyState,
+  renderForm,
+  renderLinkButton,
+  renderLoading,
+  renderNotice,
+  renderPageHeader,
+  renderStatistics,
+  renderTable,
+} from "./components.js";
+import { button, createRegion, div } from "./dom.js";
+import { getRepairKey } from "./draft.js";
+import { formatCount, formatQuantity } from "./format.js";
+import { state, watchState } from "./monitor.js";
+import { CHANGE_COLUMNS, renderInspection } from "./preview-mailbox.js";
+import { getControlsKey, getProblemsKey, renderControls, renderProblems } from "./undo-actions.js";
+import { renderNoUndo, renderProgress } from "./undo-status.js";
+import { renderVerdictChanges } from "./verdicts.js";
+
+/**
+ * @param {Undo} undo
+ * @param {Report} report
+ * @param {URLSearchParams} parameters holds the inspected mailbox
+ */
+function renderMailboxes(undo, report, parameters) {
+  const addressInput = createTextInput({
+    name: "mailbox",
+    required: true,
+    "aria-label": "Mailbox address",
+    placeholder: "user@example.org",
+  });
+  const inspection = createLoader(renderEmptyState("No mailbox selected", "Type an address to compare its timelines."));
+
+  /** @param {string} mailbox */
+  function inspectMailbox(mailbox) {
+    addressInput.value = mailbox;
+    void inspection.load(async () => renderInspection(await getJson("/undo/inspect", { id: undo.id, mailbox })));
+  }
+  /** @param {string} mailbox */
+  function selectMailbox(mailbox) {
+    parameters.set("mailbox", mailbox);
+    history.replaceState(null, "", `#preview?${parameters}`);
+    inspectMailbox(mailbox);
+  }
+  const initialMailbox = parameters.get("mailbox") ?? report.most_changed.at(0)?.address;
+  if (initialMailbox) {
+    inspectMailbox(initialMailbox);
+  }
+  return div(
+    "columns master-detail",
+    renderCard(
+      "Most affected mailboxes",
+      null,
+      report.most_changed.length === 0
+        ? renderEmptyState("None", "No mailbox changes.")
+        : renderTable(report.most_changed, [
+            ["Mailbox", ({ address }) => button({ class: "link", onclick: () => selectMailbox(address) }, address)],
+            ["Changes", ({ changes }) => formatCount(changes), "number"],
+          ]),
+    ),
+    renderCard(
+      "Mailbox before and after",
+      renderForm("row", () => selectMailbox(addressInput.value.trim()), addressInput, button("button", "Show")),
+      inspection.element,
+    ),
+  );
+}
+
+/**
+ * @param {Undo} undo
+ * @param {URLSearchParams} parameters
+ */
+async function renderReport(undo, parameters) {
+  /** @type {Report} */
+  const report = await getJson("/undo/report", { id: undo.id });
+  return [
+    undo.state === "committed" && renderNotice("success", `Undo ${undo.id} is committed. This is what it changed.`),
+    renderStatistics([
+      ["Mailboxes changed", formatCount(report.mailboxes_changed), `of ${formatCount(undo.mailboxes_total)} replayed`],
+      [
+        "Messages changed",
+        formatCount(report.changes_total),
+        `and ${formatQuantity(report.folder_changes, "folder change")}`,
+      ],
+      ["Compensations", formatCount(report.compensations), "changes to mail that users have seen"],
+      ["Verbs replayed", formatCount(report.verbs_replayed), `since ${undo.to}`],
+    ]),
+    div(
+      "columns verdicts-totals",
+      renderCard("Old against new verdicts", null, renderVerdictChanges(report.verdict_changes)),
+      renderCard(
+        "Totals by change and reason",
+        null,
+        report.totals.length === 0
+          ? renderEmptyState("No message changes", "The repaired timeline equals the present one.")
+          : renderTable(
+              report.totals.toSorted((left, right) => right.count - left.count),
+              [
+                ...CHANGE_COLUMNS,
+                ["Messages", (total) => formatCount(total.count), "number"],
+                ["Seen", (total) => formatCount(total.compensations), "number"],
+              ],
+            ),
+      ),
+    ),
+    renderMailboxes(undo, report, parameters),
+  ];
+}
+
+/** @param {ViewContext} context */
+export function renderPreviewView({ signal, parameters, readOnly }) {
+  const actions = createRegion("row");
+  const problems = createRegion();
+  const body = createRegion();
+  const options = { readOnly, errorOutput: div("stack") };
+
+  watchState(signal, () => {
+    const { undo } = state;
+    problems.update(undo && getProblemsKey(undo), () => undo && renderProblems(undo, options));
+    actions.update(undo && getControlsKey(undo), () => {
+      if (undo?.state === "replayed") {
+        return [
+          renderLinkButton("#repair", "Revise repair"),
+          renderLinkButton("#commit", "Continue to commit", "primary"),
+        ];
+      }
+      return undo && undo.state !== "committed" && renderControls(undo, options);
+    });
+    if (undo === undefined) {
+      body.update("loading", renderLoading);
+    } else if (undo === null || undo.state === "aborted") {
+      body.update("absent", renderNoUndo);
+    } else if (undo.state === "replayed" || undo.state === "committed") {
+      body.update([getRepairKey(undo), undo.state, undo.changes], () => {
+        const loader = createLoader();
+        void loader.load(() => renderReport(undo, parameters));
+        return loader.element;
+      });
+    } else {
+      body.update(undo, () => renderProgress(undo));
+    }
+  });
+  return [
+    renderPageHeader(
+      "Preview",
+      "The difference between the present mailboxes and the repaired timeline.",
+      actions.element,
+    ),
+    options.errorOutput,
+    problems.element,
+    body.element,
+  ];
+}

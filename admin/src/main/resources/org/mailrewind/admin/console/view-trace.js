@@ -1,0 +1,127 @@
+/** @import { Trace, ViewContext } from "./types.js" */
+import { getJson } from "./api.js";
+import {
+  createLoader,
+  createTextInput,
+  renderBadge,
+  renderCard,
+  renderEmptyState,
+  renderField,
+  renderFolder,
+  renderForm,
+  renderPageHeader,
+  renderSubject,
+  renderTable,
+} from "./components.js";
+import { button, dd, details, div, dl, dt, p, span, summary } from "./dom.js";
+import { formatQuantity, formatTime } from "./format.js";
+
+const CRITERIA = [
+  { name: "recipient", title: "Recipient", placeholder: "user@example.org" },
+  { name: "sender", title: "Sender", placeholder: "Any" },
+  { name: "message_id", title: "Message-ID", placeholder: "Any" },
+  { name: "since", title: "Since", placeholder: "6h, or a time" },
+  { name: "until", title: "Until", placeholder: "Now" },
+];
+
+/**
+ * @param {string[]} folders
+ * @param {string} absentText
+ */
+function renderFolders(folders, absentText) {
+  return span(
+    "row",
+    (folders.length > 0 ? folders : [null]).map((folder) => renderFolder(folder, absentText)),
+  );
+}
+
+/** @param {Trace} trace */
+function renderTrace(trace) {
+  const identifiers = [
+    ["Sender", trace.sender || "<>"],
+    ["Message-ID", trace.message_id || "None"],
+    ["EMAILID", trace.email_id],
+    ["Filter", `v${trace.filter_version}`],
+  ];
+  return details(
+    "trace",
+    summary(
+      "trace-row",
+      span({}, formatTime(trace.time)),
+      span({}, renderSubject(trace.subject), " ", trace.duplicate && renderBadge("neutral", "duplicate")),
+      span("user-text", trace.mailbox),
+      renderFolders(
+        trace.verdict.map(({ folder }) => folder),
+        "discarded",
+      ),
+      renderFolders(trace.folders, "absent"),
+    ),
+    div(
+      "stack",
+      dl(
+        {},
+        identifiers.map(([name, value]) => [dt({}, name), dd("user-text", value)]),
+      ),
+      trace.events.length > 0 &&
+        renderTable(trace.events, [
+          ["Time", (event) => formatTime(event.time), "nowrap"],
+          ["Verb", (event) => event.verb, "nowrap"],
+          ["Effect", (event) => span("user-text", event.description)],
+          ["Client", (event) => event.client_address ?? "–", "nowrap"],
+        ]),
+    ),
+  );
+}
+
+/** @param {Record<string, string>} query */
+async function searchMessages(query) {
+  /** @type {{messages: Trace[], truncated: boolean}} */
+  const { messages, truncated } = await getJson("/trace", query);
+  if (messages.length === 0) {
+    return renderEmptyState("No delivery matches", "Only deliveries within the retention window can be traced.");
+  }
+  return [
+    div(
+      {},
+      div(
+        "trace-row heading",
+        ["Received", "Subject", "Mailbox", "Verdict", "Now in"].map((title) => span({}, title)),
+      ),
+      messages.map(renderTrace),
+    ),
+    p(
+      "muted small",
+      `${formatQuantity(messages.length, "delivery", "deliveries")}.${truncated ? " More match; narrow the search." : ""}`,
+    ),
+  ];
+}
+
+/** @param {ViewContext} context */
+export function renderTraceView({ parameters }) {
+  const inputs = CRITERIA.map(({ name, placeholder }) =>
+    createTextInput({ name, placeholder, value: parameters.get(name) ?? "" }),
+  );
+  const results = createLoader(
+    renderEmptyState("No search yet", "A search by recipient reads one mailbox. Any other search reads every shard."),
+  );
+  function submitSearch() {
+    const query = Object.fromEntries(
+      inputs.map(({ name, value }) => [name, value.trim()]).filter(([, value]) => value),
+    );
+    history.replaceState(null, "", `#trace?${new URLSearchParams(query)}`);
+    void results.load(() => searchMessages(query));
+  }
+  if (parameters.size > 0) {
+    submitSearch();
+  }
+  return [
+    renderPageHeader("Message trace", "Find a delivery, its verdict, and everything that happened to it since."),
+    renderForm(
+      "card fields",
+      submitSearch,
+      CRITERIA.map(({ title }, index) => renderField(title, inputs[index])),
+      button("button primary", "Search"),
+    ),
+    renderCard("Deliveries", null, results.element),
+  ];
+}
