@@ -25,7 +25,7 @@ public interface StateMachine<A, R> {
      *
      * <p>Called at start and after {@link #installCheckpoint}. A persistent store returns the {@code lastIndex} that
      * it wrote atomically with its last surviving batch. An in-memory state may always return 0, in which case the
-     * latest local checkpoint is installed at start.
+     * latest local checkpoint is installed at start, and the state is {@linkplain #reset() reset} before a restart.
      */
     long getAppliedIndex();
 

@@ -157,7 +157,8 @@ final class ReplicaSupervisor<A, R> {
             stateMachine.reset();
             directory.deleteCheckpoints();
             log.reset(1);
-        } else if (repair == Repair.RESET_STATE) {
+        } else if (repair == Repair.RESET_STATE || (repair == Repair.RESTART && stateMachine.getAppliedIndex() == 0)) {
+            // An in-memory state reports index 0 whatever it holds, so the log would apply to it a second time.
             stateMachine.reset();
         }
         return neededRepair.compareAndSet(repair, null);

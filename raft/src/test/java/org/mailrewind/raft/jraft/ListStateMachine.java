@@ -17,6 +17,7 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     final AtomicInteger installCount = new AtomicInteger();
     final AtomicInteger resetCount = new AtomicInteger();
     volatile boolean failNextApply;
+    volatile boolean tracksAppliedIndex = true;
     private volatile long appliedIndex;
 
     List<String> copyValues() {
@@ -25,7 +26,7 @@ final class ListStateMachine implements StateMachine<String, Integer> {
 
     @Override
     public long getAppliedIndex() {
-        return appliedIndex;
+        return tracksAppliedIndex ? appliedIndex : 0;
     }
 
     @Override

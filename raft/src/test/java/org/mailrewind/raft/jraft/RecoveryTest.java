@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -206,6 +208,33 @@ class RecoveryTest {
             cluster.append("b");
             cluster.waitForValues("a", "b");
             assertThat(node.state.resetCount).hasValue(1);
+        }
+    }
+
+    @Test
+    void inMemoryStateIsNotAppliedTwiceAfterALogError() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            // The second entry leaves the caches, so that serving the wiped replica reads it from the disk.
+            String[] values = Stream.concat(
+                            Stream.of("a", "damaged"), IntStream.range(0, 20).mapToObj(i -> "v" + i))
+                    .toArray(String[]::new);
+            cluster.append(values);
+            cluster.waitForValues(values);
+            Node leader = cluster.waitForLeader();
+            leader.state.tracksAppliedIndex = false;
+            damageFile(leader.findFile("0000000000000001.wal"), "damaged");
+            Node wiped = cluster.listOthers(leader).getFirst();
+            wiped.kill();
+            wiped.wipeDisk();
+            wiped.start();
+
+            cluster.waitForValues(values);
+            waitUntil("the failed replica has applied the log again", () -> {
+                GroupStatus status = leader.group.getStatus();
+                return !status.fenced() && status.appliedIndex() == status.lastLogIndex();
+            });
+            assertThat(leader.state.copyValues()).containsExactly(values);
+            assertThat(leader.state.resetCount).hasPositiveValue();
         }
     }
 
