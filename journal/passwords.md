@@ -21,6 +21,10 @@ a few thousand lines takes seconds. It is weaker than the other two Argon2 rows;
 hashes, which are kept as they are. Hashing runs in the command line, on all its cores, so an import takes no CPU from
 storage nodes and no plaintext leaves the operator's machine.
 
+Revised in the review: the default is now 19 MiB and 2 passes, the usual minimum for Argon2id, at the import time in the
+table. A default that operators must know to replace is not a safe one. Concurrent hashes now share a quarter of the heap:
+with one verifier thread per two cores, 16 logins against Dovecot's 64 MiB hashes needed 1 GiB at once.
+
 ## Throttling
 
 | Key of the throttle | Why not |

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,8 +23,8 @@ import org.bouncycastle.crypto.params.KeyParameter;
 /** Creates and verifies password hashes in Dovecot's {@code {SCHEME}hash} format. Hashing blocks for milliseconds. */
 public final class PasswordHashes {
     // journal/passwords.md gives the measurements behind the cost of a new hash.
-    private static final int NEW_MEMORY_KIB = 4096;
-    private static final int NEW_ITERATIONS = 3;
+    private static final int NEW_MEMORY_KIB = 19 * 1024;
+    private static final int NEW_ITERATIONS = 2;
     private static final int SALT_BYTES = 16;
     private static final int DIGEST_BYTES = 32;
 
@@ -43,6 +44,11 @@ public final class PasswordHashes {
     private static final Pattern PBKDF2 = Pattern.compile("\\$1\\$([^$]{1,128})\\$(\\d{1,9})\\$(\\p{XDigit}{40})");
     private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]{44,256}={0,2}");
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** Concurrent Argon2 computations share a quarter of the heap, however many threads run them. */
+    private static final int ARGON2_BUDGET_KIB = Math.clamp(Runtime.getRuntime().maxMemory() / 4 / 1024, 1, 1 << 30);
+
+    private static final Semaphore AVAILABLE_ARGON2_KIB = new Semaphore(ARGON2_BUDGET_KIB, true);
 
     private PasswordHashes() {}
 
@@ -174,11 +180,17 @@ public final class PasswordHashes {
     }
 
     private static byte[] computeArgon2(Argon2Parameters parameters, byte[] password, int digestBytes) {
-        Argon2BytesGenerator generator = new Argon2BytesGenerator();
-        generator.init(parameters);
-        byte[] digest = new byte[digestBytes];
-        generator.generateBytes(password, digest);
-        return digest;
+        int memoryKib = Math.min(parameters.getMemory(), ARGON2_BUDGET_KIB);
+        AVAILABLE_ARGON2_KIB.acquireUninterruptibly(memoryKib);
+        try {
+            Argon2BytesGenerator generator = new Argon2BytesGenerator();
+            generator.init(parameters);
+            byte[] digest = new byte[digestBytes];
+            generator.generateBytes(password, digest);
+            return digest;
+        } finally {
+            AVAILABLE_ARGON2_KIB.release(memoryKib);
+        }
     }
 
     private static Matcher matchHash(Pattern pattern, String scheme, String hash) {

@@ -34,7 +34,9 @@ class PasswordHashesTest {
     @Test
     void hashesPlaintextWithARandomSalt() {
         String hash = PasswordHashes.toStoredHash("{plain}se}cret");
-        assertThat(hash).startsWith("{ARGON2ID}").isNotEqualTo(PasswordHashes.toStoredHash("{plain}se}cret"));
+        assertThat(hash)
+                .startsWith("{ARGON2ID}$argon2id$v=19$m=19456,t=2,p=1$")
+                .isNotEqualTo(PasswordHashes.toStoredHash("{plain}se}cret"));
         assertThat(PasswordHashes.verifyPassword("se}cret", hash)).isTrue();
     }
 
