@@ -11,6 +11,8 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.shard.extension.ShardTransaction;
 import org.mailrewind.shard.proto.FinishStep;
@@ -41,8 +43,10 @@ final class DirectiveApplier {
         ResolvedRepair repair = switch (directive.getStep()) {
             case UNDO_STEP_REWIND, UNDO_STEP_REPLAY -> resolveRepair(directive, current, transaction);
             case UNDO_STEP_COMMIT -> sameStep ? current.getRepair() : getReplayedRepair(directive, current);
-            case UNDO_STEP_ABORT ->
-                ResolvedRepair.newBuilder().setUndo(directive.getUndo()).build();
+            case UNDO_STEP_ABORT -> {
+                checkNotCommitted(directive.getUndo(), transaction.getReader());
+                yield ResolvedRepair.newBuilder().setUndo(directive.getUndo()).build();
+            }
             case UNDO_STEP_VERIFY -> getCommittedRepair(directive.getUndo(), transaction.getReader());
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown undo step " + directive.getStepValue());
         };
@@ -74,6 +78,7 @@ final class DirectiveApplier {
                             .setCutoverEndPosition(endPosition)
                             .build());
             deleteExpiredRepairs(transaction);
+            discardSkippedStages(state, transaction);
         } else {
             UndoRows.writeResults(transaction, finish.getResults());
         }
@@ -107,9 +112,7 @@ final class DirectiveApplier {
     private static ResolvedRepair resolveRepair(
             UndoDirective directive, UndoState current, ShardTransaction transaction) {
         ShardReader reader = transaction.getReader();
-        if (UndoRows.findCommitted(reader, directive.getUndo()) != null) {
-            throw refuse(directive.getUndo(), "is already committed; start a new one with `undo rewind`");
-        }
+        checkNotCommitted(directive.getUndo(), reader);
         Repair repair = directive.getRepair().toBuilder()
                 .clearSupersedingFilterVersion()
                 .build();
@@ -138,6 +141,13 @@ final class DirectiveApplier {
                 .build();
     }
 
+    /** A coordinator that lost the commit in a forced recovery can ask for an earlier step, or an abort. */
+    private static void checkNotCommitted(long undo, ShardReader reader) {
+        if (UndoRows.findCommitted(reader, undo) != null) {
+            throw refuse(undo, "is already committed; start a new one with `undo rewind`");
+        }
+    }
+
     /** A commit applies the repair that was previewed, whatever else its directive says. */
     private static ResolvedRepair getReplayedRepair(UndoDirective directive, UndoState current) {
         if (current.getRepair().getUndo() != directive.getUndo() || current.getStep() != UNDO_STEP_REPLAY) {
@@ -152,6 +162,16 @@ final class DirectiveApplier {
             throw createExpiredRefusal(undo, reader);
         }
         return repair;
+    }
+
+    /** An open stage would keep retention from reclaiming the mailbox's emails. */
+    private static void discardSkippedStages(UndoState state, ShardTransaction transaction) {
+        for (String address : state.getSkippedAddressesList()) {
+            MailboxId id = MailboxId.of(new Address(address));
+            if (transaction.getReader().findMailbox(id) != null) {
+                transaction.discardStage(id);
+            }
+        }
     }
 
     private static void deleteExpiredRepairs(ShardTransaction transaction) {

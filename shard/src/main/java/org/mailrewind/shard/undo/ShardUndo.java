@@ -62,11 +62,19 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
         return CompletableFuture.supplyAsync(this::readState, resources.urgent())
                 .thenCompose(state -> logIfNewer(directive, state))
                 .thenComposeAsync(_ -> waitForJob(directive.getWaitMs()), resources.urgent())
-                .thenApplyAsync(
-                        _ -> ControlResponse.newBuilder()
-                                .setUndoProgress(getProgress())
-                                .build(),
-                        resources.urgent());
+                .thenComposeAsync(_ -> confirmIfBlocked(getProgress()), resources.urgent())
+                .thenApply(progress ->
+                        ControlResponse.newBuilder().setUndoProgress(progress).build());
+    }
+
+    /**
+     * Failed mailboxes end the step for the coordinator, but only this replica has seen them fail. If it has lost its
+     * leadership or found its own data corrupt, the next leader must get its attempt first.
+     */
+    private CompletableFuture<UndoProgress> confirmIfBlocked(UndoProgress progress) {
+        return progress.getBlocked()
+                ? shard.readBarrier().thenApply(_ -> progress)
+                : CompletableFuture.completedFuture(progress);
     }
 
     @Override

@@ -75,7 +75,8 @@ final class StepContext {
 
     /** Logs a command, waiting out overload and a full disk for as long as the step runs. Commands are idempotent. */
     CompletableFuture<List<CutoverOutcome>> propose(UndoCommand.Builder command) {
-        return propose(command.build().toByteString());
+        ByteString bytes = command.build().toByteString();
+        return retryTransient(() -> shard.propose(bytes));
     }
 
     CompletableFuture<List<CutoverOutcome>> proposeCutovers(List<MailboxCutover> cutovers) {
@@ -85,7 +86,7 @@ final class StepContext {
 
     /** Runs {@code task} on an urgent thread. The mailbox's writes wait until it completes, for at most 500 ms. */
     <T> CompletableFuture<T> runWithWritesHeld(MailboxId id, Supplier<CompletableFuture<T>> task) {
-        return shard.holdWrites(id, MAX_HOLD_DURATION)
+        return retryTransient(() -> shard.holdWrites(id, MAX_HOLD_DURATION))
                 .thenComposeAsync(_ -> task.get(), resources.urgent())
                 .whenComplete((_, _) -> shard.releaseWrites(id));
     }
@@ -113,13 +114,13 @@ final class StepContext {
         queue.markFailed(entry, Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
     }
 
-    private CompletableFuture<List<CutoverOutcome>> propose(ByteString command) {
+    private <T> CompletableFuture<T> retryTransient(Supplier<CompletableFuture<T>> attempt) {
         if (isStopped.getAsBoolean()) {
             return CompletableFuture.failedFuture(new CancellationException("the step has stopped"));
         }
-        return shard.propose(command)
+        return attempt.get()
                 .exceptionallyCompose(failure -> isTransient(unwrap(failure))
-                        ? delayRetry().thenCompose(_ -> propose(command))
+                        ? delayRetry().thenCompose(_ -> retryTransient(attempt))
                         : CompletableFuture.failedFuture(failure));
     }
 
