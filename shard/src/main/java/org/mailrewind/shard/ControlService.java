@@ -1,6 +1,5 @@
 package org.mailrewind.shard;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -73,26 +72,30 @@ final class ControlService {
                             accounts.subList(start, Math.min(accounts.size(), start + MAX_COMMAND_ACCOUNT_COUNT)));
             parts.add(log(ControlRequest.newBuilder().setCreateMailboxes(part).build()));
         }
-        return sumCounts(parts, ByteString.EMPTY);
-    }
-
-    private CompletableFuture<ControlResponse> purge(ControlRequest request) {
-        return scan(view -> ControlQueries.selectPurge(view, request.getPurge(), request.getPage()))
-                .thenCompose(page -> sumCounts(
-                        page.commands().stream()
-                                .map(command -> log(Command.newBuilder().setPurge(command)))
-                                .toList(),
-                        page.nextPage()));
-    }
-
-    private static CompletableFuture<ControlResponse> sumCounts(
-            List<CompletableFuture<ControlResponse>> parts, ByteString nextPage) {
-        return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        return waitForAll(parts)
                 .thenApply(_ -> ControlResponse.newBuilder()
                         .setCount(parts.stream()
                                 .mapToLong(part -> part.join().getCount())
                                 .sum())
-                        .setNextPage(nextPage)
                         .build());
+    }
+
+    /** The count is the operation's stored total, because the answers to earlier attempts may have been lost. */
+    private CompletableFuture<ControlResponse> purge(ControlRequest request) {
+        long operationId = request.getPurge().getOperationId();
+        return scan(view -> ControlQueries.selectPurge(view, request.getPurge(), request.getPage()))
+                .thenCompose(page -> waitForAll(page.commands().stream()
+                                .map(command -> log(Command.newBuilder().setPurge(command)))
+                                .toList())
+                        .thenApplyAsync(
+                                _ -> ControlResponse.newBuilder()
+                                        .setCount(replica.read(view -> view.getPurgedCount(operationId)))
+                                        .setNextPage(page.nextPage())
+                                        .build(),
+                                pool));
+    }
+
+    private static CompletableFuture<Void> waitForAll(List<CompletableFuture<ControlResponse>> parts) {
+        return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new));
     }
 }

@@ -212,7 +212,12 @@ class ShardHostTest {
                 PurgeRequest.newBuilder().setOperationId(3).setFolder("inbox").setReceivedBeforeMs(Long.MAX_VALUE - 1);
         List<ControlResponse> pages = readPages(ControlRequest.newBuilder().setPurge(purge));
         assertThat(pages).hasSizeGreaterThan(1);
-        assertThat(pages.stream().mapToLong(ControlResponse::getCount).sum()).isEqualTo(1205);
+        assertThat(pages.getLast().getCount()).isEqualTo(1205);
+        assertThat(readPages(ControlRequest.newBuilder().setPurge(purge))
+                        .getLast()
+                        .getCount())
+                .as("the count after a new coordinator leader has repeated the operation")
+                .isEqualTo(1205);
         assertThat(countMessages("INBOX")).isEqualTo(1);
     }
 

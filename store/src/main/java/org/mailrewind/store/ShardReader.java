@@ -171,6 +171,16 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         }
     }
 
+    /** Returns the number of messages that a purge has removed from this shard so far. */
+    public long getPurgedCount(long operationId) {
+        return readCount(Keys.of(Keys.PURGED_COUNT, operationId));
+    }
+
+    long readCount(byte[] key) {
+        byte[] value = rows.get(META, key);
+        return value == null ? 0 : new Decoder(value).readVarint();
+    }
+
     /** Returns whether a write has applied whose client may still wait for the reply. */
     public boolean hasReply(long clientId, long sequence) {
         return rows.get(META, ReplyTable.getReplyKey(clientId, sequence)) != null;

@@ -143,9 +143,16 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
                 .putOrdered(filterVersion)
                 .putString(folder)
                 .build();
-        byte[] value = buffer.get(META, key);
-        long count = value == null ? 0 : new Decoder(value).readVarint();
-        buffer.put(META, key, new Encoder(10).putVarint(count + 1).build());
+        addToCount(key, 1);
+    }
+
+    public void countPurgedMessages(long operationId, int messageCount) {
+        addToCount(Keys.of(Keys.PURGED_COUNT, operationId), messageCount);
+    }
+
+    private void addToCount(byte[] key, int increment) {
+        buffer.put(
+                META, key, new Encoder(10).putVarint(readCount(key) + increment).build());
     }
 
     public void putExtensionRow(ByteString key, ByteString value) {

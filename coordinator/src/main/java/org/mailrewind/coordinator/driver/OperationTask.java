@@ -17,6 +17,7 @@ final class OperationTask implements ShardTask {
     private final Operation operation;
     private final Environment environment;
     private final Map<Integer, ByteString> nextPages = new HashMap<>();
+    private final Map<Integer, Long> removedCounts = new HashMap<>();
     private final OperationResult.Builder result;
 
     OperationTask(Operation operation, Environment environment) {
@@ -46,7 +47,7 @@ final class OperationTask implements ShardTask {
 
     @Override
     public Next onResponse(int shard, ControlResponse response) {
-        result.setMessagesRemoved(result.getMessagesRemoved() + response.getCount());
+        removedCounts.put(shard, response.getCount());
         nextPages.put(shard, response.getNextPage());
         return response.getNextPage().isEmpty() ? Next.NOTHING : Next.CONTINUE;
     }
@@ -59,6 +60,8 @@ final class OperationTask implements ShardTask {
 
     @Override
     public Command.Builder createResult() {
-        return Command.newBuilder().setOperationFinished(result);
+        long removedCount =
+                removedCounts.values().stream().mapToLong(Long::longValue).sum();
+        return Command.newBuilder().setOperationFinished(result.setMessagesRemoved(removedCount));
     }
 }

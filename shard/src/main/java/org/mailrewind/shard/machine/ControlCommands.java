@@ -49,13 +49,11 @@ final class ControlCommands {
 
     ControlResponse purge(PurgeMessages command) {
         LiveMailbox mailbox = shard.findLiveMailbox(new MailboxId(command.getMailboxId()));
-        if (mailbox == null || mailbox.isDeleted()) {
-            return ControlResponse.getDefaultInstance();
+        if (mailbox != null && !mailbox.isDeleted()) {
+            VerbLog log = new VerbLog(shard, mailbox, ByteString.EMPTY, command.getOperationId());
+            shard.countPurgedMessages(command.getOperationId(), new MessageCommands(log, 0).purge(command));
         }
-        VerbLog log = new VerbLog(shard, mailbox, ByteString.EMPTY, command.getOperationId());
-        return ControlResponse.newBuilder()
-                .setCount(new MessageCommands(log, 0).purge(command))
-                .build();
+        return ControlResponse.getDefaultInstance();
     }
 
     private int createMailboxes(CreateMailboxes request) {
