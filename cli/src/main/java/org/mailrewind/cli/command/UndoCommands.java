@@ -86,7 +86,8 @@ final class UndoCommands extends BaseCommand {
         @Option(
                 names = "--revert-undo",
                 paramLabel = "ID",
-                description = "Drop the repair of an earlier undo. Repeatable.")
+                description =
+                        "Drop the repair of an earlier undo. If its filter is still active, the previous one returns at commit. Repeatable.")
         List<String> undoIds = new ArrayList<>();
 
         ObjectNode toJson() throws IOException {
