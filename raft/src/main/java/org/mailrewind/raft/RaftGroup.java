@@ -20,6 +20,9 @@ public interface RaftGroup<A, R> {
     /** The largest command. Commands above 256 KiB delay their group and should be rare. */
     int MAX_COMMAND_BYTES = 8 << 20;
 
+    /** The bits of a term from this one up count forced recoveries. */
+    int RECOVERY_EPOCH_SHIFT = 32;
+
     /** Returns the identifier passed to {@link RaftNode#startGroup}. */
     String id();
 
@@ -49,6 +52,11 @@ public interface RaftGroup<A, R> {
 
     /** Returns the latest term that this replica has seen. */
     long getTerm();
+
+    /** Returns the number of {@linkplain #forceRecover() forced recoveries} that preceded {@code term}. */
+    static long getRecoveryEpoch(long term) {
+        return term >> RECOVERY_EPOCH_SHIFT;
+    }
 
     /** Returns a point-in-time description of this replica. */
     GroupStatus getStatus();

@@ -6,6 +6,8 @@ import static org.mailrewind.systemtests.fixture.TestCluster.waitUntil;
 import com.fasterxml.jackson.databind.JsonNode;
 import jakarta.mail.MessagingException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -74,6 +76,28 @@ class PlacementIT {
         assertInboxesHoldAcknowledgedMail();
         assertThat(cluster.run("undo", "verify").at("/verification/state").asText())
                 .isEqualTo("passed");
+    }
+
+    @Test
+    void soleFounderRejoinsTheGrownClusterAfterLosingItsDisk() throws Exception {
+        cluster = TestCluster.start("--storage-nodes", "1", "--shards", "2", "--frontends", "1");
+        List<String> mailboxes = cluster.createMailboxes(MAILBOX_COUNT);
+        mailboxes.forEach(this::sendUntilAcknowledged);
+        String unlistedAddress = "127.0.0.1:" + (cluster.getBasePort() + 199);
+        assertThat(cluster.execute("cluster", "add-node", "unlisted", "--address", unlistedAddress)
+                        .stderr())
+                .contains("cluster.storage_nodes on storage1");
+        cluster.run("cluster", "add-node");
+        waitUntilBalanced(2);
+
+        Path dataDirectory = Path.of(getNode("storage1").path("data_directory").asText());
+        cluster.killNode("storage1");
+        Files.move(dataDirectory, dataDirectory.resolveSibling("lost"));
+        cluster.startNode("storage1");
+        cluster.waitUntilHealthy();
+
+        mailboxes.forEach(this::sendUntilAcknowledged);
+        assertInboxesHoldAcknowledgedMail();
     }
 
     @Test

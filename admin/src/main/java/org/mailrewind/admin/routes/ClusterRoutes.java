@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.mailrewind.admin.http.ApiException;
@@ -19,8 +18,10 @@ import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
+import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.Subject;
+import org.mailrewind.coordinator.proto.TopologyRequest;
 import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +66,40 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
                 .setName(fields.getText("name"))
                 .setRpcAddress(NodeAddress.parse(fields.getText("rpc_address")).toString())
                 .setZone(fields.findText("zone").orElse(""));
+        checkSoleNodeKnows(node.build());
         return changeMembership(request, Command.newBuilder().setAddNode(node));
+    }
+
+    /**
+     * A node whose configuration lists only itself creates a cluster whenever its disk is empty. Once other nodes hold
+     * the data, that would fork it, so the second storage node must be in the first one's list before it joins.
+     */
+    private void checkSoleNodeKnows(NodeDescription added) {
+        List<Node> members = Topologies.listStorageNodes(backend.getTopology());
+        if (members.size() != 1) {
+            return;
+        }
+        String name = members.getFirst().getDescription().getName();
+        TopologyRequest request =
+                TopologyRequest.newBuilder().setKnownEpoch(Long.MAX_VALUE).build();
+        List<String> seeds = agent.getRpcClient()
+                .call(
+                        Topologies.getAddress(members.getFirst()),
+                        NodeMethods.GET_TOPOLOGY,
+                        request,
+                        Backend.SHARD_TIMEOUT)
+                .exceptionally(_ -> {
+                    throw new UnavailableException(name + " does not answer; start it", false);
+                })
+                .join()
+                .getSeedsList();
+        if (!seeds.contains(added.getRpcAddress())) {
+            throw new ApiException(
+                    ApiException.Code.CONFLICT,
+                    name + " is the only storage node, and would create a second cluster if it lost its disk. Append "
+                            + added.getName() + " at " + added.getRpcAddress() + " to cluster.storage_nodes on " + name
+                            + ", restart it, and add the node again.");
+        }
     }
 
     private JsonNode changeMembership(Request request, Command.Builder command) throws InterruptedException {
@@ -131,13 +165,7 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
                                         RECOVERY_TIMEOUT))
                         .toArray(CompletableFuture[]::new))
                 .join();
-        if (survivors.stream().anyMatch(survivor -> survivor.report().getGroup() == Topologies.COORDINATOR_GROUP)) {
-            backend.submit(
-                    request,
-                    Command.newBuilder()
-                            .setSkipNumbers(true)
-                            .setIdempotencyKey(UUID.randomUUID().toString()));
-        }
+
         try {
             backend.recordAction(request, "cluster force-recover", detail);
         } catch (UnavailableException e) {

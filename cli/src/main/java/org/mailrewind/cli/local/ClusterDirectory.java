@@ -123,6 +123,19 @@ public record ClusterDirectory(Path path) {
         return node;
     }
 
+    /** Appends {@code seed} to the {@code cluster.storage_nodes} of the node {@code name}. */
+    void addSeed(String name, NodeConfiguration seed) throws IOException {
+        Path file = getConfigurationFile(name);
+        ObjectNode configuration = (ObjectNode) createMapper().readTree(file.toFile());
+        configuration
+                .withObjectProperty("cluster")
+                .withArrayProperty("storage_nodes")
+                .addObject()
+                .put("name", seed.name())
+                .put("address", seed.rpc().getAdvertisedAddress().toString());
+        createMapper().writeValue(file.toFile(), configuration);
+    }
+
     void removeNode(String name) throws IOException {
         Files.delete(getConfigurationFile(name));
         writeClientFile();

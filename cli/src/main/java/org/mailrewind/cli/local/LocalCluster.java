@@ -18,6 +18,7 @@ import org.mailrewind.cli.api.ApiException;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.server.config.ClientConfiguration;
+import org.mailrewind.server.config.ClusterSettings.StorageNodeEntry;
 import org.mailrewind.server.config.ConfigurationReader;
 import org.mailrewind.server.config.ListenerSettings;
 import org.mailrewind.server.config.NodeConfiguration;
@@ -133,11 +134,20 @@ public final class LocalCluster {
         return getStatus();
     }
 
-    /** Configures and starts a storage node, which is not yet a member of the cluster. */
+    /**
+     * Configures and starts a storage node, which is not yet a member of the cluster. A node that was created alone is
+     * restarted with the new one as a seed, so that it never creates the cluster again.
+     */
     public NodeConfiguration createStorageNode(@Nullable String name) throws IOException, InterruptedException {
         NodeConfiguration node =
                 name != null && nodes.containsKey(name) ? getNode(name) : directory.addStorageNode(name);
         nodes.put(node.name(), node);
+        NodeConfiguration first = nodes.values().iterator().next();
+        List<StorageNodeEntry> seeds = first.cluster().storageNodes();
+        if (seeds.size() == 1 && seeds.getFirst().name().equals(first.name()) && !first.equals(node)) {
+            directory.addSeed(first.name(), node);
+            restartNode(first.name());
+        }
         startNode(node.name(), List.of());
         return node;
     }

@@ -78,6 +78,7 @@ final class Leadership {
 
     CompletableFuture<CoordinatorResponse> logCommand(Command.Builder command) {
         command.setClockSkewMs(monitor.getClockSkewMs())
+                .setRecoveryEpoch(RaftGroup.getRecoveryEpoch(group.getTerm()))
                 .getOriginBuilder()
                 .setTimeMs(environment.scheduler().getTimeMs());
         Command built = command.build();

@@ -184,17 +184,19 @@ public final class StorageAgent implements AutoCloseable {
             discovery.fetchNewer(getTopology()).ifPresent(topologyStore::adopt);
             return;
         }
-        // The leader read its clock between the report and now, so only a reading outside that interval proves an
-        // offset.
-        long leaderClockMs = response.get().getClockMs();
-        clockOffsetMs = Math.max(0, report.getClockMs() - leaderClockMs)
-                + Math.min(0, heartbeatThread.getTimeMs() - leaderClockMs);
+        clockOffsetMs =
+                computeClockOffsetMs(report.getClockMs(), response.get().getClockMs(), heartbeatThread.getTimeMs());
         Topology newer = Topologies.decode(response.get().getTopology());
         topologyStore.adopt(newer);
         reconciler.confirm(new ReplicaReconciler.Confirmation(
                 Math.max(report.getEpoch(), newer.getEpoch()),
                 sentMs,
                 response.get().getUndoRunning()));
+    }
+
+    /** The leader read its clock during the call, so only a reading outside the call's interval proves an offset. */
+    static long computeClockOffsetMs(long sentMs, long leaderClockMs, long receivedMs) {
+        return Math.max(0, sentMs - leaderClockMs) + Math.min(0, receivedMs - leaderClockMs);
     }
 
     private NodeReport createReport() {
@@ -220,8 +222,7 @@ public final class StorageAgent implements AutoCloseable {
     }
 
     private TopologyResponse answerTopologyRequest(TopologyRequest request) {
-        TopologyResponse.Builder response =
-                TopologyResponse.newBuilder().setInitialClusterId(discovery.getInitialClusterId());
+        TopologyResponse.Builder response = discovery.describeConfiguration();
         Topology topology = getTopology();
         if (topology.getEpoch() > request.getKnownEpoch()) {
             response.setTopology(topology);

@@ -40,8 +40,11 @@ final class TopologyDiscovery {
         this.initialClusterId = InitialTopology.computeClusterId(initialNodes, shardCount);
     }
 
-    String getInitialClusterId() {
-        return initialClusterId;
+    /** Returns a response that describes this node's configuration, and has no topology yet. */
+    TopologyResponse.Builder describeConfiguration() {
+        return TopologyResponse.newBuilder()
+                .setInitialClusterId(initialClusterId)
+                .addAllSeeds(seeds.stream().map(NodeAddress::toString).toList());
     }
 
     /**

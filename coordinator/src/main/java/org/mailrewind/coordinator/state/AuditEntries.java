@@ -39,8 +39,7 @@ final class AuditEntries {
                 createEntry(
                         command.getRecordAction().getAction(),
                         command.getRecordAction().getDetail());
-            case SKIP_NUMBERS,
-                    BOOTSTRAP,
+            case BOOTSTRAP,
                     FILTER_ACTIVATED,
                     SNAPSHOT_RECORDED,
                     OPERATION_FINISHED,

@@ -110,7 +110,12 @@ final class Catalog {
         }
     }
 
-    void skipNumbers() {
+    /** Skips the numbers that commands lost in a forced recovery may have given to shards, once per recovery. */
+    void skipLostNumbers(long recoveryEpoch) {
+        long recoveryCount = recoveryEpoch - state.getRecoveryEpoch();
+        if (recoveryCount <= 0) {
+            return;
+        }
         long highest = LongStream.of(
                         state.getNumberFloor(),
                         States.getActiveFilter(state).getVersion(),
@@ -118,7 +123,7 @@ final class Catalog {
                         States.findLatestUndo(state).map(Undo::getId).orElse(0L))
                 .max()
                 .orElseThrow();
-        state.setNumberFloor(highest + SKIPPED_NUMBER_COUNT);
+        state.setNumberFloor(highest + recoveryCount * SKIPPED_NUMBER_COUNT).setRecoveryEpoch(recoveryEpoch);
     }
 
     private static void checkPendingCount(String kind, LongStream completionTimes) {

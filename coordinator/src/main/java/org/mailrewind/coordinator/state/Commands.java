@@ -63,6 +63,7 @@ public final class Commands {
         Catalog catalog = new Catalog(state, origin, command.getClockSkewMs());
         UndoCommands undos = new UndoCommands(state, catalog, origin, command.getClockSkewMs());
         NodeCommands nodes = new NodeCommands(state);
+        catalog.skipLostNumbers(command.getRecoveryEpoch());
         long id = 0;
         switch (command.getKindCase()) {
             case SET_FILTER -> {
@@ -79,7 +80,7 @@ public final class Commands {
             case DRAIN_NODE -> nodes.drain(command.getDrainNode());
             case REMOVE_NODE -> nodes.remove(command.getRemoveNode());
             case RECORD_ACTION -> {}
-            case SKIP_NUMBERS -> catalog.skipNumbers();
+
             case BOOTSTRAP -> nodes.bootstrap(command.getBootstrap());
             case FILTER_ACTIVATED -> catalog.completeFilters(command.getFilterActivated());
             case SNAPSHOT_RECORDED -> catalog.completeSnapshot(command.getSnapshotRecorded());

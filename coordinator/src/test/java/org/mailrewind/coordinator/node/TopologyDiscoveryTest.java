@@ -86,7 +86,8 @@ class TopologyDiscoveryTest {
 
     private TopologyResponse createEmptyResponse(int shardCount) {
         return TopologyResponse.newBuilder()
-                .setInitialClusterId(createDiscovery(shardCount).getInitialClusterId())
+                .setInitialClusterId(
+                        createDiscovery(shardCount).describeConfiguration().getInitialClusterId())
                 .build();
     }
 

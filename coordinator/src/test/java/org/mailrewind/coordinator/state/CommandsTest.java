@@ -259,6 +259,39 @@ class CommandsTest {
     }
 
     @Test
+    void revertRestoresTheFilterThatTheUndoReplaced() {
+        submit(Command.newBuilder().setSetFilter("stop;"));
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+
+        revertUndo(1);
+        assertThat(States.getActiveFilter(state).getSource()).isEqualTo("stop;");
+        assertThat(getUndo().getActivatedFilterVersion()).isEqualTo(3);
+
+        revertUndo(2);
+        assertThat(States.getActiveFilter(state).getSource()).isEqualTo("keep;");
+    }
+
+    @Test
+    void revertRestoresTheBuiltInFilter() {
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+
+        revertUndo(1);
+
+        assertThat(getUndo().getActivatedFilterVersion()).isEqualTo(2);
+        assertThat(States.getActiveFilter(state).getSource()).isEmpty();
+    }
+
+    @Test
+    void revertLeavesAFilterThatWasSetAfterTheUndo() {
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        long version = submit(Command.newBuilder().setSetFilter("stop;"));
+
+        revertUndo(1);
+
+        assertThat(States.getActiveFilter(state).getVersion()).isEqualTo(version);
+    }
+
+    @Test
     void repeatedKeyAppliesAndIsAuditedOnce() {
         Command.Builder command = Command.newBuilder().setSetFilter("keep;").setIdempotencyKey("key");
         assertThat(List.of(submit(command), submit(command))).containsExactly(1L, 1L);
@@ -271,12 +304,17 @@ class CommandsTest {
     @Test
     void forcedRecoverySkipsTheNumbersThatLostCommandsMayHaveUsed() {
         submit(Command.newBuilder().setSetFilter("keep;"));
-        submit(Command.newBuilder().setSkipNumbers(true));
+
         assertThat(List.of(
-                        submit(Command.newBuilder().setSetFilter("keep;")),
-                        submit(Command.newBuilder().setPurge(PurgeRequest.getDefaultInstance())),
-                        submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR))))
+                        submit(Command.newBuilder().setSetFilter("keep;").setRecoveryEpoch(1)),
+                        submit(Command.newBuilder()
+                                .setPurge(PurgeRequest.getDefaultInstance())
+                                .setRecoveryEpoch(1)),
+                        submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR)
+                                .setRecoveryEpoch(1))))
                 .containsOnly(10_002L);
+        assertThat(submit(Command.newBuilder().setSetFilter("keep;").setRecoveryEpoch(3)))
+                .isEqualTo(30_003);
     }
 
     @Test
@@ -326,6 +364,13 @@ class CommandsTest {
         submit(opening);
         endAllSteps();
         assertThat(getStateName()).isEqualTo("committed");
+    }
+
+    private void revertUndo(long id) {
+        runUndo(createOpening(
+                UNDO_GOAL_COMMIT,
+                START,
+                Repair.newBuilder().addRevertedUndos(id).build()));
     }
 
     private void endAllSteps() {

@@ -1,11 +1,14 @@
 package org.mailrewind.raft.jraft;
 
+import static org.mailrewind.raft.RaftGroup.getRecoveryEpoch;
+
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import java.io.IOException;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.rpc.NodeAddress;
 
@@ -17,7 +20,6 @@ import org.mailrewind.rpc.NodeAddress;
  * later epoch may hold committed entries that the group no longer has, so it must discard its data.
  */
 final class WalVoteStorage implements RaftMetaStorage {
-    private static final int EPOCH_SHIFT = 32;
 
     private final GroupLog log;
     private final PeerId self;
@@ -42,13 +44,9 @@ final class WalVoteStorage implements RaftMetaStorage {
 
     /** Permits this replica to enter the epoch after that of {@code term} with its data; returns its first term. */
     long startEpochAfter(long term) {
-        long firstTerm = (getEpoch(term) + 1) << EPOCH_SHIFT;
+        long firstTerm = (getRecoveryEpoch(term) + 1) << RaftGroup.RECOVERY_EPOCH_SHIFT;
         forcedTerm = firstTerm;
         return firstTerm;
-    }
-
-    private static long getEpoch(long term) {
-        return term >> EPOCH_SHIFT;
     }
 
     @Override
@@ -56,9 +54,9 @@ final class WalVoteStorage implements RaftMetaStorage {
         if (vote.equals(self) && !mayCampaign.test(term)) {
             return false;
         }
-        if (getEpoch(term) > getEpoch(Math.max(log.getTerm(), forcedTerm))) {
+        if (getRecoveryEpoch(term) > getRecoveryEpoch(Math.max(log.getTerm(), forcedTerm))) {
             long lastTerm = dataTerm.getAsLong();
-            if (lastTerm >= 0 && getEpoch(term) > getEpoch(lastTerm)) {
+            if (lastTerm >= 0 && getRecoveryEpoch(term) > getRecoveryEpoch(lastTerm)) {
                 trigger.fail(Repair.ADOPT_NEW_HISTORY, new IOException("term " + term + " follows a forced recovery"));
                 return false;
             }

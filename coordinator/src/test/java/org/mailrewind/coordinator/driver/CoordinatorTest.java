@@ -1,0 +1,79 @@
+package org.mailrewind.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorRequest;
+import org.mailrewind.coordinator.proto.CoordinatorResponse;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.proto.NodeReport;
+import org.mailrewind.coordinator.proto.OpenUndo;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.raft.LocalRaftGroup;
+import org.mailrewind.rpc.NodeAddress;
+
+class CoordinatorTest {
+    private static final List<NodeDescription> NODES = IntStream.rangeClosed(1, 3)
+            .mapToObj(number -> NodeDescription.newBuilder()
+                    .setName("storage" + number)
+                    .setRpcAddress("host:" + number)
+                    .build())
+            .toList();
+
+    @AutoClose
+    private final ThreadScheduler scheduler = new ThreadScheduler("coordinator");
+
+    private final CompletableFuture<ControlRequest> firstShardRequest = new CompletableFuture<>();
+
+    @Test
+    void rewindPointIsWidenedByTheLargestReportedClockOffset() {
+        Coordinator coordinator = startLeader();
+        List<Long> offsetsMs = List.of(0L, -700L, 300L);
+        for (int index = 0; index < NODES.size(); index++) {
+            NodeReport.Builder report =
+                    NodeReport.newBuilder().setDescription(NODES.get(index)).setClockOffsetMs(offsetsMs.get(index));
+            assertThat(coordinator.handleHeartbeat(report.build()).join().getFromLeader())
+                    .isTrue();
+        }
+
+        OpenUndo.Builder undo =
+                OpenUndo.newBuilder().setRewindPoint(Point.newBuilder().setTimeMs(10_000));
+        CoordinatorResponse response = coordinator
+                .handle(CoordinatorRequest.newBuilder()
+                        .setCommand(Command.newBuilder().setOpenUndo(undo))
+                        .build())
+                .join();
+
+        assertThat(response.getId()).isEqualTo(1);
+        assertThat(firstShardRequest.join().getDirectUndo().getRewindPoint().getTimeMs())
+                .isEqualTo(9_300);
+    }
+
+    private Coordinator startLeader() {
+        Topology topology = InitialTopology.create(NODES, 1);
+        Coordinator coordinator = new Coordinator(new Coordinator.Options(
+                scheduler,
+                (request, _) -> {
+                    firstShardRequest.complete(request);
+                    return new CompletableFuture<>();
+                },
+                () -> topology,
+                Duration.ofHours(1)));
+        LocalRaftGroup<Command, CoordinatorResponse> group = new LocalRaftGroup<>(
+                "coordinator", NodeAddress.parse("host:1"), coordinator.getStateMachine(), scheduler);
+        coordinator.attach(group);
+        group.startLeadership().join();
+        Command bootstrap = Command.newBuilder().setBootstrap(topology).build();
+        group.propose(bootstrap.toByteString(), bootstrap).join();
+        return coordinator;
+    }
+}
