@@ -36,11 +36,20 @@ final class EventQueue {
         return eventCount;
     }
 
-    /** Ignores other threads: only the real-time retry timer of a deposed shard leader calls from one. */
     void schedule(long delayMs, Runnable task) {
-        if (Thread.currentThread() == owner) {
-            events.add(new Event(timeMs + delayMs, eventCount++, task));
-        }
+        events.add(new Event(timeMs + delayMs, eventCount++, task));
+    }
+
+    /**
+     * Returns an executor that delays each task by less than {@code maxDelayMs}. The real-time retry timer of a deposed
+     * shard leader calls it from another thread. That call is dropped before it can consume a random number.
+     */
+    Executor createUnorderedExecutor(int maxDelayMs) {
+        return task -> {
+            if (Thread.currentThread() == owner) {
+                schedule(random.nextInt(maxDelayMs), task);
+            }
+        };
     }
 
     /** Returns an executor that keeps the order of its tasks and delays each by up to {@code maxDelayMs}. */

@@ -122,7 +122,7 @@ final class SimulatedShard implements AutoCloseable {
 
         Term() {
             Random random = events.getRandom();
-            Executor workers = task -> events.schedule(random.nextInt(MAX_WORKER_DELAY_MS), task);
+            Executor workers = events.createUnorderedExecutor(MAX_WORKER_DELAY_MS);
             UndoOptions options = new UndoOptions(2, random.nextBoolean() ? CACHE_BYTES : 0);
             extension = new UndoService(options, workers, new SimpleMeterRegistry()).create(this);
             machine = new ShardStateMachine(database, extension, this, Runnable::run);

@@ -68,8 +68,11 @@ class UndoSimulationTest {
 
     @Test
     void seedDeterminesTheExecution() throws IOException {
-        assertThat(simulate(FIRST_SEED, CrashPlan.createRandom(FIRST_SEED)))
-                .isEqualTo(simulate(FIRST_SEED, CrashPlan.createRandom(FIRST_SEED)));
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.ceilDiv(RUN_COUNT, 6); seed++) {
+            assertThat(simulate(seed, CrashPlan.createRandom(seed)))
+                    .as("the event count of seed %d", seed)
+                    .isEqualTo(simulate(seed, CrashPlan.createRandom(seed)));
+        }
     }
 
     private long simulate(long seed, CrashPlan crashes) throws IOException {
