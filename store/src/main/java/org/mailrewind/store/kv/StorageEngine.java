@@ -35,7 +35,7 @@ public final class StorageEngine implements AutoCloseable {
      * @param backgroundThreadCount the flush and compaction threads, which all databases of the process share
      */
     public StorageEngine(long memoryBytes, int backgroundThreadCount) {
-        RocksDB.loadLibrary();
+        NativeLibrary.loadLibrary();
         blockCache = own(new LRUCache(memoryBytes, 4, false, 0.3));
         long writeBufferBytes = memoryBytes / 2;
         databaseOptions = own(new DBOptions())
