@@ -48,6 +48,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     private final ImapOptions options;
     private final CommandDispatcher dispatcher;
     private final InputQueue input;
+    private final long connectNanos = System.nanoTime();
     private final Session session;
     /** The wake-ups that the session's thread has not handled. The thread exists while this is above zero. */
     private final AtomicInteger wakeUpCount = new AtomicInteger();
@@ -241,8 +242,10 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     }
 
     private void checkTimeout() {
-        Duration remaining = options.inactivityTimeout().minusNanos(System.nanoTime() - lastActivityNanos);
-        if (authenticated && remaining.isPositive()) {
+        Duration remaining = authenticated
+                ? options.inactivityTimeout().minusNanos(System.nanoTime() - lastActivityNanos)
+                : options.loginTimeout().minusNanos(System.nanoTime() - connectNanos);
+        if (remaining.isPositive()) {
             scheduleTimeoutCheck(remaining);
         } else if (channel.isWritable()) {
             endInput(
@@ -255,8 +258,10 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         }
     }
 
+    /** A login does not reschedule the check, so no delay may exceed the inactivity timeout. */
     private void scheduleTimeoutCheck(Duration delay) {
-        timeoutTask = channel.eventLoop().schedule(this::checkTimeout, delay.toNanos(), TimeUnit.NANOSECONDS);
+        long delayNanos = Math.min(delay.toNanos(), options.inactivityTimeout().toNanos());
+        timeoutTask = channel.eventLoop().schedule(this::checkTimeout, delayNanos, TimeUnit.NANOSECONDS);
     }
 
     private void cancelTimeoutCheck() {

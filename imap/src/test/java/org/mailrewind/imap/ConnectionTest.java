@@ -122,6 +122,22 @@ class ConnectionTest {
     }
 
     @Test
+    void silentClientIsLoggedOutAlsoWhileItIdles() throws IOException {
+        ImapOptions options =
+                new ImapOptions(SERVER.getOptions().spoolDirectory(), 1000, Duration.ofHours(1), Duration.ofSeconds(1));
+        try (Listener listener = SERVER.bind(LOOPBACK, options)) {
+            for (String command : List.of("NOOP", "IDLE")) {
+                try (TestClient client = new TestClient(listener.getLocalAddress())) {
+                    client.sendLine("a LOGIN " + address + " " + TestServer.PASSWORD + "\r\nb " + command);
+                    assertThat(client.readRemaining())
+                            .startsWith("a OK")
+                            .endsWith("* BYE Logged out after 1 seconds of inactivity\r\n");
+                }
+            }
+        }
+    }
+
+    @Test
     void drainEndsIdlingSessionWithBye() throws IOException {
         try (Listener listener = SERVER.bind(LOOPBACK, SERVER.getOptions());
                 TestClient client = new TestClient(listener.getLocalAddress())) {
