@@ -112,7 +112,7 @@ class CommandLineIT {
         assertThat(test.required("deliveries").asInt()).isEqualTo(6);
         assertThat(test.required("changed").asInt()).isEqualTo(5);
         assertThat(listRows(test.required("verdict_changes"), "old_folder", "new_folder", "count"))
-                .containsExactlyInAnyOrder("Junk INBOX 3", "null INBOX 2");
+                .containsExactlyInAnyOrder("Junk INBOX 3", "null INBOX 2", "INBOX INBOX 1");
         assertThat(runJson("mailrewind --json mailbox history " + address)
                         .required("verbs")
                         .findValuesAsText("verb"))
