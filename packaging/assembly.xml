@@ -19,7 +19,9 @@
       <includes>
         <include>README.md</include>
         <include>LICENSE*</include>
+        <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
     <fileSet>
