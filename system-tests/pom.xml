@@ -62,6 +62,7 @@
         <version>3.6.1</version>
         <configuration>
           <forkCount>${system.test.forks}</forkCount>
+          <argLine>-Xmx2g</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <mailrewind.launcher>${maven.multiModuleProjectDirectory}/bin/mailrewind</mailrewind.launcher>

@@ -29,8 +29,7 @@ class CommandLineIT {
     static final TestCluster CLUSTER = TestCluster.start("--shards", "3");
 
     private static final Path CLUSTER_DIRECTORY = CLUSTER.getCommandLine().getCluster();
-    private static final ObjectReader JSON =
-            new ObjectMapper().reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    private static final ObjectReader JSON = new ObjectMapper().reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     private static final List<String> UNDO_FIELDS = List.of(
             "id",
             "state",
@@ -124,7 +123,12 @@ class CommandLineIT {
         checkUndoState("mailrewind undo repair --json --filter keep.sieve", "rewound");
         checkUndoState("mailrewind undo replay --json", "replayed");
         checkUndoState("mailrewind undo status --wait --json", "replayed");
-        assertThat(listRows(runJson("mailrewind undo report --json").required("totals"), "from_folder", "to_folder", "reason", "count"))
+        assertThat(listRows(
+                        runJson("mailrewind undo report --json").required("totals"),
+                        "from_folder",
+                        "to_folder",
+                        "reason",
+                        "count"))
                 .containsExactlyInAnyOrder("Junk INBOX filter 3", "null INBOX filter 2");
         assertThat(runJson("mailrewind undo report --json --mailbox " + address).required("changes"))
                 .hasSize(5);
@@ -138,13 +142,17 @@ class CommandLineIT {
     void purgeAndDeletionAreCancelledOnlyAfterConfirmation() throws Exception {
         String address = CLUSTER.createMailbox();
         CLUSTER.deliver(address, "purged");
-        assertThat(runJson("mailrewind snapshot create intact --json").required("name").asText())
+        assertThat(runJson("mailrewind snapshot create intact --json")
+                        .required("name")
+                        .asText())
                 .isEqualTo("intact");
         String undo = "mailrewind undo run --json --to snapshot:intact";
         for (String operation :
                 List.of("purge --folder INBOX --older-than 0s --mailbox " + address, "delete " + address)) {
             undo += " --cancel-operation "
-                    + runJson("mailrewind --json mailbox " + operation).required("operation_id").asText();
+                    + runJson("mailrewind --json mailbox " + operation)
+                            .required("operation_id")
+                            .asText();
         }
 
         CommandResult declined = runShell("echo n | " + undo);
@@ -180,7 +188,8 @@ class CommandLineIT {
         assertThat(node.required("state").asText()).isEqualTo("up");
         assertThat(ProcessHandle.of(node.required("pid").asLong())).isPresent();
         assertThat(Path.of(node.required("data_directory").asText())).isDirectory();
-        assertThat(node.required("name").asText()).startsWith(node.required("role").asText());
+        assertThat(node.required("name").asText())
+                .startsWith(node.required("role").asText());
         if (node.required("role").asText().equals("frontend")) {
             for (String field : List.of("imap_port", "smtp_port", "lmtp_port")) {
                 assertThat(node.required(field).asInt()).isBetween(CLUSTER.getBasePort(), CLUSTER.getBasePort() + 199);
@@ -196,7 +205,11 @@ class CommandLineIT {
 
     private static List<String> listRows(JsonNode rows, String... fields) {
         return rows.valueStream()
-                .map(row -> String.join(" ", List.of(fields).stream().map(field -> row.required(field).asText()).toList()))
+                .map(row -> String.join(
+                        " ",
+                        List.of(fields).stream()
+                                .map(field -> row.required(field).asText())
+                                .toList()))
                 .toList();
     }
 
