@@ -32,10 +32,16 @@ final class Maintenance {
     private final AtomicBoolean running = new AtomicBoolean();
     private volatile @Nullable RetentionSchedule retention;
     private volatile boolean overBudget;
+    private volatile long retainedBytes;
 
     Maintenance(ShardReplica replica, NodeResources resources) {
         this.replica = replica;
         this.resources = resources;
+    }
+
+    /** Returns the size of the history and of removed mail, or zero unless this replica leads. */
+    long getRetainedBytes() {
+        return replica.isLeading() ? retainedBytes : 0;
     }
 
     boolean isOverBudget() {
@@ -115,6 +121,7 @@ final class Maintenance {
                     resources.options.retentionBudgetBytes());
         }
         overBudget = view.isOverBudget();
+        retainedBytes = view.getRetainedBytes();
         long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
         RetentionSchedule schedule = retention;
         if (schedule == null) {

@@ -64,6 +64,10 @@ public final class ShardHost implements AutoCloseable {
         Gauge.builder("mailrewind.shard.over.budget", replicas, ShardHost::countShardsOverBudget)
                 .description("Led shards whose byte budget has shortened the retention window")
                 .register(registry);
+        Gauge.builder("mailrewind.shard.retained", replicas, ShardHost::sumRetainedBytes)
+                .description("History and removed mail that the led shards keep for undos, before compression")
+                .baseUnit("bytes")
+                .register(registry);
         timer.scheduleWithFixedDelay(
                 () -> replicas.values()
                         .forEach(replica -> replica.getMaintenance().runDueSteps()),
@@ -73,6 +77,12 @@ public final class ShardHost implements AutoCloseable {
         Scrubber scrubber = new Scrubber(replicas.values(), options.scrubBytesPerSecond() * TICK_MS / 1000);
         timer.scheduleWithFixedDelay(
                 scrubber::verifyNextSlice, Scrubber.START_DELAY.toMillis(), TICK_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private static double sumRetainedBytes(Map<Integer, ShardReplica> replicas) {
+        return (double) replicas.values().stream()
+                .mapToLong(replica -> replica.getMaintenance().getRetainedBytes())
+                .sum();
     }
 
     private static double countShardsOverBudget(Map<Integer, ShardReplica> replicas) {

@@ -2,7 +2,6 @@ package org.mailrewind.systemtests.property;
 
 import static org.mailrewind.systemtests.property.Checker.RECORDS_EQUAL_MODEL;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -28,8 +27,6 @@ import org.mailrewind.systemtests.reference.Verb;
 
 /** The operator's and the coordinator's requests to the shard, mirrored in the models. */
 final class Operator {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
-    private static final int MAX_POLL_COUNT = 20_000;
 
     /** In ascending order of position. */
     final List<KnownPoint> points = new ArrayList<>();
@@ -185,7 +182,8 @@ final class Operator {
             UndoDirective.Builder directive, UndoStep step, Runnable afterTask, Runnable interference) {
         directive.setStep(step).setSequence(++directiveCount).setActiveFilter(activeFilter.toProto());
         var request = ControlRequest.newBuilder().setDirectUndo(directive);
-        for (int pollCount = 0; pollCount < MAX_POLL_COUNT; pollCount++) {
+        long deadlineNanos = System.nanoTime() + SteppedShard.TIMEOUT.toNanos();
+        while (System.nanoTime() - deadlineNanos < 0) {
             UndoProgress progress = shard.callUndoEngine(request, afterTask).getUndoProgress();
             if (progress.getErrorsCount() > 0) {
                 throw new AssertionError(step + " failed: " + progress.getErrorsList());
@@ -193,12 +191,12 @@ final class Operator {
             if (progress.getDone()) {
                 return progress.getTotals();
             }
-            for (Duration timeout = POLL_INTERVAL; shard.runUndoTask(timeout); timeout = Duration.ZERO) {
+            while (shard.runUndoTask()) {
                 afterTask.run();
                 interference.run();
             }
         }
-        throw new AssertionError(step + " is not done after " + MAX_POLL_COUNT + " polls");
+        throw new AssertionError(step + " is not done after " + SteppedShard.TIMEOUT);
     }
 
     private long beginOperation() {

@@ -7,12 +7,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.mailrewind.client.ShardMethods;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -29,6 +29,7 @@ import org.mailrewind.shard.ShardOptions;
 import org.mailrewind.shard.extension.ShardContext;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.proto.UndoCommand;
+import org.mailrewind.shard.undo.CutoverOutcome;
 import org.mailrewind.shard.undo.UndoOptions;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.store.ShardView;
@@ -41,9 +42,12 @@ final class SteppedShard implements AutoCloseable {
     private static final NodeAddress ADDRESS = NodeAddress.parse("shard:1");
 
     /** It only ends a test that has already failed. */
-    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-    private final BlockingQueue<Runnable> undoTasks = new LinkedBlockingQueue<>();
+    private static final Duration IDLE_DELAY = Duration.ofMillis(1);
+    private static final Duration BUSY_DELAY = Duration.ofMillis(10);
+
+    private final Queue<Runnable> undoTasks = new ConcurrentLinkedQueue<>();
     private final Set<MailboxId> heldMailboxes = ConcurrentHashMap.newKeySet();
     private final RpcClient client;
     private final ShardHost host;
@@ -82,27 +86,23 @@ final class SteppedShard implements AutoCloseable {
     /** Executes a request to the undo engine. Its tasks run meanwhile, each followed by {@code afterTask}. */
     ControlResponse callUndoEngine(ControlRequest.Builder request, Runnable afterTask) {
         CompletableFuture<ControlResponse> response = send(request);
-        // Wakes the loop if another thread completes the response.
-        response.whenComplete((_, _) -> undoTasks.add(() -> {}));
         while (!response.isDone()) {
-            runUndoTask(TIMEOUT);
-            afterTask.run();
+            if (runUndoTask()) {
+                afterTask.run();
+            } else {
+                LockSupport.parkNanos(IDLE_DELAY.toNanos());
+            }
         }
         return checkResponse(request, response.join());
     }
 
-    /** Runs the engine's next task, and returns false if there is none within {@code timeout}. */
-    boolean runUndoTask(Duration timeout) {
-        try {
-            Runnable task = undoTasks.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
-            if (task != null) {
-                task.run();
-            }
-            return task != null;
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new AssertionError("interrupted while waiting for an undo task", e);
+    /** Runs the engine's next task, and returns false if there is none. */
+    boolean runUndoTask() {
+        Runnable task = undoTasks.poll();
+        if (task != null) {
+            task.run();
         }
+        return task != null;
     }
 
     /** Returns whether a write to the mailbox would wait for the undo engine. */
@@ -177,7 +177,18 @@ final class SteppedShard implements AutoCloseable {
         @Override
         public CompletableFuture<R> propose(ByteString command) {
             noteProposal(command);
-            return CompletableFuture.supplyAsync(() -> delegate.propose(command).join(), undoTasks::add);
+            return CompletableFuture.supplyAsync(() -> proposeUntilAccepted(command), undoTasks::add);
+        }
+
+        /** A mailbox is busy until a timer has settled its previous stage. Waiting here keeps a seed repeatable. */
+        private R proposeUntilAccepted(ByteString command) {
+            long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+            R outcomes = delegate.propose(command).join();
+            while (outcomes.equals(List.of(CutoverOutcome.BUSY)) && System.nanoTime() - deadlineNanos < 0) {
+                LockSupport.parkNanos(BUSY_DELAY.toNanos());
+                outcomes = delegate.propose(command).join();
+            }
+            return outcomes;
         }
 
         @Override

@@ -1,0 +1,106 @@
+package org.mailrewind.systemtests.undo;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.mailrewind.systemtests.fixture.TestCluster.waitUntil;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.bench.cluster.CommandResult;
+import org.mailrewind.cli.api.AdminClient;
+import org.mailrewind.cli.api.Resource;
+import org.mailrewind.systemtests.fixture.Emails;
+import org.mailrewind.systemtests.fixture.TestCluster;
+
+/** Retention with a window of seconds. */
+class UndoRetentionIT {
+    private static final Duration WINDOW = Duration.ofSeconds(3);
+    private static final Pattern RETAINED_BYTES = Pattern.compile("(?m)^mailrewind_shard_retained_bytes\\S* (\\S+)");
+    private static final Pattern TIME = Pattern.compile("oldest possible[^0-9]*(\\d{4}-\\S+Z)");
+
+    @AutoClose
+    static final TestCluster CLUSTER = TestCluster.start(
+            "--storage-nodes", "1", "--frontends", "1", "--shards", "1", "--retention", WINDOW.toSeconds() + "s");
+
+    private AdminClient admin;
+    private String address;
+
+    @BeforeEach
+    void createMailbox() throws IOException {
+        admin = CLUSTER.createAdminClient();
+        address = CLUSTER.createMailbox();
+    }
+
+    @Test
+    void historyAndRemovedMailDoNotAccumulate() throws Exception {
+        CLUSTER.setFilter(Scripts.INBOX);
+        CLUSTER.deliver(address, "kept");
+        try (ImapUser user = new ImapUser(CLUSTER, address)) {
+            for (int round = 0; round < 2; round++) {
+                for (int count = 0; count < 20; count++) {
+                    CLUSTER.deliverRaw(address, Emails.build(address, "removed") + "text\r\n".repeat(2000));
+                }
+                String emailId = "M"
+                        + Long.toHexString(user.listMessages("INBOX").getLast().emailId());
+                user.runCommands("STORE 2:* +FLAGS.SILENT \\Deleted", "EXPUNGE");
+
+                waitUntil("the verbs are reclaimed", () -> countVerbs() == 0);
+                waitUntil("nothing is retained", () -> readRetainedBytes() == 0);
+                assertThatThrownBy(() -> admin.download(Resource.of("mailboxes", address, "emails", emailId)))
+                        .hasMessageContaining(emailId);
+            }
+            assertThat(user.describeMessages()).containsExactly("INBOX kept");
+            assertThat(user.session.runImap("SELECT INBOX")).contains("* 1 EXISTS");
+            assertThat(user.session.runImap("FETCH 1 BODY.PEEK[TEXT]")).contains("The body of \"kept\".");
+        }
+    }
+
+    @Test
+    void openUndoKeepsItsHistoryBeyondTheWindow() throws Exception {
+        CLUSTER.setFilter(Scripts.DISCARD);
+        CLUSTER.run("undo", "rewind", "--to", "0s");
+        CLUSTER.deliver(address, "discarded");
+
+        Thread.sleep(WINDOW.multipliedBy(2));
+        assertThat(readRetainedBytes()).isPositive();
+        CLUSTER.run("undo", "repair", "--filter", CLUSTER.writeFile(Scripts.INBOX));
+        CLUSTER.run("undo", "replay");
+        CLUSTER.run("undo", "commit");
+
+        waitUntil("the undo's history is reclaimed", () -> countVerbs() == 0);
+        try (ImapUser user = new ImapUser(CLUSTER, address)) {
+            user.runCommands("SELECT INBOX");
+            assertThat(user.session.runImap("FETCH 1 BODY.PEEK[TEXT]")).contains("The body of \"discarded\".");
+        }
+    }
+
+    @Test
+    void expiredPointIsRefusedWithTheOldestPossibleOne() throws Exception {
+        String point = CLUSTER.createSnapshot();
+        Instant beforeDelivery = Instant.now();
+        CLUSTER.deliver(address, "mail");
+        waitUntil("the delivery's verb is reclaimed", () -> countVerbs() == 0);
+
+        CommandResult result = CLUSTER.execute("undo", "rewind", "--to", point);
+
+        assertThat(result.exitStatus()).isEqualTo(1);
+        assertThat(Instant.parse(ImapUser.findGroup(TIME, result.stderr()))).isBetween(beforeDelivery, Instant.now());
+    }
+
+    private int countVerbs() throws IOException, InterruptedException {
+        return admin.get(Resource.of("mailboxes", address, "history"))
+                .required("verbs")
+                .size();
+    }
+
+    private double readRetainedBytes() throws IOException, InterruptedException {
+        String metrics = new String(admin.download(new Resource("/metrics")), UTF_8);
+        return Double.parseDouble(ImapUser.findGroup(RETAINED_BYTES, metrics));
+    }
+}
