@@ -38,10 +38,6 @@ public record Address(String value) implements Comparable<Address> {
         }
     }
 
-    public String getLocalPart() {
-        return value.substring(0, value.indexOf('@'));
-    }
-
     public String getDomain() {
         return value.substring(value.indexOf('@') + 1);
     }

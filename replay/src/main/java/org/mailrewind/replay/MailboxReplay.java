@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.HistoryRecorder;
 import org.mailrewind.model.VerbApplier;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Deliver;
@@ -45,7 +46,7 @@ public final class MailboxReplay {
     private @Nullable LongSet dirtyIds;
 
     /**
-     * @param layoutIndex the mailbox's entries from {@link org.mailrewind.model.HistoryRecorder#toLayoutIndexEntry}
+     * @param layoutIndex the mailbox's entries from {@link HistoryRecorder#toLayoutIndexEntry}
      *     after the plan's start position, in order, from the same view as {@code live}
      */
     public MailboxReplay(ReplayPlan plan, RepairFilter filter, LiveMailbox live, List<HistoryRecord> layoutIndex) {

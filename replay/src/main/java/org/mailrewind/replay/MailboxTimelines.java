@@ -1,43 +1,17 @@
 package org.mailrewind.replay;
 
-import java.util.ArrayList;
 import java.util.List;
-import org.mailrewind.model.DiffApplier;
 import org.mailrewind.model.InMemoryMailbox;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.LayoutEvent;
 import org.mailrewind.model.proto.LayoutEventKind;
-import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.MessageImages;
 
-/**
- * One mailbox's messages, folders and subscriptions at the rewind point, live, and on the repaired timeline, for an
- * operator to inspect. Unlike a replay, it holds the whole mailbox and its history in memory.
- */
-public record MailboxTimelines(
-        InMemoryMailbox snapshot, InMemoryMailbox live, InMemoryMailbox repaired, MailboxDiff diff) {
-    /** Takes the arguments of {@link MailboxReplay}, and the history after the plan's start position. */
-    public static MailboxTimelines compute(
-            ReplayPlan plan,
-            RepairFilter filter,
-            LiveMailbox live,
-            List<HistoryRecord> layoutIndex,
-            Iterable<HistoryRecord> history) {
-        MailboxReplay replay = new MailboxReplay(plan, filter, live, layoutIndex);
-        List<HistoryRecord> recordsAfterRewind = new ArrayList<>();
-        for (HistoryRecord record : history) {
-            replay.accept(record);
-            if (record.getPosition() > plan.getOpenRepair().rewindPosition()) {
-                recordsAfterRewind.add(record);
-            }
-        }
-        MailboxDiff diff = replay.computeDiff(live);
-        InMemoryMailbox repaired = copyMailbox(live);
-        DiffApplier.apply(repaired, diff);
-        return new MailboxTimelines(rewind(live, recordsAfterRewind), copyMailbox(live), repaired, diff);
-    }
+/** Rebuilds a mailbox's earlier states for an operator. Unlike a replay, it holds the whole mailbox in memory. */
+public final class MailboxTimelines {
+    private MailboxTimelines() {}
 
     /** Returns the state before {@code records}, which must be all records from some position up to {@code live}. */
     public static InMemoryMailbox rewind(LiveMailbox live, List<HistoryRecord> records) {

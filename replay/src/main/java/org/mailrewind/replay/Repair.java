@@ -3,6 +3,7 @@ package org.mailrewind.replay;
 import com.google.protobuf.ByteString;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.HistoryRecord;
 
@@ -13,7 +14,7 @@ import org.mailrewind.model.proto.HistoryRecord;
  * @param rewindPosition the last position before the rewind point, as the operator chose it
  * @param cutoverEndPosition at least the position of the shard's last Cutover for this undo, or {@link #OPEN}
  * @param filterRange the deliveries that the replacement filter decides, or null without a filter
- * @param cancelledClients IP addresses from {@link org.mailrewind.model.ClientAddresses#encode}
+ * @param cancelledClients IP addresses from {@link ClientAddresses#encode}
  * @param clientRange bounds {@code cancelledClients}
  */
 public record Repair(

@@ -213,17 +213,14 @@ class RuleDetailsTest extends ReplayScenario {
     }
 
     @Test
-    void showsTheThreeTimelines() {
+    void rewindsToEachEarlierState() {
         MessageId id = mailbox.deliver("INBOX");
         HistoryRecord move = mailbox.log(moveTo("Work"), id);
         mailbox.log(addFlags("\\Seen"), id);
-        ReplayPlan plan = mailbox.createPlan(mailbox.createCancelRepair(move.getPosition() - 1, move));
-        long afterPosition = plan.getStartPosition();
-        MailboxTimelines timelines = MailboxTimelines.compute(
-                plan, mailbox, mailbox, mailbox.listLayoutIndex(afterPosition), mailbox.listHistory(afterPosition));
-        assertThat(List.of(timelines.snapshot(), timelines.live(), timelines.repaired()))
+        assertThat(List.of(move.getPosition() - 1, move.getPosition(), move.getPosition() + 1))
+                .map(position -> MailboxTimelines.rewind(mailbox, mailbox.listHistory(position)))
                 .map(timeline -> MailboxContents.of(timeline).messages().get(id))
                 .map(placement -> placement.folder() + placement.flags())
-                .containsExactly("INBOX[]", "Work[\\seen]", "INBOX[\\seen]");
+                .containsExactly("INBOX[]", "Work[]", "Work[\\seen]");
     }
 }

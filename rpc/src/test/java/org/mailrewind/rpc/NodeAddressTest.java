@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NodeAddressTest {
     @Test
     void normalizesCaseAndWhitespace() {
-        assertThat(NodeAddress.parse(" Node1.Example:7000\n")).hasToString("node1.example:7000");
+        assertThat(NodeAddress.parse(" Store1.Example:7000\n")).hasToString("store1.example:7000");
     }
 
     @Test

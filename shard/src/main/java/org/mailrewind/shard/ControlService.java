@@ -12,6 +12,7 @@ import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.query.ControlQueries;
+import org.mailrewind.shard.query.PurgeQuery;
 import org.mailrewind.store.ShardView;
 
 /** Serves the control API on a shard's leader. It never blocks its caller: scans run on the scan pool. */
@@ -83,7 +84,7 @@ final class ControlService {
     /** The count is the operation's stored total, because the answers to earlier attempts may have been lost. */
     private CompletableFuture<ControlResponse> purge(ControlRequest request) {
         long operationId = request.getPurge().getOperationId();
-        return scan(view -> ControlQueries.selectPurge(view, request.getPurge(), request.getPage()))
+        return scan(view -> PurgeQuery.selectPage(view, request.getPurge(), request.getPage()))
                 .thenCompose(page -> waitForAll(page.commands().stream()
                                 .map(command -> log(Command.newBuilder().setPurge(command)))
                                 .toList())

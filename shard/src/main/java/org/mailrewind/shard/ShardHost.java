@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -112,10 +111,6 @@ public final class ShardHost implements AutoCloseable {
             replicas.put(shard, replica);
         }
         return replica.getGroup();
-    }
-
-    public Optional<RaftGroup<?, ?>> findGroup(int shard) {
-        return Optional.ofNullable(replicas.get(shard)).map(ShardReplica::getGroup);
     }
 
     /** Stops a replica, if it runs, and keeps its data. */

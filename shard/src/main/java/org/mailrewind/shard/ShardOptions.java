@@ -53,9 +53,4 @@ public record ShardOptions(
     public ShardOptions withScrubBytesPerSecond(long rate) {
         return new ShardOptions(dataDirectory, memoryBytes, retentionWindow, retentionBudgetBytes, rate, clock);
     }
-
-    public ShardOptions withClock(InstantSource source) {
-        return new ShardOptions(
-                dataDirectory, memoryBytes, retentionWindow, retentionBudgetBytes, scrubBytesPerSecond, source);
-    }
 }

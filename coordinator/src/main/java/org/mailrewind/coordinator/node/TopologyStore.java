@@ -5,9 +5,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.raft.wal.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,12 +40,12 @@ final class TopologyStore {
         if (!Files.exists(file)) {
             return;
         }
-        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-        if (content.remaining() <= Integer.BYTES || content.getInt() != computeChecksum(content.slice())) {
+        Optional<ByteBuffer> content = ChecksummedFiles.readContent(file);
+        if (content.isEmpty()) {
             LOG.warn("{} fails its checksum; asking the other nodes for the topology", file);
             return;
         }
-        publish(Topology.parseFrom(content));
+        publish(Topology.parseFrom(content.get()));
     }
 
     /** Takes {@code candidate} if it is newer. Blocks on disk I/O. */
@@ -75,18 +76,8 @@ final class TopologyStore {
 
     private void write(byte[] encoded) throws IOException {
         Path temporary = file.resolveSibling(file.getFileName() + ".new");
-        byte[] content = ByteBuffer.allocate(Integer.BYTES + encoded.length)
-                .putInt(computeChecksum(ByteBuffer.wrap(encoded)))
-                .put(encoded)
-                .array();
-        DurableFiles.sync(Files.write(temporary, content));
+        ChecksummedFiles.writeContent(temporary, encoded);
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.sync(directory);
-    }
-
-    private static int computeChecksum(ByteBuffer bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
     }
 }

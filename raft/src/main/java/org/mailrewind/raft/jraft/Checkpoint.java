@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.proto.CheckpointManifest;
+import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.raft.wal.DurableFiles;
 
 /**
@@ -101,29 +102,18 @@ record Checkpoint(Path directory) {
     }
 
     private void writeManifest(CheckpointManifest manifest) throws IOException {
-        byte[] encoded = manifest.toByteArray();
-        ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + encoded.length);
-        content.putInt(computeChecksum(ByteBuffer.wrap(encoded))).put(encoded);
-        DurableFiles.sync(Files.write(directory.resolve(MANIFEST), content.array()));
+        ChecksummedFiles.writeContent(directory.resolve(MANIFEST), manifest.toByteArray());
         DurableFiles.sync(directory);
     }
 
     CheckpointManifest readManifest() throws IOException {
         try {
-            ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(MANIFEST)));
-            if (content.remaining() < Integer.BYTES || content.getInt() != computeChecksum(content.slice())) {
-                throw new DamagedException("the manifest of checkpoint " + directory + " fails its checksum", null);
-            }
-            return CheckpointManifest.parseFrom(content);
+            return CheckpointManifest.parseFrom(ChecksummedFiles.readContent(directory.resolve(MANIFEST))
+                    .orElseThrow(() -> new DamagedException(
+                            "the manifest of checkpoint " + directory + " fails its checksum", null)));
         } catch (NoSuchFileException e) {
             throw new DamagedException("checkpoint " + directory + " has no manifest", e);
         }
-    }
-
-    private static int computeChecksum(ByteBuffer bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
     }
 
     /** Reads every file, and throws {@link DamagedException} if one differs from the manifest. */

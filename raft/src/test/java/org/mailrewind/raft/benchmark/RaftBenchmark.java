@@ -70,7 +70,7 @@ final class RaftBenchmark {
                         "-cp",
                         System.getProperty("java.class.path"),
                         BenchmarkNode.class.getName(),
-                        directory.resolve("node" + number).toString(),
+                        directory.resolve("replica-" + number).toString(),
                         firstPort,
                         Integer.toString(number))
                 .redirectErrorStream(true)

@@ -131,7 +131,7 @@ final class TestCluster implements AutoCloseable {
 
         private Node(NodeAddress address) {
             this.address = address;
-            this.directory = root.resolve("node" + address.port());
+            this.directory = root.resolve("replica-" + address.port());
         }
 
         boolean isRunning() {

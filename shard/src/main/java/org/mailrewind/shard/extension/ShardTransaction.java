@@ -3,6 +3,7 @@ package org.mailrewind.shard.extension;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Point;
@@ -26,7 +27,7 @@ public interface ShardTransaction {
     /**
      * Returns the position of the last verb before a point.
      *
-     * @throws org.mailrewind.client.RefusedException with POINT_UNAVAILABLE if it is unknown or precedes the horizon
+     * @throws RefusedException with POINT_UNAVAILABLE if it is unknown or precedes the horizon
      */
     long resolvePoint(Point point);
 

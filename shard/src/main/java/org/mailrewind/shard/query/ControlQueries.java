@@ -1,19 +1,16 @@
 package org.mailrewind.shard.query;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.DeliveryCount;
 import org.mailrewind.client.proto.GetDeliveryCounts;
 import org.mailrewind.client.proto.ListAccounts;
-import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Retention;
 import org.mailrewind.client.proto.TestFilter;
 import org.mailrewind.client.proto.VerdictChange;
@@ -27,9 +24,7 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.Points;
 import org.mailrewind.shard.machine.Refusals;
-import org.mailrewind.shard.proto.PurgeMessages;
 import org.mailrewind.sieve.SieveScript;
-import org.mailrewind.store.Folder;
 import org.mailrewind.store.HeaderCursor;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
@@ -38,10 +33,6 @@ import org.mailrewind.store.StoredMailbox;
 /** The reads of the control API. Each page takes a bounded time. */
 public final class ControlQueries {
     private static final int ACCOUNT_PAGE_SIZE = 2000;
-    private static final int PURGE_COMMAND_MESSAGE_COUNT = 500;
-
-    /** The commands of one page of a purge. */
-    public record PurgePage(List<PurgeMessages> commands, ByteString nextPage) {}
 
     private record CountKey(long bucketStartMs, long filterVersion, String folder) {}
 
@@ -169,41 +160,5 @@ public final class ControlQueries {
                 .setNewFolder(key.newFolder())
                 .setCount(count)));
         return response.build();
-    }
-
-    /** Selects the messages of one page of a purge. The apply thread then only removes them. */
-    public static PurgePage selectPurge(ShardReader shard, PurgeRequest request, ByteString page) {
-        if (!request.getAddress().isEmpty()) {
-            Refusals.requireMailbox(
-                    shard.findMailbox(MailboxId.of(new Address(request.getAddress()))), request.getAddress());
-        }
-        List<PurgeMessages> commands = new ArrayList<>();
-        MailboxScan scan = new MailboxScan(shard);
-        ByteString nextPage = scan.run(request.getAddress(), page, (_, mailbox, offset) -> {
-            Folder folder = mailbox.getFolders().find(FolderNames.normalize(request.getFolder()));
-            if (mailbox.isDeleted() || folder == null || folder.getMessageCount() == 0) {
-                return PageToken.MAILBOX_END;
-            }
-            List<Long> uids = new ArrayList<>();
-            long resumeUid = MessageScan.run(mailbox, folder.getId(), UidSet.ALL.startingAt(offset), message -> {
-                scan.charge(1);
-                return message.internalDateMs() > request.getReceivedBeforeMs()
-                        || (uids.size() < PURGE_COMMAND_MESSAGE_COUNT && uids.add(message.uid()));
-            });
-            if (!uids.isEmpty()) {
-                // A page's commands apply together, so it holds no more than about two full ones.
-                scan.charge(200L * uids.size());
-                commands.add(PurgeMessages.newBuilder()
-                        .setMailboxId(mailbox.getId().value())
-                        .setOperationId(request.getOperationId())
-                        .setFolderId(folder.getId())
-                        .setUids(UidSet.of(
-                                        uids.stream().mapToLong(Long::longValue).toArray())
-                                .toProto())
-                        .build());
-            }
-            return resumeUid == 0 ? PageToken.MAILBOX_END : resumeUid;
-        });
-        return new PurgePage(commands, nextPage);
     }
 }

@@ -1,0 +1,27 @@
+package org.mailrewind.raft.wal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Small files that hold a 4-byte CRC-32C and the content that it covers. */
+public final class ChecksummedFiles {
+    private ChecksummedFiles() {}
+
+    /** Writes and syncs {@code file}. The caller syncs its directory. */
+    public static void writeContent(Path file, byte[] content) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + content.length).put(Integer.BYTES, content);
+        bytes.putInt(0, LogRecord.computeChecksum(bytes, 0, bytes.limit()));
+        DurableFiles.sync(Files.write(file, bytes.array()));
+    }
+
+    /** Returns the content, or nothing if it is empty or fails its checksum. Zeros alone would pass as empty. */
+    public static Optional<ByteBuffer> readContent(Path file) throws IOException {
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+        boolean intact =
+                bytes.limit() > Integer.BYTES && bytes.getInt(0) == LogRecord.computeChecksum(bytes, 0, bytes.limit());
+        return intact ? Optional.of(bytes.position(Integer.BYTES)) : Optional.empty();
+    }
+}
