@@ -231,7 +231,7 @@ final class ShardRoute {
 
     private static Failure toFailure(Throwable error) {
         RpcException cause = RpcException.findIn(error).orElseThrow();
-        FailureCode code = switch (cause.reason()) {
+        FailureCode code = switch (cause.getReason()) {
             case OVERLOADED -> FailureCode.FAILURE_CODE_OVERLOADED;
             case TOO_LARGE -> FailureCode.FAILURE_CODE_LIMIT_EXCEEDED;
             case HANDLER_FAILED -> FailureCode.FAILURE_CODE_INTERNAL;

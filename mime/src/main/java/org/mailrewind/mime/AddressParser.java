@@ -21,10 +21,10 @@ final class AddressParser {
     private @Nullable String comment;
 
     private AddressParser(ByteRange value) {
-        bytes = value.array();
-        index = value.start();
-        end = value.end();
-        token = new byte[value.length()];
+        bytes = value.getArray();
+        index = value.getStart();
+        end = value.getEnd();
+        token = new byte[value.getLength()];
     }
 
     static List<Address> parse(ByteRange value) {

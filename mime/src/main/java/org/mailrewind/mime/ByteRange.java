@@ -39,19 +39,19 @@ public final class ByteRange {
         return of(copy);
     }
 
-    public byte[] array() {
+    public byte[] getArray() {
         return array;
     }
 
-    public int start() {
+    public int getStart() {
         return start;
     }
 
-    public int end() {
+    public int getEnd() {
         return end;
     }
 
-    public int length() {
+    public int getLength() {
         return end - start;
     }
 
@@ -60,12 +60,12 @@ public final class ByteRange {
     }
 
     public ByteBuffer toBuffer() {
-        return ByteBuffer.wrap(array, start, length()).slice();
+        return ByteBuffer.wrap(array, start, getLength()).slice();
     }
 
     /** Decodes the bytes as UTF-8; malformed sequences become U+FFFD. */
     @Override
     public String toString() {
-        return new String(array, start, length(), UTF_8);
+        return new String(array, start, getLength(), UTF_8);
     }
 }

@@ -22,7 +22,7 @@ final class Charsets {
         if (charset == null || charset.equals(UTF_8) || charset.equals(US_ASCII)) {
             return text;
         }
-        return ByteRange.of(new String(text.array(), text.start(), text.length(), charset));
+        return ByteRange.of(new String(text.getArray(), text.getStart(), text.getLength(), charset));
     }
 
     private static Map<String, Charset> indexCharsets() {

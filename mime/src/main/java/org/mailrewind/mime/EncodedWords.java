@@ -13,19 +13,19 @@ final class EncodedWords {
 
     /** Returns UTF-8; a value without encoded words is returned without copying. */
     static ByteRange decode(ByteRange value) {
-        byte[] input = value.array();
-        Word word = findWord(input, value.start(), value.end());
+        byte[] input = value.getArray();
+        Word word = findWord(input, value.getStart(), value.getEnd());
         if (word == null) {
             return value;
         }
-        ByteArrayOutputStream output = new ByteArrayOutputStream(value.length());
+        ByteArrayOutputStream output = new ByteArrayOutputStream(value.getLength());
         // Senders split multi-byte characters between words, so adjacent words in one charset are converted together.
         ByteArrayOutputStream run = new ByteArrayOutputStream();
-        output.write(input, value.start(), word.start() - value.start());
+        output.write(input, value.getStart(), word.start() - value.getStart());
         while (word != null) {
             append(run, word.content());
-            Word next = findWord(input, word.end(), value.end());
-            int gapEnd = next == null ? value.end() : next.start();
+            Word next = findWord(input, word.end(), value.getEnd());
+            int gapEnd = next == null ? value.getEnd() : next.start();
             boolean adjacent = next != null && isBlank(input, word.end(), gapEnd);
             if (next == null || !adjacent || !next.charset().equalsIgnoreCase(word.charset())) {
                 append(output, Charsets.convertToUtf8(ByteRange.of(run.toByteArray()), word.charset()));
@@ -86,6 +86,6 @@ final class EncodedWords {
     }
 
     private static void append(ByteArrayOutputStream output, ByteRange bytes) {
-        output.write(bytes.array(), bytes.start(), bytes.length());
+        output.write(bytes.getArray(), bytes.getStart(), bytes.getLength());
     }
 }

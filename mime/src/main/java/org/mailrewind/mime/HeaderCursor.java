@@ -13,9 +13,9 @@ public final class HeaderCursor {
     private int fieldEnd;
 
     HeaderCursor(ByteRange block) {
-        bytes = block.array();
-        limit = block.end();
-        fieldEnd = block.start();
+        bytes = block.getArray();
+        limit = block.getEnd();
+        fieldEnd = block.getStart();
     }
 
     /** Moves to the next field; returns false at the end of the block. */

@@ -109,7 +109,9 @@ public final class HeaderField {
     private ByteRange getStructuredValue() {
         ByteRange value = unfoldValue();
         return new ByteRange(
-                value.array(), value.start(), value.start() + Math.min(value.length(), MAX_STRUCTURED_VALUE_BYTES));
+                value.getArray(),
+                value.getStart(),
+                value.getStart() + Math.min(value.getLength(), MAX_STRUCTURED_VALUE_BYTES));
     }
 
     static boolean equalsIgnoreCase(byte[] bytes, int from, int to, String name) {

@@ -34,10 +34,10 @@ public final class HtmlText {
     private int length;
 
     private HtmlText(ByteRange html) {
-        input = html.array();
-        index = html.start();
-        end = html.end();
-        output = new byte[html.length()];
+        input = html.getArray();
+        index = html.getStart();
+        end = html.getEnd();
+        output = new byte[html.getLength()];
     }
 
     /** Both the input and the result are UTF-8. */
@@ -127,8 +127,8 @@ public final class HtmlText {
             appendSpace();
         } else {
             ByteRange encoded = ByteRange.of(Character.toString(codePoint));
-            System.arraycopy(encoded.array(), 0, output, length, encoded.length());
-            length += encoded.length();
+            System.arraycopy(encoded.getArray(), 0, output, length, encoded.getLength());
+            length += encoded.getLength();
         }
     }
 

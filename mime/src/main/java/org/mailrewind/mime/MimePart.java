@@ -47,49 +47,49 @@ public final class MimePart {
         return new MimeScanner(email.duplicate()).scanEmail();
     }
 
-    public Kind kind() {
+    public Kind getKind() {
         return header.kind();
     }
 
-    public HeaderBlock headers() {
+    public HeaderBlock getHeaders() {
         return header.fields();
     }
 
-    public int headerStart() {
+    public int getHeaderStart() {
         return header.start();
     }
 
     /** The index after the blank line that ends the header block. */
-    public int bodyStart() {
+    public int getBodyStart() {
         return header.end();
     }
 
     /** The index after the body. The line break before a boundary delimiter is not part of the body. */
-    public int end() {
+    public int getEnd() {
         return end;
     }
 
     /** Lower case. A missing or invalid Content-Type has the default of RFC 2045 5.2 and RFC 2046 5.1.5. */
-    public String type() {
+    public String getType() {
         return header.type();
     }
 
     /** Lower case. */
-    public String subtype() {
+    public String getSubtype() {
         return header.subtype();
     }
 
     /** The Content-Type parameters as written; no default charset is added. */
-    public List<ParameterizedValue.Parameter> parameters() {
+    public List<ParameterizedValue.Parameter> getParameters() {
         return header.contentType().parameters();
     }
 
     /** Lower case; {@code 7bit} if absent. */
-    public String transferEncoding() {
+    public String getTransferEncoding() {
         return header.transferEncoding();
     }
 
-    public List<MimePart> children() {
+    public List<MimePart> getChildren() {
         return children;
     }
 
@@ -109,22 +109,22 @@ public final class MimePart {
 
     /** Counts the line feeds in the encoded body. */
     public int countBodyLines() {
-        return Bytes.count(email, bodyStart(), end, '\n');
+        return Bytes.count(email, getBodyStart(), end, '\n');
     }
 
     /** Returns a view of the header block, with its blank line. */
     public ByteBuffer getHeaderBytes() {
-        return slice(headerStart(), bodyStart());
+        return slice(getHeaderStart(), getBodyStart());
     }
 
     /** Returns a view of the encoded body. */
     public ByteBuffer getBody() {
-        return slice(bodyStart(), end);
+        return slice(getBodyStart(), end);
     }
 
     /** Returns a view of a multipart's bytes before its first delimiter; empty for other kinds. */
     public ByteBuffer getPreamble() {
-        return slice(bodyStart(), preambleEnd);
+        return slice(getBodyStart(), preambleEnd);
     }
 
     /** Returns a view of a multipart's bytes after its closing delimiter; empty for other kinds. */
@@ -134,7 +134,7 @@ public final class MimePart {
 
     /** Whether {@link #decodeContent} understands the transfer encoding. */
     public boolean hasKnownEncoding() {
-        return switch (transferEncoding()) {
+        return switch (getTransferEncoding()) {
             case "7bit", "8bit", "binary", "base64", "quoted-printable" -> true;
             default -> false;
         };
@@ -142,7 +142,7 @@ public final class MimePart {
 
     /** Returns the body without its transfer encoding. A container, or an unknown encoding, gives {@link #getBody}. */
     public ByteBuffer decodeContent() {
-        return switch (kind() == Kind.LEAF ? transferEncoding() : "binary") {
+        return switch (getKind() == Kind.LEAF ? getTransferEncoding() : "binary") {
             case "base64" ->
                 TransferDecoder.decodeBase64(ByteRange.of(getBody())).toBuffer();
             case "quoted-printable" ->

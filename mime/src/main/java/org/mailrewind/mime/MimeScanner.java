@@ -44,7 +44,7 @@ final class MimeScanner {
             case MULTIPART -> scanMultipart(header, depth);
             case MESSAGE -> {
                 MimePart child = scanPart(header.end(), depth + 1, false);
-                yield new MimePart(email, header, child.end(), List.of(child), header.end(), child.end());
+                yield new MimePart(email, header, child.getEnd(), List.of(child), header.end(), child.getEnd());
             }
             case LEAF -> createLeaf(header, scanContent(header.end()));
         };
@@ -66,7 +66,7 @@ final class MimeScanner {
         if (children.isEmpty()) {
             children.add(createLeaf(PartHeader.parse(email, preambleEnd, preambleEnd, false, false), preambleEnd));
         }
-        int end = children.getLast().end();
+        int end = children.getLast().getEnd();
         int epilogueStart = end;
         if (stopLevel == level) {
             epilogueStart = findNextLine(stopIndex);

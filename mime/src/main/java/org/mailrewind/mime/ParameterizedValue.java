@@ -23,7 +23,7 @@ public record ParameterizedValue(String value, List<Parameter> parameters) {
 
     static ParameterizedValue parse(ByteRange field) {
         RawBody body = RawFieldParser.DEFAULT.parseRawBody(
-                new ByteArrayBuffer(field.toByteArray(), true), new ParserCursor(0, field.length()));
+                new ByteArrayBuffer(field.toByteArray(), true), new ParserCursor(0, field.getLength()));
         List<Parameter> parameters = new ArrayList<>();
         for (NameValuePair pair : body.getParams()) {
             if (!pair.getName().isEmpty() && parameters.size() < MAX_PARAMETER_COUNT) {

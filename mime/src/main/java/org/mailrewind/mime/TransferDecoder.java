@@ -11,13 +11,13 @@ final class TransferDecoder {
 
     /** Skips characters outside the alphabet. Padding ends a group, so concatenated encodings decode too. */
     static ByteRange decodeBase64(ByteRange encoded) {
-        byte[] input = encoded.array();
-        int end = encoded.end();
-        byte[] output = new byte[encoded.length() / 4 * 3 + 2];
+        byte[] input = encoded.getArray();
+        int end = encoded.getEnd();
+        byte[] output = new byte[encoded.getLength() / 4 * 3 + 2];
         int length = 0;
         int pendingBits = 0;
         int pendingBitCount = 0;
-        int index = encoded.start();
+        int index = encoded.getStart();
         while (index < end) {
             while (pendingBitCount == 0 && index < end - 3) {
                 int group = BASE64_VALUES[input[index] & 0xFF] << 18
@@ -54,11 +54,11 @@ final class TransferDecoder {
 
     /** An equals sign that starts neither an escape nor a soft line break stands for itself. */
     static ByteRange decodeQuotedPrintable(ByteRange encoded) {
-        byte[] input = encoded.array();
-        int end = encoded.end();
-        byte[] output = new byte[encoded.length()];
+        byte[] input = encoded.getArray();
+        int end = encoded.getEnd();
+        byte[] output = new byte[encoded.getLength()];
         int length = 0;
-        int index = encoded.start();
+        int index = encoded.getStart();
         while (index < end) {
             if (input[index] != '=') {
                 int runEnd = Bytes.find(input, index, end, '=');

@@ -10,12 +10,12 @@ public final class MimeFuzzTarget {
 
     public static void fuzzerTestOneInput(byte[] input) {
         MimePart root = MimePart.parse(ByteBuffer.wrap(input));
-        assertThat(root.bodyStart()).isEqualTo(HeaderBlock.findEnd(ByteBuffer.wrap(input)));
-        assertThat(root.end()).isEqualTo(input.length);
+        assertThat(root.getBodyStart()).isEqualTo(HeaderBlock.findEnd(ByteBuffer.wrap(input)));
+        assertThat(root.getEnd()).isEqualTo(input.length);
         for (MimePart part : root.flatten()) {
             checkOffsets(part);
             HtmlText.extract(ByteRange.of(part.decodeText()));
-            for (HeaderField field : part.headers().getFields()) {
+            for (HeaderField field : part.getHeaders().getFields()) {
                 field.decodeText();
                 field.parseAddresses();
                 field.parseDate();
@@ -25,13 +25,13 @@ public final class MimeFuzzTarget {
     }
 
     private static void checkOffsets(MimePart part) {
-        assertThat(part.bodyStart()).isBetween(part.headerStart(), part.end());
-        assertThat(part.children().isEmpty()).isEqualTo(part.kind() == MimePart.Kind.LEAF);
-        int offset = part.bodyStart() + part.getPreamble().remaining();
-        for (MimePart child : part.children()) {
-            assertThat(child.headerStart()).isGreaterThanOrEqualTo(offset);
-            offset = child.end();
+        assertThat(part.getBodyStart()).isBetween(part.getHeaderStart(), part.getEnd());
+        assertThat(part.getChildren().isEmpty()).isEqualTo(part.getKind() == MimePart.Kind.LEAF);
+        int offset = part.getBodyStart() + part.getPreamble().remaining();
+        for (MimePart child : part.getChildren()) {
+            assertThat(child.getHeaderStart()).isGreaterThanOrEqualTo(offset);
+            offset = child.getEnd();
         }
-        assertThat(offset + part.getEpilogue().remaining()).isLessThanOrEqualTo(part.end());
+        assertThat(offset + part.getEpilogue().remaining()).isLessThanOrEqualTo(part.getEnd());
     }
 }

@@ -23,7 +23,7 @@ class MimePartTest {
 
     private static List<String> listTypes(MimePart root) {
         return root.flatten().stream()
-                .map(part -> part.type() + "/" + part.subtype())
+                .map(part -> part.getType() + "/" + part.getSubtype())
                 .toList();
     }
 
@@ -59,7 +59,7 @@ class MimePartTest {
                         "multipart/mixed", "text/plain", "message/rfc822", "multipart/alternative", "text/plain");
         assertThat(decode(root.getPreamble())).isEqualTo("preamble");
         assertThat(decode(root.getEpilogue())).isEqualTo("epilogue");
-        assertThat(decode(root.children().getFirst().decodeText())).isEqualTo("café 1=2");
+        assertThat(decode(root.getChildren().getFirst().decodeText())).isEqualTo("café 1=2");
         MimePart inner = root.flatten().getLast();
         assertThat(decode(inner.getBody())).isEqualTo("line 1" + lineEnding + "line 2" + lineEnding);
         assertThat(inner.countBodyLines()).isEqualTo(2);
@@ -90,7 +90,7 @@ class MimePartTest {
         MimePart root = parse("Content-Type: multipart/mixed\r\n\r\ntext");
         assertThat(listTypes(root)).containsExactly("multipart/mixed", "text/plain");
         assertThat(decode(root.getBody())).isEqualTo("text");
-        assertThat(decode(root.children().getFirst().getBody())).isEmpty();
+        assertThat(decode(root.getChildren().getFirst().getBody())).isEmpty();
     }
 
     @Test
@@ -100,7 +100,7 @@ class MimePartTest {
 
         MimePart wide = parse("Content-Type: multipart/mixed; boundary=b\r\n\r\n" + "--b\r\n\r\nx\r\n".repeat(100_000));
         assertThat(wide.flatten()).hasSize(MimePart.MAX_PART_COUNT);
-        assertThat(wide.children().getLast().end()).isEqualTo(wide.end());
+        assertThat(wide.getChildren().getLast().getEnd()).isEqualTo(wide.getEnd());
     }
 
     @Test

@@ -56,7 +56,7 @@ public final class LocalRaftGroup<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
-    public String id() {
+    public String getId() {
         return id;
     }
 
@@ -149,7 +149,7 @@ public final class LocalRaftGroup<A, R> implements RaftGroup<A, R> {
 
     /** Completes at once, because there is no log to cut. */
     @Override
-    public CompletableFuture<Void> checkpoint() {
+    public CompletableFuture<Void> writeCheckpoint() {
         return CompletableFuture.completedFuture(null);
     }
 

@@ -43,12 +43,12 @@ public final class RaftException extends RuntimeException {
         return Optional.empty();
     }
 
-    public Reason reason() {
+    public Reason getReason() {
         return reason;
     }
 
     /** Returns the node that this replica believes to be the leader, if it is another node. */
-    public Optional<NodeAddress> leaderHint() {
+    public Optional<NodeAddress> getLeaderHint() {
         return Optional.ofNullable(leaderHint);
     }
 

@@ -24,7 +24,7 @@ public interface RaftGroup<A, R> {
     int RECOVERY_EPOCH_SHIFT = 32;
 
     /** Returns the identifier passed to {@link RaftNode#startGroup}. */
-    String id();
+    String getId();
 
     /**
      * Appends a command. The future completes once the command is synced on a quorum and applied here. Proposals made
@@ -84,7 +84,7 @@ public interface RaftGroup<A, R> {
     CompletableFuture<Void> forceRecover();
 
     /** Writes a checkpoint now and cuts the log. Checkpoints also happen by themselves as the log grows. */
-    CompletableFuture<Void> checkpoint();
+    CompletableFuture<Void> writeCheckpoint();
 
     /** Takes this replica out of service at once and rebuilds its state: see {@link StateMachine#reset()}. */
     void reportCorruption(Throwable cause);

@@ -11,7 +11,7 @@ import org.mailrewind.rpc.NodeAddress;
  */
 public interface RaftNode extends AutoCloseable {
     /** Returns this node's identity in every group. */
-    NodeAddress address();
+    NodeAddress getAddress();
 
     /**
      * Starts this node's replica of a group, from its data on disk if there is any. Does not wait for a leader.

@@ -88,7 +88,7 @@ final class ClientConnection extends FrameDecoder {
 
     private void answerChallenge(byte type, ByteBuffer payload) {
         byte[] serverNonce = new byte[ClusterSecret.NONCE_BYTES];
-        ClusterSecret secret = transport.secret();
+        ClusterSecret secret = transport.getSecret();
         if (type != Frames.CHALLENGE
                 || payload.remaining() < serverNonce.length
                 || !secret.verifyProof(Frames.CHALLENGE, clientNonce, serverNonce, payload.get(serverNonce))) {

@@ -88,7 +88,7 @@ public final class InMemoryNetwork {
         }
 
         @Override
-        public NodeAddress address() {
+        public NodeAddress getAddress() {
             return address;
         }
 
@@ -100,7 +100,7 @@ public final class InMemoryNetwork {
 
         <R extends MessageLite> void serve(
                 NodeAddress caller, RpcMethod<?, R> method, ByteString request, CompletableFuture<R> result) {
-            MethodTable.Binding<?, ?> binding = methods.find(method.id());
+            MethodTable.Binding<?, ?> binding = methods.find(method.getId());
             if (binding == null) {
                 fail(result, Reason.UNKNOWN_METHOD, address + " does not serve " + method.name());
                 return;

@@ -24,7 +24,7 @@ final class MethodTable {
     }
 
     <Q extends MessageLite, R extends MessageLite> void register(RpcMethod<Q, R> method, RpcHandler<Q, R> handler) {
-        Binding<?, ?> existing = bindings.putIfAbsent(method.id(), new Binding<>(method, handler));
+        Binding<?, ?> existing = bindings.putIfAbsent(method.getId(), new Binding<>(method, handler));
         if (existing != null) {
             throw new IllegalStateException("method " + method.name() + " has the same id as the registered method "
                     + existing.method().name());

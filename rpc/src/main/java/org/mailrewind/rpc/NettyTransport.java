@@ -56,7 +56,7 @@ public final class NettyTransport implements AutoCloseable {
     }
 
     /** Returns the transport's one client. */
-    public RpcClient client() {
+    public RpcClient getClient() {
         return client;
     }
 
@@ -109,7 +109,7 @@ public final class NettyTransport implements AutoCloseable {
                 .connect(resolved);
     }
 
-    ClusterSecret secret() {
+    ClusterSecret getSecret() {
         return secret;
     }
 
@@ -132,6 +132,11 @@ public final class NettyTransport implements AutoCloseable {
     }
 
     private record Server(NodeAddress address, MethodTable methods, ChannelGroup channels) implements RpcServer {
+        @Override
+        public NodeAddress getAddress() {
+            return address;
+        }
+
         @Override
         public <Q extends MessageLite, R extends MessageLite> void register(
                 RpcMethod<Q, R> method, RpcHandler<Q, R> handler) {

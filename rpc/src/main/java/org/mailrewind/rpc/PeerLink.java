@@ -78,7 +78,7 @@ final class PeerLink {
             outstandingBytes.addAndGet(-cost);
             return refuse(Reason.OVERLOADED, "more than " + MAX_OUTSTANDING_BYTES + " bytes are outstanding");
         }
-        ByteBuf frame = Frames.encode(Frames.REQUEST, 0, method.id(), request);
+        ByteBuf frame = Frames.encode(Frames.REQUEST, 0, method.getId(), request);
         Call<R> call = new Call<>(method, frame, System.nanoTime() + timeout.toNanos());
         submissions.add(call);
         return call.result;
@@ -96,7 +96,7 @@ final class PeerLink {
             calledWhileSuspected = true;
             fail(call, Reason.UNREACHABLE, "the peer does not respond");
         } else if (connectFailure != null && System.nanoTime() - connectFailureNanos < RECONNECT_DELAY_NANOS) {
-            fail(call, connectFailure.reason(), String.valueOf(connectFailure.getMessage()));
+            fail(call, connectFailure.getReason(), String.valueOf(connectFailure.getMessage()));
         } else {
             int callId = nextCallId++;
             calls.put(callId, call);

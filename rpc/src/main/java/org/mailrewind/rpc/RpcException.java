@@ -50,7 +50,7 @@ public final class RpcException extends RuntimeException {
         return Optional.empty();
     }
 
-    public Reason reason() {
+    public Reason getReason() {
         return reason;
     }
 

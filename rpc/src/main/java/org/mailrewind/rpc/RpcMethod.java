@@ -23,7 +23,7 @@ public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
     }
 
     /** The wire identifier. {@link String#hashCode()} is specified, and a server rejects collisions at registration. */
-    public int id() {
+    public int getId() {
         return name.hashCode();
     }
 }

@@ -5,7 +5,7 @@ import com.google.protobuf.MessageLite;
 /** A node's single RPC port, on which all methods are multiplexed. Thread-safe. */
 public interface RpcServer extends AutoCloseable {
     /** Returns the address under which peers know this node. */
-    NodeAddress address();
+    NodeAddress getAddress();
 
     /**
      * Starts serving {@code method}. Until then, its callers fail with {@link RpcException.Reason#UNKNOWN_METHOD}.

@@ -49,7 +49,7 @@ class NettyTransportTest {
             address = new NodeAddress(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
         }
         listen();
-        client = createTransport("secret").client();
+        client = createTransport("secret").getClient();
     }
 
     @AfterEach
@@ -71,7 +71,7 @@ class NettyTransportTest {
     }
 
     private static Reason getFailureReason(CompletableFuture<?> result) {
-        return RpcException.findIn(catchThrowable(result::join)).orElseThrow().reason();
+        return RpcException.findIn(catchThrowable(result::join)).orElseThrow().getReason();
     }
 
     private void callUntilSuccess() throws InterruptedException {
@@ -96,7 +96,7 @@ class NettyTransportTest {
 
     @Test
     void refusesAnotherClustersSecret() {
-        RpcClient stranger = createTransport("other").client();
+        RpcClient stranger = createTransport("other").getClient();
         assertThat(getFailureReason(stranger.call(address, ECHO, HELLO, TIMEOUT)))
                 .isEqualTo(Reason.UNAUTHORIZED);
         assertThat(echoCount).hasValue(0);
@@ -109,7 +109,7 @@ class NettyTransportTest {
             output.writeInt(0);
             output.writeByte(Frames.REQUEST);
             output.writeInt(1);
-            output.writeInt(ECHO.id());
+            output.writeInt(ECHO.getId());
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         }
         assertThat(echoCount).hasValue(0);

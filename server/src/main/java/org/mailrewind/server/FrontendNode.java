@@ -40,7 +40,7 @@ final class FrontendNode {
     static void start(NodeContext context) throws IOException {
         NodeConfiguration configuration = context.configuration;
         NettyTransport transport = context.createTransport();
-        ShardClient shardClient = context.register(new ShardClient(transport.client(), context.registry));
+        ShardClient shardClient = context.register(new ShardClient(transport.getClient(), context.registry));
         LoginVerifier loginVerifier =
                 context.register(new LoginVerifier(Math.max(1, context.coreCount / 2), context.registry));
         Path spoolDirectory =
@@ -73,7 +73,7 @@ final class FrontendNode {
                 .map(ClusterSettings.StorageNodeEntry::address)
                 .toList();
         context.register(FrontendAgent.start(
-                describeFrontend(context), seeds, transport.client(), shardClient, context.registry));
+                describeFrontend(context), seeds, transport.getClient(), shardClient, context.registry));
 
         AtomicBoolean draining = new AtomicBoolean();
         context.bindAdminPort(new StatusServer(

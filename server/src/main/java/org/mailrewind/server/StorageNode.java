@@ -37,9 +37,9 @@ final class StorageNode {
         NettyTransport transport = context.createTransport();
         RpcServer rpcServer = context.register(
                 transport.listen(Addresses.toSocketAddress(configuration.rpc().listen()), address));
-        ShardClient shardClient = context.register(new ShardClient(transport.client(), context.registry));
+        ShardClient shardClient = context.register(new ShardClient(transport.getClient(), context.registry));
         RaftNode raft = context.register(
-                JRaftNode.open(createRaftSettings(configuration), rpcServer, transport.client(), context.registry));
+                JRaftNode.open(createRaftSettings(configuration), rpcServer, transport.getClient(), context.registry));
         UndoService undo = context.register(new UndoService(UndoOptions.defaults(), context.registry));
         ShardHost shards = context.register(
                 new ShardHost(createShardOptions(configuration), raft, rpcServer, undo, context.registry));
@@ -54,7 +54,7 @@ final class StorageNode {
                 description.build(),
                 raft,
                 rpcServer,
-                transport.client(),
+                transport.getClient(),
                 shardClient,
                 new HostedReplicas(shards),
                 context.registry));

@@ -39,9 +39,9 @@ final class ControlService {
                                 () -> FilterEvaluator.compile(
                                         request.getActivateFilter().getSource()),
                                 pool)
-                        .thenCompose(_ -> log(request));
+                        .thenCompose(_ -> logCommand(request));
             // A point is resolved in the log, where no entry with an earlier time can follow it.
-            case CREATE_SNAPSHOT, RESOLVE_POINT, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX -> log(request);
+            case CREATE_SNAPSHOT, RESOLVE_POINT, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX -> logCommand(request);
             case CREATE_MAILBOXES -> createMailboxes(request.getCreateMailboxes());
             case PURGE -> purge(request);
             case GET_RETENTION, LIST_ACCOUNTS, GET_HISTORY, TRACE_MESSAGES, GET_DELIVERY_COUNTS, TEST_FILTER ->
@@ -55,11 +55,11 @@ final class ControlService {
         return replica.readBarrier().thenApplyAsync(_ -> replica.scan(reader), pool);
     }
 
-    private CompletableFuture<ControlResponse> log(ControlRequest request) {
-        return log(Command.newBuilder().setControl(request));
+    private CompletableFuture<ControlResponse> logCommand(ControlRequest request) {
+        return logCommand(Command.newBuilder().setControl(request));
     }
 
-    private CompletableFuture<ControlResponse> log(Command.Builder command) {
+    private CompletableFuture<ControlResponse> logCommand(Command.Builder command) {
         return replica.getProposer().submit(command).thenApply(ControlResponse.class::cast);
     }
 
@@ -71,7 +71,8 @@ final class ControlService {
                     .setBatchId(request.getBatchId())
                     .addAllAccounts(
                             accounts.subList(start, Math.min(accounts.size(), start + MAX_COMMAND_ACCOUNT_COUNT)));
-            parts.add(log(ControlRequest.newBuilder().setCreateMailboxes(part).build()));
+            parts.add(logCommand(
+                    ControlRequest.newBuilder().setCreateMailboxes(part).build()));
         }
         return waitForAll(parts)
                 .thenApply(_ -> ControlResponse.newBuilder()
@@ -86,7 +87,7 @@ final class ControlService {
         long operationId = request.getPurge().getOperationId();
         return scan(view -> PurgeQuery.selectPage(view, request.getPurge(), request.getPage()))
                 .thenCompose(page -> waitForAll(page.commands().stream()
-                                .map(command -> log(Command.newBuilder().setPurge(command)))
+                                .map(command -> logCommand(Command.newBuilder().setPurge(command)))
                                 .toList())
                         .thenApplyAsync(
                                 _ -> ControlResponse.newBuilder()

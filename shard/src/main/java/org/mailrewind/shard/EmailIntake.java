@@ -41,10 +41,10 @@ final class EmailIntake {
         if (resources.availableWriteBytes.get() < 0) {
             throw new RaftException(RaftException.Reason.OVERLOADED, "the node has too many pending writes");
         }
-        return attempt(id, request, 1, resources.requestPool);
+        return runAttempt(id, request, 1, resources.requestPool);
     }
 
-    private CompletableFuture<MailboxResponse> attempt(
+    private CompletableFuture<MailboxResponse> runAttempt(
             MailboxId id, MailboxRequest request, int attemptNumber, Executor executor) {
         int queuedBytes = getContent(request).getData().size();
         resources.availableWriteBytes.addAndGet(-queuedBytes);
@@ -65,7 +65,7 @@ final class EmailIntake {
                                 "an identical email is being delivered to this mailbox");
                     }
                     Executor next = result == Retry.FILTER_SUPERSEDED ? resources.requestPool : delayedPool;
-                    return attempt(id, request, attemptNumber + 1, next);
+                    return runAttempt(id, request, attemptNumber + 1, next);
                 });
     }
 

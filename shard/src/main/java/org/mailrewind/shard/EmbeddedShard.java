@@ -91,7 +91,7 @@ public final class EmbeddedShard implements MailboxClient, ControlClient, AutoCl
         private @Nullable LocalRaftGroup<?, ?> group;
 
         @Override
-        public NodeAddress address() {
+        public NodeAddress getAddress() {
             return ADDRESS;
         }
 
@@ -118,7 +118,7 @@ public final class EmbeddedShard implements MailboxClient, ControlClient, AutoCl
 
         @Override
         public Set<String> listGroups() {
-            return group == null ? Set.of() : Set.of(group.id());
+            return group == null ? Set.of() : Set.of(group.getId());
         }
 
         @Override

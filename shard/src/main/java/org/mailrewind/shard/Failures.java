@@ -28,8 +28,8 @@ final class Failures {
                     return refusal.getFailure();
                 }
                 case RaftException raft -> {
-                    Failure.Builder result = create(toCode(raft.reason()), message).toBuilder();
-                    raft.leaderHint().ifPresent(leader -> result.setLeader(leader.toString()));
+                    Failure.Builder result = create(toCode(raft.getReason()), message).toBuilder();
+                    raft.getLeaderHint().ifPresent(leader -> result.setLeader(leader.toString()));
                     return result.build();
                 }
                 case IllegalArgumentException _ -> {

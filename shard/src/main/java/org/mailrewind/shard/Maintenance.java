@@ -129,7 +129,7 @@ final class Maintenance {
                     resources.options.retentionWindow(), resources.options.retentionBudgetBytes(), nowMs);
             retention = schedule;
         }
-        Command.Builder command = schedule.nextCommand(view, nowMs);
+        Command.Builder command = schedule.planNextCommand(view, nowMs);
         return command == null ? completedFuture(schedule.isSweeping()) : submit(command, schedule.isSweeping());
     }
 

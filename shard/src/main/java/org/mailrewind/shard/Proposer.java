@@ -203,7 +203,7 @@ final class Proposer {
     private void failEntry(List<Pending> batch, Throwable failure, boolean usedReserve) {
         boolean mayUseReserve = !usedReserve
                 && RaftException.findIn(failure)
-                        .filter(cause -> cause.reason() == RaftException.Reason.DISK_FULL)
+                        .filter(cause -> cause.getReason() == RaftException.Reason.DISK_FULL)
                         .isPresent();
         List<Pending> retried = new ArrayList<>();
         List<Pending> failed = new ArrayList<>();

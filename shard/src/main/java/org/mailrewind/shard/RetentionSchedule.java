@@ -42,7 +42,7 @@ final class RetentionSchedule {
     }
 
     /** Returns the next command to log, or null if this step has none. The view must hold the previous command. */
-    Command.@Nullable Builder nextCommand(ShardReader shard, long nowMs) {
+    Command.@Nullable Builder planNextCommand(ShardReader shard, long nowMs) {
         // The budget is judged only after a sweep, because expired rows count until they are deleted.
         boolean budgetNeedsSweep =
                 shard.getRetainedBytes() > budgetBytes && shard.getHorizonPosition() > sweptHorizonPosition;

@@ -165,7 +165,7 @@ public final class ShardHost implements AutoCloseable {
         ShardReplica replica = replicas.get(shard);
         if (replica == null) {
             return CompletableFuture.completedFuture(toResponse.apply(Failures.create(
-                    FailureCode.FAILURE_CODE_NOT_LEADER, raftNode.address() + " has no replica of shard " + shard)));
+                    FailureCode.FAILURE_CODE_NOT_LEADER, raftNode.getAddress() + " has no replica of shard " + shard)));
         }
         CompletableFuture<R> response;
         try {

@@ -55,7 +55,7 @@ final class ShardReplica implements AutoCloseable {
     }
 
     private <R> ShardExtension<R> createExtension(ShardExtension.Factory<R> factory) {
-        return factory.create(new ExtensionContext<>(this, raftNode.address()));
+        return factory.create(new ExtensionContext<>(this, raftNode.getAddress()));
     }
 
     private ShardStateMachine openStateMachine(ShardExtension<?> extension) throws IOException {
@@ -95,10 +95,10 @@ final class ShardReplica implements AutoCloseable {
         if (!isLeading()) {
             NodeAddress leader = getGroup()
                     .getLeader()
-                    .filter(address -> !address.equals(raftNode.address()))
+                    .filter(address -> !address.equals(raftNode.getAddress()))
                     .orElse(null);
             throw new RaftException(
-                    RaftException.Reason.NOT_LEADER, raftNode.address() + " does not lead shard " + shard, leader);
+                    RaftException.Reason.NOT_LEADER, raftNode.getAddress() + " does not lead shard " + shard, leader);
         }
     }
 

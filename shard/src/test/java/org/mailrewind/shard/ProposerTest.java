@@ -67,7 +67,7 @@ class ProposerTest {
         CompletableFuture<Object> fetch = submit(10, Priority.ESSENTIAL);
         commitAll();
 
-        assertThat(RaftException.findIn(write.exceptionNow()).orElseThrow().reason())
+        assertThat(RaftException.findIn(write.exceptionNow()).orElseThrow().getReason())
                 .isEqualTo(RaftException.Reason.DISK_FULL);
         assertThat(List.of(removal.resultNow(), fetch.resultNow())).doesNotContainNull();
         assertThat(availableBytes).hasValue(NODE_BUDGET_BYTES);

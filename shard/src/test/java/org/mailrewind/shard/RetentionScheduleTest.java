@@ -58,7 +58,7 @@ class RetentionScheduleTest {
         nowMs += STEP_MS;
         shard.advanceTime(1_800_000_000_000L + nowMs);
         for (int i = 0; i < 3; i++) {
-            Command.Builder command = schedule.nextCommand(shard, nowMs);
+            Command.Builder command = schedule.planNextCommand(shard, nowMs);
             if (command != null && command.hasReclaim()) {
                 new Reclaimer(shard, WINDOW.toMillis())
                         .reclaim(command.getReclaim().getCandidatesList());

@@ -41,10 +41,10 @@ interface BodySource extends ValueSource {
                 if (types.stream().noneMatch(type -> hasType(part, type))) {
                     continue;
                 }
-                switch (part.kind()) {
+                switch (part.getKind()) {
                     case LEAF -> values.add(ByteRange.of(part.decodeText()));
                     case MESSAGE ->
-                        values.add(ByteRange.of(part.children().getFirst().getHeaderBytes()));
+                        values.add(ByteRange.of(part.getChildren().getFirst().getHeaderBytes()));
                     case MULTIPART -> {
                         values.add(ByteRange.of(part.getPreamble()));
                         values.add(ByteRange.of(part.getEpilogue()));
@@ -57,6 +57,6 @@ interface BodySource extends ValueSource {
 
     /** The empty string selects every part, and a type without a subtype selects all of its subtypes. */
     private static boolean hasType(MimePart part, String type) {
-        return type.isEmpty() || type.equals(part.type()) || type.equals(part.type() + "/" + part.subtype());
+        return type.isEmpty() || type.equals(part.getType()) || type.equals(part.getType() + "/" + part.getSubtype());
     }
 }

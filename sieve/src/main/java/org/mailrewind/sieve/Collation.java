@@ -20,34 +20,35 @@ enum Collation implements Comparator<ByteRange> {
         if (this == ASCII_NUMERIC) {
             return compareNumbers(left, right);
         }
-        int commonLength = Math.min(left.length(), right.length());
+        int commonLength = Math.min(left.getLength(), right.getLength());
         for (int index = 0; index < commonLength; index++) {
-            int difference = fold(left.array()[left.start() + index]) - fold(right.array()[right.start() + index]);
+            int difference =
+                    fold(left.getArray()[left.getStart() + index]) - fold(right.getArray()[right.getStart() + index]);
             if (difference != 0) {
                 return difference;
             }
         }
-        return left.length() - right.length();
+        return left.getLength() - right.getLength();
     }
 
     /** Compares the leading digits, of any length. A value that starts with no digit is positive infinity. */
     private static int compareNumbers(ByteRange left, ByteRange right) {
         int leftEnd = skipDigits(left, '9');
         int rightEnd = skipDigits(right, '9');
-        if (leftEnd == left.start() || rightEnd == right.start()) {
-            return Boolean.compare(leftEnd == left.start(), rightEnd == right.start());
+        if (leftEnd == left.getStart() || rightEnd == right.getStart()) {
+            return Boolean.compare(leftEnd == left.getStart(), rightEnd == right.getStart());
         }
         int leftStart = skipDigits(left, '0');
         int rightStart = skipDigits(right, '0');
         int lengthDifference = (leftEnd - leftStart) - (rightEnd - rightStart);
         return lengthDifference != 0
                 ? lengthDifference
-                : Arrays.compare(left.array(), leftStart, leftEnd, right.array(), rightStart, rightEnd);
+                : Arrays.compare(left.getArray(), leftStart, leftEnd, right.getArray(), rightStart, rightEnd);
     }
 
     private static int skipDigits(ByteRange value, char highestDigit) {
-        int index = value.start();
-        while (index < value.end() && value.array()[index] >= '0' && value.array()[index] <= highestDigit) {
+        int index = value.getStart();
+        while (index < value.getEnd() && value.getArray()[index] >= '0' && value.getArray()[index] <= highestDigit) {
             index++;
         }
         return index;

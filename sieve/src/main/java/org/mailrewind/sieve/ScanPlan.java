@@ -108,7 +108,8 @@ final class ScanPlan {
             int searchId = search.id();
             long testBit = 1L << search.keysByTest().size();
             search.keysByTest().add(keys);
-            substringBytes += keys.stream().mapToLong(key -> key.length() + 1L).sum();
+            substringBytes +=
+                    keys.stream().mapToLong(key -> key.getLength() + 1L).sum();
             return evaluation -> (evaluation.runSearch(searchId) & testBit) != 0;
         }
 

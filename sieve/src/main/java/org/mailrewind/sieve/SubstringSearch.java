@@ -46,13 +46,13 @@ final class SubstringSearch {
         List<ByteRange> keys = keysByTest.stream().flatMap(List::stream).toList();
         allTests = -1L >>> (MAX_TEST_COUNT - keysByTest.size());
         columnCount = assignColumns(keys, collation);
-        int maxStateCount = 1 + keys.stream().mapToInt(ByteRange::length).sum();
+        int maxStateCount = 1 + keys.stream().mapToInt(ByteRange::getLength).sum();
         transitions = new int[maxStateCount * columnCount];
         matchedTests = new long[maxStateCount];
         buildTrie(keysByTest);
         addFailureTransitions();
 
-        int minKeyBytes = keys.stream().mapToInt(ByteRange::length).min().orElseThrow();
+        int minKeyBytes = keys.stream().mapToInt(ByteRange::getLength).min().orElseThrow();
         stride = Math.clamp(minKeyBytes - MIN_STRIDED_GRAM_BYTES + 1, 1, MAX_STRIDE);
         int gramBytes = minKeyBytes - stride + 1;
         gramMask = gramBytes >= Long.BYTES ? -1L : (1L << (Byte.SIZE * gramBytes)) - 1;
@@ -76,10 +76,10 @@ final class SubstringSearch {
     }
 
     private long scanValue(ByteRange value, long alreadyMatched) {
-        byte[] bytes = value.array();
-        int end = value.end();
+        byte[] bytes = value.getArray();
+        int end = value.getEnd();
         long matched = alreadyMatched;
-        int index = value.start();
+        int index = value.getStart();
         while (index < end && matched != allTests) {
             int sampleIndex = findSample(bytes, index + stride - 1, end);
             index = sampleIndex - (stride - 1);

@@ -40,15 +40,15 @@ final class WildcardPattern {
     }
 
     boolean matches(ByteRange value) {
-        byte[] bytes = value.array();
+        byte[] bytes = value.getArray();
         int[] prefix = segments[0];
         if (segments.length == 1) {
-            return value.length() == prefix.length && matchesAt(prefix, bytes, value.start());
+            return value.getLength() == prefix.length && matchesAt(prefix, bytes, value.getStart());
         }
         int[] suffix = segments[segments.length - 1];
-        int start = value.start() + prefix.length;
-        int end = value.end() - suffix.length;
-        if (start > end || !matchesAt(prefix, bytes, value.start()) || !matchesAt(suffix, bytes, end)) {
+        int start = value.getStart() + prefix.length;
+        int end = value.getEnd() - suffix.length;
+        if (start > end || !matchesAt(prefix, bytes, value.getStart()) || !matchesAt(suffix, bytes, end)) {
             return false;
         }
         for (int index = 1; index < segments.length - 1 && start <= end; index++) {

@@ -122,7 +122,7 @@ public final class EmailTable {
             if (!cursor.next()) {
                 return null;
             }
-            Decoder key = Keys.decode(cursor.key());
+            Decoder key = Keys.decode(cursor.getKey());
             key.readOrdered();
             Usage usage = get(new EmailId(key.readOrdered())).usage();
             return usage.messageCount() == 1 && !cursor.next() ? new MessageId(usage.messageIdXor()) : null;

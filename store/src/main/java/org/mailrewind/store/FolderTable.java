@@ -101,8 +101,8 @@ public final class FolderTable {
         }
         try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.FOLDER))) {
             while (cursor.next()) {
-                long id = Keys.decode(cursor.key()).readOrdered();
-                folders.put(id, Folder.decode(id, cursor.value()));
+                long id = Keys.decode(cursor.getKey()).readOrdered();
+                folders.put(id, Folder.decode(id, cursor.getValue()));
             }
         }
         folders.putAll(foldersById);
@@ -131,7 +131,7 @@ public final class FolderTable {
         List<String> keywords = new ArrayList<>();
         try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.KEYWORD, folder.id))) {
             while (keywords.size() < MAX_LISTED_KEYWORD_COUNT && cursor.next()) {
-                keywords.add(new String(cursor.value(), UTF_8));
+                keywords.add(new String(cursor.getValue(), UTF_8));
             }
         }
         return keywords;
@@ -144,9 +144,10 @@ public final class FolderTable {
             try (Cursor cursor = rows.scan(
                     STATE, getChunkKey(folder, firstChunkIndex), getChunkKey(folder, folder.tailChunkIndex))) {
                 while (cursor.next()) {
-                    Decoder key = Keys.decode(cursor.key());
+                    Decoder key = Keys.decode(cursor.getKey());
                     key.readOrdered();
-                    BitSet bits = UidChunk.decode(new Decoder(cursor.value())).get(index);
+                    BitSet bits =
+                            UidChunk.decode(new Decoder(cursor.getValue())).get(index);
                     if (!visitChunk(key.readOrdered(), bits, firstUid, visitor)) {
                         return;
                     }
@@ -195,7 +196,7 @@ public final class FolderTable {
         rows.delete(STATE, Keys.of(mailbox, Keys.FOLDER, folder.id));
         try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.KEYWORD, folder.id))) {
             while (cursor.next()) {
-                rows.delete(STATE, cursor.key());
+                rows.delete(STATE, cursor.getKey());
             }
         }
     }
@@ -316,7 +317,7 @@ public final class FolderTable {
         List<String> names = new ArrayList<>();
         try (Cursor cursor = rows.scanPrefix(STATE, prefix)) {
             while (cursor.next()) {
-                names.add(new String(Keys.decode(cursor.key()).readRemaining(), UTF_8));
+                names.add(new String(Keys.decode(cursor.getKey()).readRemaining(), UTF_8));
             }
         }
         return names;

@@ -49,7 +49,7 @@ public final class FollowUpTable {
         try (Cursor cursor = rows.scan(
                 STATE, Keys.of(mailbox, Keys.FOLLOW_UP, undo, 0), Keys.of(mailbox, Keys.FOLLOW_UP, undo, -1))) {
             while (cursor.next()) {
-                Decoder in = new Decoder(cursor.value());
+                Decoder in = new Decoder(cursor.getValue());
                 in.readVarint();
                 records.add(in.readMessage(ChangeRecord.parser()));
             }

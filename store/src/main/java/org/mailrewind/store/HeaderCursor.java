@@ -17,9 +17,9 @@ public final class HeaderCursor implements AutoCloseable {
     /** Returns {@link EmailTable#readHeader}. An id that the scan has passed costs a point read. */
     public byte[] read(EmailId id) {
         while (currentId < id.value()) {
-            currentId = cursor.next() ? Keys.readPosition(cursor.key()) : Long.MAX_VALUE;
+            currentId = cursor.next() ? Keys.readPosition(cursor.getKey()) : Long.MAX_VALUE;
         }
-        return currentId == id.value() ? cursor.value() : emails.readHeader(id);
+        return currentId == id.value() ? cursor.getValue() : emails.readHeader(id);
     }
 
     @Override

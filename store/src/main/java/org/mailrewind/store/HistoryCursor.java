@@ -28,7 +28,7 @@ public final class HistoryCursor implements Iterator<HistoryRecord>, AutoCloseab
             throw new NoSuchElementException("the history has no further record");
         }
         onUnreadRow = false;
-        return table.decodeRecord(cursor.value());
+        return table.decodeRecord(cursor.getValue());
     }
 
     @Override

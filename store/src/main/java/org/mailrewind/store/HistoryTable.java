@@ -51,7 +51,7 @@ public final class HistoryTable {
         try (Cursor cursor =
                 rows.scan(STATE, Keys.of(mailbox, Keys.LAYOUT, position + 1), Keys.of(mailbox, Keys.LAYOUT, -1))) {
             while (cursor.next()) {
-                entries.add(new Decoder(cursor.value()).readMessage(HistoryRecord.parser()));
+                entries.add(new Decoder(cursor.getValue()).readMessage(HistoryRecord.parser()));
             }
         }
         return entries;

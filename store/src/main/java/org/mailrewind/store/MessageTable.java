@@ -51,7 +51,7 @@ public final class MessageTable {
         }
         try (Cursor cursor = scanUids(Keys.MESSAGE, folderId, firstUid, lastUid)) {
             while (cursor.next()) {
-                if (!visitor.test(StoredMessage.decode(folderId, readUid(cursor), cursor.value()))) {
+                if (!visitor.test(StoredMessage.decode(folderId, readUid(cursor), cursor.getValue()))) {
                     return false;
                 }
             }
@@ -67,7 +67,7 @@ public final class MessageTable {
         }
         try (Cursor cursor = scanUids(Keys.FORWARD, folderId, firstUid, lastUid)) {
             while (cursor.next()) {
-                if (!visitor.test(Forward.decode(readUid(cursor), cursor.value()))) {
+                if (!visitor.test(Forward.decode(readUid(cursor), cursor.getValue()))) {
                     return false;
                 }
             }
@@ -114,7 +114,7 @@ public final class MessageTable {
     }
 
     private static long readUid(Cursor cursor) {
-        Decoder key = Keys.decode(cursor.key());
+        Decoder key = Keys.decode(cursor.getKey());
         key.readOrdered();
         return key.readOrdered();
     }

@@ -78,11 +78,11 @@ final class OverlayRows implements Rows {
 
     /** Applies the overlay row under {@code cursor} to the base. */
     static void fold(Rows base, Cursor cursor) {
-        byte[] value = cursor.value();
+        byte[] value = cursor.getValue();
         if (value.length == 0) {
-            base.delete(STATE, toBaseKey(cursor.key()));
+            base.delete(STATE, toBaseKey(cursor.getKey()));
         } else {
-            base.put(STATE, toBaseKey(cursor.key()), toBaseValue(value));
+            base.put(STATE, toBaseKey(cursor.getKey()), toBaseValue(value));
         }
     }
 
@@ -116,17 +116,17 @@ final class OverlayRows implements Rows {
 
         @Override
         public boolean isDeletion() {
-            return rows.value().length == 0;
+            return rows.getValue().length == 0;
         }
 
         @Override
-        public byte[] key() {
-            return toBaseKey(rows.key());
+        public byte[] getKey() {
+            return toBaseKey(rows.getKey());
         }
 
         @Override
-        public byte[] value() {
-            return toBaseValue(rows.value());
+        public byte[] getValue() {
+            return toBaseValue(rows.getValue());
         }
 
         @Override

@@ -30,16 +30,16 @@ public final class ReplyTable {
         rows = shard.rows;
         try (Cursor cursor = rows.scanPrefix(META, Keys.start(Keys.CLIENT).build())) {
             while (cursor.next()) {
-                Client client = getClient(new Decoder(cursor.key(), 1).readOrdered());
-                Decoder value = new Decoder(cursor.value());
+                Client client = getClient(new Decoder(cursor.getKey(), 1).readOrdered());
+                Decoder value = new Decoder(cursor.getValue());
                 client.completedBelow = value.readVarint();
                 client.lastTimeMs = value.readVarint();
             }
         }
         try (Cursor cursor = rows.scanPrefix(META, Keys.start(Keys.REPLY).build())) {
             while (cursor.next()) {
-                Decoder key = new Decoder(cursor.key(), 1);
-                getClient(key.readOrdered()).replies.put(key.readOrdered(), cursor.value());
+                Decoder key = new Decoder(cursor.getKey(), 1);
+                getClient(key.readOrdered()).replies.put(key.readOrdered(), cursor.getValue());
             }
         }
     }

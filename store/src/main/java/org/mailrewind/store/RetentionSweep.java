@@ -107,19 +107,19 @@ public final class RetentionSweep {
     private boolean visit(Range range, ShardReader shard, ExpiryPolicy policy, List<ByteString> candidates) {
         MailboxHead head = range.mailbox == null ? null : shard.findHead(range.mailbox);
         Predicate<Cursor> isExpired = head == null
-                ? row -> policy.isShardRowExpired(row.key())
-                : row -> policy.isMailboxRowExpired(head, range.family, row.key(), row.value());
+                ? row -> policy.isShardRowExpired(row.getKey())
+                : row -> policy.isMailboxRowExpired(head, range.family, row.getKey(), row.getValue());
         try (Cursor cursor = shard.rows.scan(range.family, range.from, range.to)) {
             while (cursor.next()) {
                 if (!hasCapacity(candidates)) {
-                    range.from = cursor.key();
+                    range.from = cursor.getKey();
                     return false;
                 }
                 remainingRowCount--;
                 if (isExpired.test(cursor)) {
                     candidates.add(ByteString.copyFrom(new Encoder()
                             .putByte(FAMILIES.indexOf(range.family))
-                            .putRaw(cursor.key())
+                            .putRaw(cursor.getKey())
                             .build()));
                 }
             }

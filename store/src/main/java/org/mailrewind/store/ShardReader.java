@@ -112,13 +112,13 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** Returns the time of the oldest verb after the horizon, or of the latest entry if there is none. */
     public long getOldestVerbTimeMs() {
         try (Cursor cursor = rows.scan(META, Keys.of(Keys.TIME, getHorizonMs()), Keys.getEnd(Keys.TIME))) {
-            return cursor.next() ? new Decoder(cursor.key(), 1).readOrdered() : getTimeMs();
+            return cursor.next() ? new Decoder(cursor.getKey(), 1).readOrdered() : getTimeMs();
         }
     }
 
     private OptionalLong findFirstPosition(char tag, long from) {
         try (Cursor cursor = rows.scan(META, Keys.of(tag, from), Keys.getEnd(tag))) {
-            return cursor.next() ? OptionalLong.of(new Decoder(cursor.value()).readVarint()) : OptionalLong.empty();
+            return cursor.next() ? OptionalLong.of(new Decoder(cursor.getValue()).readVarint()) : OptionalLong.empty();
         }
     }
 
@@ -137,8 +137,8 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         List<StoredAccount> accounts = new ArrayList<>();
         try (Cursor cursor = rows.scan(META, from.build(), Keys.getEnd(Keys.ACCOUNT))) {
             while (accounts.size() < limit && cursor.next()) {
-                accounts.add(
-                        StoredAccount.decode(new MailboxId(new Decoder(cursor.key(), 1).readFixed()), cursor.value()));
+                accounts.add(StoredAccount.decode(
+                        new MailboxId(new Decoder(cursor.getKey(), 1).readFixed()), cursor.getValue()));
             }
         }
         return accounts;
@@ -161,12 +161,12 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         byte[] from = Keys.of(Keys.DELIVERY_COUNT, sinceMs - sinceMs % DELIVERY_BUCKET_MS);
         try (Cursor cursor = rows.scan(META, from, Keys.of(Keys.DELIVERY_COUNT, untilMs))) {
             while (cursor.next()) {
-                Decoder key = new Decoder(cursor.key(), 1);
+                Decoder key = new Decoder(cursor.getKey(), 1);
                 visitor.accept(new DeliveryBucket(
                         key.readOrdered(),
                         key.readOrdered(),
                         key.readString(),
-                        new Decoder(cursor.value()).readVarint()));
+                        new Decoder(cursor.getValue()).readVarint()));
             }
         }
     }
@@ -191,7 +191,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         List<PendingTask> tasks = new ArrayList<>();
         try (Cursor cursor = rows.scanPrefix(META, Keys.start(Keys.PENDING_TASK).build())) {
             while (tasks.size() < limit && cursor.next()) {
-                tasks.add(PendingTask.decode(cursor.key()));
+                tasks.add(PendingTask.decode(cursor.getKey()));
             }
         }
         return tasks;
@@ -207,8 +207,9 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     public void visitExtensionRows(ByteString prefix, BiPredicate<ByteString, ByteString> visitor) {
         try (Cursor cursor = rows.scanPrefix(META, getExtensionKey(prefix))) {
             while (cursor.next()) {
-                ByteString key = UnsafeByteOperations.unsafeWrap(cursor.key()).substring(1);
-                if (!visitor.test(key, UnsafeByteOperations.unsafeWrap(cursor.value()))) {
+                ByteString key =
+                        UnsafeByteOperations.unsafeWrap(cursor.getKey()).substring(1);
+                if (!visitor.test(key, UnsafeByteOperations.unsafeWrap(cursor.getValue()))) {
                     return;
                 }
             }

@@ -200,14 +200,14 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     private boolean isPinned(long position) {
         try (Cursor cursor = buffer.scanPrefix(META, Keys.start(Keys.PIN).build())) {
             while (cursor.next()) {
-                Decoder pin = new Decoder(cursor.value());
+                Decoder pin = new Decoder(cursor.getValue());
                 long from = pin.readVarint();
                 long to = pin.readVarint();
                 if (position > from && position < to) {
                     return true;
                 }
                 if (to <= counters.horizonPosition) {
-                    buffer.delete(META, cursor.key());
+                    buffer.delete(META, cursor.getKey());
                 }
             }
         }

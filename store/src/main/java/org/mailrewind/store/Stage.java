@@ -219,7 +219,7 @@ public final class Stage {
         byte[] start = Arrays.compareUnsigned(header.settledKey, from) > 0 ? header.settledKey : from;
         try (Cursor cursor = rows.scan(STATE, start, to)) {
             for (int count = 0; cursor.next(); count++) {
-                byte[] key = cursor.key();
+                byte[] key = cursor.getKey();
                 if (count == SETTLE_ROW_COUNT) {
                     header.settledKey = key;
                     return false;

@@ -60,11 +60,11 @@ final class StagedChunks {
     void publish(FolderTable folders, Folder folder) {
         try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.STAGED_CHUNK, folder.id))) {
             while (cursor.next()) {
-                Delta delta = Delta.decode(cursor.value());
+                Delta delta = Delta.decode(cursor.getValue());
                 if (delta.cleared().isEmpty() && delta.added().present().isEmpty()) {
                     continue;
                 }
-                Decoder key = Keys.decode(cursor.key());
+                Decoder key = Keys.decode(cursor.getKey());
                 key.readOrdered();
                 long chunkIndex = key.readOrdered();
                 folders.updateChunk(folder, chunkIndex, chunk -> {

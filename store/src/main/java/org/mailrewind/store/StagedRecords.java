@@ -48,7 +48,7 @@ record StagedRecords(Rows rows, MailboxId mailbox, long stageId) {
         boolean deleted = diff.getDeleted();
         try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.STAGED_RECORD, stageId))) {
             while (cursor.next()) {
-                diff.mergeFrom(decode(cursor.value()));
+                diff.mergeFrom(decode(cursor.getValue()));
             }
         }
         diff.setDeleted(deleted);

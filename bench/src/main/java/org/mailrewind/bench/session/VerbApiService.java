@@ -30,8 +30,8 @@ public final class VerbApiService implements MailService {
         MeterRegistry registry = new CompositeMeterRegistry();
         int ioThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, seeds.size());
         transport = new NettyTransport(secret, null, ioThreadCount, registry);
-        client = new ShardClient(transport.client(), registry);
-        poller = new ShardMapPoller(transport.client(), seeds, client::updateShardMap);
+        client = new ShardClient(transport.getClient(), registry);
+        poller = new ShardMapPoller(transport.getClient(), seeds, client::updateShardMap);
     }
 
     @Override

@@ -113,7 +113,8 @@ public final class Coordinator {
         Failure.Builder failure = Failure.newBuilder().setMessage(error.toString());
         RaftException.findIn(error)
                 .ifPresent(cause -> failure.setMessage(String.valueOf(cause.getMessage()))
-                        .setLeader(cause.leaderHint().map(NodeAddress::toString).orElse(""))
+                        .setLeader(
+                                cause.getLeaderHint().map(NodeAddress::toString).orElse(""))
                         .setCode(
                                 cause.isOutcomeUnknown()
                                         ? FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN

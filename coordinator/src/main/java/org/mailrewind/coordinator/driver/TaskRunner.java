@@ -53,11 +53,11 @@ final class TaskRunner {
         environment
                 .shards()
                 .call(request, CALL_TIMEOUT.plusMillis(waitMs))
-                .whenComplete((response, error) ->
-                        scheduler.execute(() -> continueShard(shard, deliver(shard, response, error), nextPollMs)));
+                .whenComplete((response, error) -> scheduler.execute(
+                        () -> continueShard(shard, passAnswerToTask(shard, response, error), nextPollMs)));
     }
 
-    private ShardTask.Next deliver(int shard, ControlResponse response, @Nullable Throwable error) {
+    private ShardTask.Next passAnswerToTask(int shard, ControlResponse response, @Nullable Throwable error) {
         if (error == null) {
             return task.onResponse(shard, response);
         }

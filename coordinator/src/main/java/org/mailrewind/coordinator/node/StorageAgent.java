@@ -67,7 +67,7 @@ public final class StorageAgent implements AutoCloseable {
             throws IOException {
         this.description = description.toBuilder()
                 .setRole(NodeRole.NODE_ROLE_STORAGE)
-                .setRpcAddress(raft.address().toString())
+                .setRpcAddress(raft.getAddress().toString())
                 .build();
         this.rpc = rpc;
         topologyStore = new TopologyStore(options.directory(), topology -> {
@@ -80,7 +80,7 @@ public final class StorageAgent implements AutoCloseable {
                 shards,
                 raft,
                 new Coordinator.Options(coordinatorThread, shardClient, topologyStore::get, options.rebuildDelay()));
-        reconciler = new ReplicaReconciler(raft.address(), groupHost, replicaThread::getMonotonicMs);
+        reconciler = new ReplicaReconciler(raft.getAddress(), groupHost, replicaThread::getMonotonicMs);
     }
 
     /**

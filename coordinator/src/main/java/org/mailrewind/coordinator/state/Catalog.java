@@ -61,7 +61,7 @@ final class Catalog {
     void addSnapshot(String name) {
         Names.checkName("snapshot", name);
         States.findSnapshot(state, name).ifPresent(existing -> {
-            throw Refusals.conflict("snapshot " + name + " was already created at "
+            throw Refusals.createConflict("snapshot " + name + " was already created at "
                     + Names.formatTime(existing.getOrigin().getTimeMs()) + "; choose another name");
         });
         checkPendingCount("snapshots", state.getSnapshotsList().stream().mapToLong(Snapshot::getCompletedMs));
@@ -128,7 +128,7 @@ final class Catalog {
 
     private static void checkPendingCount(String kind, LongStream completionTimes) {
         if (completionTimes.filter(timeMs -> timeMs == 0).count() >= MAX_PENDING_COUNT) {
-            throw Refusals.conflict(MAX_PENDING_COUNT + " " + kind
+            throw Refusals.createConflict(MAX_PENDING_COUNT + " " + kind
                     + " are unfinished; run `cluster status` to find the shards that they wait for");
         }
     }

@@ -89,7 +89,8 @@ public final class Commands {
             case DESCRIBE_NODE -> nodes.describe(command.getDescribeNode());
             case UPDATE_PLACEMENT -> nodes.updatePlacement(command.getUpdatePlacement());
             case KIND_NOT_SET ->
-                throw Refusals.invalid("the coordinator does not know this command; upgrade every storage node");
+                throw Refusals.createInvalidArgument(
+                        "the coordinator does not know this command; upgrade every storage node");
         }
         return id;
     }

@@ -47,8 +47,9 @@ public final class Names {
 
     static void checkName(String kind, String name) {
         if (!NAME.matcher(name).matches()) {
-            throw Refusals.invalid(kind + " name '" + name + "' must be 1 to 128 ASCII letters, digits, dots, colons,"
-                    + " hyphens or underscores, starting with a letter or digit");
+            throw Refusals.createInvalidArgument(
+                    kind + " name '" + name + "' must be 1 to 128 ASCII letters, digits, dots, colons,"
+                            + " hyphens or underscores, starting with a letter or digit");
         }
     }
 }

@@ -40,7 +40,7 @@ final class NodeCommands {
         } else if (sameName.isPresent() || sameAddress.isPresent()) {
             NodeDescription existing =
                     sameName.or(() -> sameAddress).orElseThrow().getDescription();
-            throw Refusals.conflict("the cluster already has node " + existing.getName() + " with RPC address '"
+            throw Refusals.createConflict("the cluster already has node " + existing.getName() + " with RPC address '"
                     + existing.getRpcAddress() + "'; a new node needs a name and an address of its own");
         } else {
             append(description);
@@ -50,7 +50,7 @@ final class NodeCommands {
     void drain(String name) {
         Node node = getNode(name);
         if (node.getDescription().getRole() == NodeRole.NODE_ROLE_FRONTEND) {
-            throw Refusals.conflict(
+            throw Refusals.createConflict(
                     name + " is a front-end and holds no replicas; stop it and run `cluster remove-node`");
         }
         long remainingCount = Topologies.listStorageNodes(topology).stream()
@@ -59,7 +59,7 @@ final class NodeCommands {
         int requiredCount = topology.getCoordinator().getReplicasCount();
         if (remainingCount < requiredCount
                 && !Topologies.listHostedGroups(topology, node.getId()).isEmpty()) {
-            throw Refusals.conflict("draining " + name + " would leave " + remainingCount + " storage nodes for "
+            throw Refusals.createConflict("draining " + name + " would leave " + remainingCount + " storage nodes for "
                     + requiredCount + " replicas of each shard; run `cluster add-node` first");
         }
         replace(node, node.toBuilder().setDraining(true));
@@ -69,7 +69,7 @@ final class NodeCommands {
         Node node = getNode(name);
         int replicaCount = Topologies.listHostedGroups(topology, node.getId()).size();
         if (replicaCount > 0) {
-            throw Refusals.conflict(
+            throw Refusals.createConflict(
                     "node " + name + " still holds " + replicaCount + " replicas; run `cluster drain-node " + name
                             + "` and wait until `cluster status` shows it as drained");
         }
@@ -99,13 +99,14 @@ final class NodeCommands {
 
     private Node getNode(String name) {
         return Topologies.findByName(topology, name)
-                .orElseThrow(
-                        () -> Refusals.invalid("there is no node '" + name + "'; `cluster status` lists the nodes"));
+                .orElseThrow(() -> Refusals.createInvalidArgument(
+                        "there is no node '" + name + "'; `cluster status` lists the nodes"));
     }
 
     private void append(NodeDescription description) {
         if (topology.getNodesCount() >= MAX_NODE_COUNT) {
-            throw Refusals.conflict("the cluster has " + MAX_NODE_COUNT + " nodes; run `cluster remove-node` first");
+            throw Refusals.createConflict(
+                    "the cluster has " + MAX_NODE_COUNT + " nodes; run `cluster remove-node` first");
         }
         int id = topology.getLastNodeId() + 1;
         publish(topology.toBuilder()

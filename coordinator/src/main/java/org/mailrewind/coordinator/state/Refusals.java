@@ -8,12 +8,12 @@ final class Refusals {
     private Refusals() {}
 
     /** The command is wrong in every state. */
-    static RefusedException invalid(String message) {
+    static RefusedException createInvalidArgument(String message) {
         return new RefusedException(FailureCode.FAILURE_CODE_INVALID_ARGUMENT, message);
     }
 
     /** The command is not legal in the present state. */
-    static RefusedException conflict(String message) {
+    static RefusedException createConflict(String message) {
         return new RefusedException(FailureCode.FAILURE_CODE_NOT_PERMITTED, message);
     }
 }

@@ -33,7 +33,7 @@ final class RepairValidator {
             throw createTooEarly("--since " + Names.formatPoint(repair.getSince()), repair.getSince());
         }
         if (repair.hasUntil() && locate("--until", repair.getUntil()).lastMs() < since.firstMs()) {
-            throw Refusals.invalid(
+            throw Refusals.createInvalidArgument(
                     "--until " + Names.formatPoint(repair.getUntil()) + " precedes the start of the range, "
                             + Names.formatPoint(repair.hasSince() ? repair.getSince() : rewindPoint));
         }
@@ -44,9 +44,10 @@ final class RepairValidator {
     private void checkOperation(long id, Interval rewind) {
         String name = "operation " + Names.formatOperation(id);
         Operation operation = States.findOperation(state, id)
-                .orElseThrow(() -> Refusals.invalid("there is no " + name + "; `operation list` shows the operations"));
+                .orElseThrow(() -> Refusals.createInvalidArgument(
+                        "there is no " + name + "; `operation list` shows the operations"));
         if (operation.getCompletedMs() == 0) {
-            throw Refusals.conflict(name + " is still running; wait until `operation list` shows it as finished");
+            throw Refusals.createConflict(name + " is still running; wait until `operation list` shows it as finished");
         }
         if (rewind.lastMs() > operation.getOrigin().getTimeMs()) {
             throw createTooEarly(
@@ -58,9 +59,10 @@ final class RepairValidator {
     private void checkRevertedUndo(long id, Interval rewind) {
         String name = "undo " + Names.formatUndo(id);
         Undo undo = States.findUndo(state, id)
-                .orElseThrow(() -> Refusals.invalid("there is no " + name + "; `undo list` shows the undos"));
+                .orElseThrow(
+                        () -> Refusals.createInvalidArgument("there is no " + name + "; `undo list` shows the undos"));
         if (undo.getState() != UndoState.UNDO_STATE_COMMITTED) {
-            throw Refusals.invalid(
+            throw Refusals.createInvalidArgument(
                     name + " is " + Names.formatState(undo.getState()) + ", and only a committed undo can be reverted");
         }
         // Every shard activates an undo's filter before its first cutover.
@@ -72,7 +74,7 @@ final class RepairValidator {
     }
 
     private RefusedException createTooEarly(String subject, Point workingPoint) {
-        return Refusals.invalid(subject + " precedes the rewind point " + Names.formatPoint(rewindPoint)
+        return Refusals.createInvalidArgument(subject + " precedes the rewind point " + Names.formatPoint(rewindPoint)
                 + "; start the undo with --to " + Names.formatPoint(workingPoint) + " or an earlier point");
     }
 
@@ -81,27 +83,29 @@ final class RepairValidator {
         return switch (point.getKindCase()) {
             case TIME_MS -> {
                 if (point.getTimeMs() > state.getTimeMs() + clockSkewMs) {
-                    throw Refusals.invalid(subject + " is in the future; the cluster's time is "
+                    throw Refusals.createInvalidArgument(subject + " is in the future; the cluster's time is "
                             + Names.formatTime(state.getTimeMs()));
                 }
                 yield new Interval(point.getTimeMs(), point.getTimeMs());
             }
             case SNAPSHOT -> {
                 Snapshot snapshot = States.findSnapshot(state, point.getSnapshot())
-                        .orElseThrow(() -> Refusals.invalid(subject + " names no snapshot; see `snapshot list`"));
+                        .orElseThrow(() ->
+                                Refusals.createInvalidArgument(subject + " names no snapshot; see `snapshot list`"));
                 if (snapshot.getCompletedMs() == 0) {
-                    throw Refusals.conflict(subject + " is not recorded on every shard yet; see `cluster status`");
+                    throw Refusals.createConflict(
+                            subject + " is not recorded on every shard yet; see `cluster status`");
                 }
                 yield new Interval(snapshot.getOrigin().getTimeMs(), snapshot.getCompletedMs());
             }
             case FILTER_VERSION -> {
                 Filter filter = States.findFilter(state, point.getFilterVersion())
-                        .orElseThrow(
-                                () -> Refusals.invalid(subject + " names no filter activation; see `filter list`"));
+                        .orElseThrow(() -> Refusals.createInvalidArgument(
+                                subject + " names no filter activation; see `filter list`"));
                 long lastMs = filter.getCompletedMs() == 0 ? Long.MAX_VALUE : filter.getCompletedMs();
                 yield new Interval(filter.getOrigin().getTimeMs(), lastMs);
             }
-            case KIND_NOT_SET -> throw Refusals.invalid(option + " needs a point");
+            case KIND_NOT_SET -> throw Refusals.createInvalidArgument(option + " needs a point");
         };
     }
 }

@@ -39,7 +39,7 @@ final class UndoCommands {
     long open(OpenUndo request) {
         Undo previous = States.findLatestUndo(state).orElse(Undo.getDefaultInstance());
         if (previous.getId() != 0 && UndoTransitions.isOpen(previous.getState())) {
-            throw Refusals.conflict("undo " + Names.formatUndo(previous.getId()) + " is "
+            throw Refusals.createConflict("undo " + Names.formatUndo(previous.getId()) + " is "
                     + Names.formatState(previous.getState()) + ", and one undo runs at a time; "
                     + UndoTransitions.describeNextStep(previous));
         }
@@ -67,14 +67,15 @@ final class UndoCommands {
 
     long change(ChangeUndo request) {
         Undo latest = States.findLatestUndo(state)
-                .orElseThrow(() -> Refusals.conflict("there is no undo; start one with `undo rewind` or `undo run`"));
+                .orElseThrow(
+                        () -> Refusals.createConflict("there is no undo; start one with `undo rewind` or `undo run`"));
         if (request.getUndo() != 0 && request.getUndo() != latest.getId()) {
-            throw Refusals.conflict("only the latest undo, " + Names.formatUndo(latest.getId())
+            throw Refusals.createConflict("only the latest undo, " + Names.formatUndo(latest.getId())
                     + ", can be changed, not " + Names.formatUndo(request.getUndo()));
         }
         Undo.Builder undo = latest.toBuilder();
         addSkippedAddresses(undo, request.getSkippedAddressesList());
-        act(undo, request.getAction(), request.getRepair());
+        applyAction(undo, request.getAction(), request.getRepair());
         advanceToGoal(undo);
         store(undo);
         return undo.getId();
@@ -114,15 +115,15 @@ final class UndoCommands {
             if (undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
                 undo.setFinishedMs(origin.getTimeMs()).setPaused(false);
             }
-            undo.setState(UndoTransitions.afterStep(undo.getState()));
+            undo.setState(UndoTransitions.getStateAfterStep(undo.getState()));
             advanceToGoal(undo);
         }
         store(undo);
     }
 
-    private void act(Undo.Builder undo, UndoAction action, Repair repair) {
+    private void applyAction(Undo.Builder undo, UndoAction action, Repair repair) {
         UndoState before = undo.getState();
-        UndoState after = UndoTransitions.afterAction(undo.build(), action);
+        UndoState after = UndoTransitions.getStateAfterAction(undo.build(), action);
         undo.setState(after);
         switch (action) {
             case UNDO_ACTION_REPAIR -> {
@@ -185,16 +186,16 @@ final class UndoCommands {
             return;
         }
         if (undo.getState() == UndoState.UNDO_STATE_REWOUND) {
-            act(undo, UndoAction.UNDO_ACTION_REPLAY, undo.getRepair());
+            applyAction(undo, UndoAction.UNDO_ACTION_REPLAY, undo.getRepair());
         } else if (undo.getState() == UndoState.UNDO_STATE_REPLAYED && undo.getGoal() == UndoGoal.UNDO_GOAL_COMMIT) {
-            act(undo, UndoAction.UNDO_ACTION_COMMIT, undo.getRepair());
+            applyAction(undo, UndoAction.UNDO_ACTION_COMMIT, undo.getRepair());
         }
     }
 
     /** Aborts the undo if {@code abort} is set and it still can be aborted; otherwise it waits for the operator. */
     private void failStep(Undo.Builder undo, String error, boolean abort) {
         if (abort && UndoTransitions.isRevisable(undo.getState())) {
-            act(undo, UndoAction.UNDO_ACTION_ABORT, undo.getRepair());
+            applyAction(undo, UndoAction.UNDO_ACTION_ABORT, undo.getRepair());
         }
         undo.setError(error);
     }
@@ -220,7 +221,7 @@ final class UndoCommands {
         Set<String> skipped = new LinkedHashSet<>(undo.getSkippedAddressesList());
         skipped.addAll(addresses);
         if (skipped.size() > MAX_SKIPPED_ADDRESS_COUNT) {
-            throw Refusals.invalid(
+            throw Refusals.createInvalidArgument(
                     "an undo can skip " + MAX_SKIPPED_ADDRESS_COUNT + " mailboxes, not " + skipped.size());
         }
         undo.clearSkippedAddresses().addAllSkippedAddresses(skipped);

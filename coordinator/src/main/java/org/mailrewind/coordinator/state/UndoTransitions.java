@@ -24,7 +24,7 @@ final class UndoTransitions {
     private UndoTransitions() {}
 
     /** Returns the state after an operator's action, or throws the refusal. */
-    static UndoState afterAction(Undo undo, UndoAction action) {
+    static UndoState getStateAfterAction(Undo undo, UndoAction action) {
         UndoState state = undo.getState();
         Optional<UndoState> next = switch (action) {
             case UNDO_ACTION_REPAIR -> allowIf(isRevisable(state), UNDO_STATE_REWOUND);
@@ -37,15 +37,15 @@ final class UndoTransitions {
             case UNDO_ACTION_ABORT -> allowIf(isRevisable(state) || state == UNDO_STATE_ABORTED, UNDO_STATE_ABORTED);
             case UNDO_ACTION_PAUSE, UNDO_ACTION_RESUME -> allowIf(isOpen(state), state);
             case UNDO_ACTION_VERIFY -> allowIf(state == UNDO_STATE_COMMITTED, state);
-            case UNRECOGNIZED -> throw Refusals.invalid("the coordinator does not know this undo action");
+            case UNRECOGNIZED -> throw Refusals.createInvalidArgument("the coordinator does not know this undo action");
         };
-        return next.orElseThrow(() -> Refusals.conflict(
+        return next.orElseThrow(() -> Refusals.createConflict(
                 "`" + Names.formatAction(action) + "` is not possible while undo " + Names.formatUndo(undo.getId())
                         + " is " + Names.formatState(state) + "; " + describeNextStep(undo)));
     }
 
     /** Returns the state after every shard has finished the present directive. */
-    static UndoState afterStep(UndoState state) {
+    static UndoState getStateAfterStep(UndoState state) {
         return switch (state) {
             case UNDO_STATE_REPLAYING -> UNDO_STATE_REPLAYED;
             case UNDO_STATE_COMMITTING -> UNDO_STATE_COMMITTED;

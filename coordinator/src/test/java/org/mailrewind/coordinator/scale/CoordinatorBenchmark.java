@@ -74,8 +74,9 @@ class CoordinatorBenchmark {
                         new NettyTransport(SECRET, null, 8, new SimpleMeterRegistry()), nodeCount, address.port());
                 NettyTransport transport = new NettyTransport(SECRET, null, 2, registry);
                 RpcServer server = transport.listen(new InetSocketAddress(address.host(), address.port()), address);
-                RaftNode raft = JRaftNode.open(RaftSettings.defaults(directory), server, transport.client(), registry);
-                ShardClient shards = new ShardClient(transport.client(), registry)) {
+                RaftNode raft =
+                        JRaftNode.open(RaftSettings.defaults(directory), server, transport.getClient(), registry);
+                ShardClient shards = new ShardClient(transport.getClient(), registry)) {
             Topology topology = InitialTopology.create(nodes.getDescriptions(), nodeCount * SHARDS_PER_NODE);
             shards.updateShardMap(Topologies.toShardMap(topology));
             coordinator =

@@ -97,7 +97,7 @@ final class SimulatedNodes implements AutoCloseable {
 
     private void sendHeartbeat(NodeAddress coordinator, Node node, AtomicReference<NodeReport> report) {
         transport
-                .client()
+                .getClient()
                 .call(coordinator, NodeMethods.HEARTBEAT, report.get(), Duration.ofSeconds(2))
                 .thenAccept(response -> {
                     if (!response.getTopology().isEmpty()) {

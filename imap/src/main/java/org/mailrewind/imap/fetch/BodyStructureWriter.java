@@ -23,47 +23,48 @@ final class BodyStructureWriter {
 
     void write(MimePart part) {
         writer.write("(");
-        if (part.kind() == MimePart.Kind.MULTIPART) {
+        if (part.getKind() == MimePart.Kind.MULTIPART) {
             writeMultipart(part);
         } else {
             writeSinglePart(part);
         }
         if (extended) {
-            writeDisposition(part.headers().findFirst("Content-Disposition"));
-            writeLanguages(part.headers().findFirst("Content-Language"));
+            writeDisposition(part.getHeaders().findFirst("Content-Disposition"));
+            writeLanguages(part.getHeaders().findFirst("Content-Language"));
             writeField(part, "Content-Location");
         }
         writer.write(")");
     }
 
     private void writeMultipart(MimePart part) {
-        part.children().forEach(this::write);
-        writer.write(" ").writeString(part.subtype());
+        part.getChildren().forEach(this::write);
+        writer.write(" ").writeString(part.getSubtype());
         if (extended) {
-            writeParameters(part.parameters());
+            writeParameters(part.getParameters());
         }
     }
 
     private void writeSinglePart(MimePart part) {
-        boolean text = part.type().equals("text");
-        boolean enclosesEmail = part.type().equals("message") && part.subtype().equals("rfc822");
+        boolean text = part.getType().equals("text");
+        boolean enclosesEmail =
+                part.getType().equals("message") && part.getSubtype().equals("rfc822");
         // The grammar demands an envelope after message/rfc822, which an encoded one does not have. It has no such
         // form for message/global in IMAP4rev1, where that type is opaque.
-        boolean opaque = enclosesEmail && part.kind() != MimePart.Kind.MESSAGE;
-        writer.writeString(opaque ? "application" : part.type())
+        boolean opaque = enclosesEmail && part.getKind() != MimePart.Kind.MESSAGE;
+        writer.writeString(opaque ? "application" : part.getType())
                 .write(" ")
-                .writeString(opaque ? "octet-stream" : part.subtype());
-        List<Parameter> parameters = new ArrayList<>(part.parameters());
+                .writeString(opaque ? "octet-stream" : part.getSubtype());
+        List<Parameter> parameters = new ArrayList<>(part.getParameters());
         if (text && parameters.stream().noneMatch(parameter -> parameter.name().equalsIgnoreCase("charset"))) {
             parameters.add(new Parameter("charset", "us-ascii"));
         }
         writeParameters(parameters);
         writeField(part, "Content-ID");
         writeField(part, "Content-Description");
-        writer.write(" ").writeString(part.transferEncoding()).write(" ").write(part.end() - part.bodyStart());
+        writer.write(" ").writeString(part.getTransferEncoding()).write(" ").write(part.getEnd() - part.getBodyStart());
         if (enclosesEmail && !opaque) {
-            MimePart enclosed = part.children().getFirst();
-            EnvelopeWriter.write(writer.write(" "), enclosed.headers());
+            MimePart enclosed = part.getChildren().getFirst();
+            EnvelopeWriter.write(writer.write(" "), enclosed.getHeaders());
             writer.write(" ");
             write(enclosed);
         }
@@ -76,7 +77,7 @@ final class BodyStructureWriter {
     }
 
     private void writeField(MimePart part, String name) {
-        writer.write(" ").writeString(EnvelopeWriter.findValue(part.headers(), name));
+        writer.write(" ").writeString(EnvelopeWriter.findValue(part.getHeaders(), name));
     }
 
     private void writeParameters(List<Parameter> parameters) {

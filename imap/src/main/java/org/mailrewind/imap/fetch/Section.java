@@ -89,12 +89,12 @@ record Section(List<Integer> path, Kind kind, List<String> fieldNames) {
     MimePart findPart(MimePart root) {
         MimePart part = root;
         for (int i = 0; i < path.size(); i++) {
-            boolean entersEmail = i == 0 || part.kind() == MimePart.Kind.MESSAGE;
-            MimePart parent = i > 0 && entersEmail ? part.children().getFirst() : part;
+            boolean entersEmail = i == 0 || part.getKind() == MimePart.Kind.MESSAGE;
+            MimePart parent = i > 0 && entersEmail ? part.getChildren().getFirst() : part;
             int number = path.get(i);
-            if (parent.kind() == MimePart.Kind.MULTIPART
-                    && number <= parent.children().size()) {
-                part = parent.children().get(number - 1);
+            if (parent.getKind() == MimePart.Kind.MULTIPART
+                    && number <= parent.getChildren().size()) {
+                part = parent.getChildren().get(number - 1);
             } else if (entersEmail && number == 1) {
                 // The body of an email that is not multipart is its part 1.
                 part = parent;
@@ -111,16 +111,16 @@ record Section(List<Integer> path, Kind kind, List<String> fieldNames) {
             return filterFields(email.getHeaders());
         }
         MimePart part = findPart(email.getStructure());
-        if (part == null || (kind != Kind.CONTENT && kind != Kind.MIME && part.kind() != MimePart.Kind.MESSAGE)) {
+        if (part == null || (kind != Kind.CONTENT && kind != Kind.MIME && part.getKind() != MimePart.Kind.MESSAGE)) {
             return ByteBuffer.allocate(0);
         }
         return switch (kind) {
             case CONTENT -> part.getBody();
             case MIME -> part.getHeaderBytes();
-            case HEADER -> part.children().getFirst().getHeaderBytes();
-            case TEXT -> part.children().getFirst().getBody();
+            case HEADER -> part.getChildren().getFirst().getHeaderBytes();
+            case TEXT -> part.getChildren().getFirst().getBody();
             case HEADER_FIELDS, HEADER_FIELDS_NOT ->
-                filterFields(part.children().getFirst().headers());
+                filterFields(part.getChildren().getFirst().getHeaders());
         };
     }
 

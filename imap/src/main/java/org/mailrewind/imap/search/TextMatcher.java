@@ -64,13 +64,14 @@ final class TextMatcher {
     }
 
     private boolean occursInHeaders(MimePart part) {
-        return part.headers().getFields().stream()
+        return part.getHeaders().getFields().stream()
                 .anyMatch(field -> occursIn(field.getName() + ": " + field.decodeText()));
     }
 
     private boolean occursInContent(MimePart part) {
-        return switch (part.kind()) {
-            case LEAF -> (part.type().equals("text") || part.type().equals("message")) && occursIn(part.decodeText());
+        return switch (part.getKind()) {
+            case LEAF ->
+                (part.getType().equals("text") || part.getType().equals("message")) && occursIn(part.decodeText());
             case MULTIPART -> occursIn(part.getPreamble()) || occursIn(part.getEpilogue());
             case MESSAGE -> false;
         };

@@ -76,16 +76,16 @@ public final class JRaftNode implements RaftNode {
                 description -> markAllRolledBack(groupsDirectory, description),
                 registry);
         NodeContext context = new NodeContext(
-                server.address(),
+                server.getAddress(),
                 settings,
                 client,
-                new HeartbeatSender(server.address(), client),
+                new HeartbeatSender(server.getAddress(), client),
                 new DiskMonitor(freeBytes, settings.diskReserveBytes()),
                 new TransferThrottle(settings.transferBytesPerSecond()),
                 registry);
         JRaftNode node = new JRaftNode(context, groupsDirectory, log);
         NodeManager.getInstance()
-                .addAddress(Membership.toPeerId(server.address()).getEndpoint());
+                .addAddress(Membership.toPeerId(server.getAddress()).getEndpoint());
         new InboundMessages(context, node.replicas).register(server);
         long tickMillis = NodeContext.TICK.toMillis();
         node.tickThread.scheduleWithFixedDelay(node::tick, tickMillis, tickMillis, TimeUnit.MILLISECONDS);
@@ -140,7 +140,7 @@ public final class JRaftNode implements RaftNode {
     }
 
     @Override
-    public NodeAddress address() {
+    public NodeAddress getAddress() {
         return context.address();
     }
 

@@ -48,7 +48,7 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
-    public String id() {
+    public String getId() {
         return groupId;
     }
 
@@ -138,7 +138,7 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
-    public CompletableFuture<Void> checkpoint() {
+    public CompletableFuture<Void> writeCheckpoint() {
         return runIfInService(Incarnation::writeCheckpoint);
     }
 

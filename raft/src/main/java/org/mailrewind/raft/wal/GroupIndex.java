@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupIndex {
     record Location(Segment segment, int offset, int size, boolean control) {
         Location(Segment segment, int offset, LogRecord record) {
-            this(segment, offset, record.size(), record.type() == LogRecord.Type.CONTROL);
+            this(segment, offset, record.getSizeBytes(), record.type() == LogRecord.Type.CONTROL);
         }
     }
 

@@ -55,16 +55,16 @@ record LogRecord(Type type, String groupId, long index, long term, ByteBuffer pa
         }
     }
 
-    int size() {
+    int getSizeBytes() {
         return HEADER_BYTES + groupId.length() + payload.remaining();
     }
 
     void writeTo(ByteBuffer output, int salt, int syncedOffset) {
         int start = output.position();
-        output.putInt(0).putInt(salt).putInt(size()).putInt(syncedOffset);
+        output.putInt(0).putInt(salt).putInt(getSizeBytes()).putInt(syncedOffset);
         output.put(type.code).put((byte) groupId.length()).putLong(index).putLong(term);
         output.put(groupId.getBytes(StandardCharsets.US_ASCII)).put(payload.duplicate());
-        output.putInt(start, computeChecksum(output, start, size()));
+        output.putInt(start, computeChecksum(output, start, getSizeBytes()));
     }
 
     /** Returns the record at {@code offset}, whose payload is a view of {@code input}, or null if it is invalid. */

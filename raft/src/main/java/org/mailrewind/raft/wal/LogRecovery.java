@@ -52,7 +52,7 @@ final class LogRecovery {
             quarantineTail(sequences, sequence);
         }
         if (!segments.isEmpty() && segments.getLast().sequence == sequence) {
-            ByteBuffer seal = ByteBuffer.allocate(LogRecord.SEAL.size());
+            ByteBuffer seal = ByteBuffer.allocate(LogRecord.SEAL.getSizeBytes());
             LogRecord.SEAL.writeTo(seal, segments.getLast().salt, 0);
             segments.getLast().write(seal.flip(), endOffset);
             segments.getLast().sync();
@@ -96,7 +96,7 @@ final class LogRecovery {
                 if (record.type() == LogRecord.Type.DELETE) {
                     groups.remove(record.groupId());
                 }
-                endOffset += record.size();
+                endOffset += record.getSizeBytes();
             }
         }
     }

@@ -116,7 +116,7 @@ public final class WriteAheadLog implements Closeable {
         lock.lock();
         try {
             for (LogRecord record : records) {
-                ensureSpace(record.size());
+                ensureSpace(record.getSizeBytes());
                 index.apply(record, append(record));
             }
             awaitSync();
@@ -129,7 +129,7 @@ public final class WriteAheadLog implements Closeable {
     private void ensureSpace(int recordBytes) throws IOException {
         checkUsable();
         while (getEndOffset() > firstDataOffset
-                && (long) getEndOffset() + recordBytes + LogRecord.SEAL.size() > segmentBytes) {
+                && (long) getEndOffset() + recordBytes + LogRecord.SEAL.getSizeBytes() > segmentBytes) {
             if (syncInProgress) {
                 currentSyncEnded.awaitUninterruptibly();
                 checkUsable();
@@ -165,10 +165,11 @@ public final class WriteAheadLog implements Closeable {
     private Location append(LogRecord record) throws IOException {
         Segment segment = segments.getLast();
         Location location = new Location(segment, getEndOffset(), record);
-        if (record.size() > buffer.remaining()) {
+        if (record.getSizeBytes() > buffer.remaining()) {
             flushBuffer();
         }
-        ByteBuffer target = record.size() <= buffer.remaining() ? buffer : ByteBuffer.allocate(record.size());
+        ByteBuffer target =
+                record.getSizeBytes() <= buffer.remaining() ? buffer : ByteBuffer.allocate(record.getSizeBytes());
         record.writeTo(target, segment.salt, syncedOffset);
         if (!target.isDirect()) {
             writeToSegment(target);
@@ -306,7 +307,7 @@ public final class WriteAheadLog implements Closeable {
         }
         lock.lock();
         try {
-            ensureSpace(record.size());
+            ensureSpace(record.getSizeBytes());
             if (location.equals(index.find(entryIndex))) {
                 Location copy = append(record);
                 flushBuffer();

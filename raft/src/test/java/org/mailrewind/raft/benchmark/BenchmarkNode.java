@@ -52,7 +52,7 @@ final class BenchmarkNode {
         NettyTransport transport = new NettyTransport(new byte[] {1}, null, 2, registry);
         RpcServer server = transport.listen(new InetSocketAddress(self.host(), self.port()), self);
         RaftNode raft =
-                JRaftNode.open(RaftSettings.defaults(Path.of(arguments[0])), server, transport.client(), registry);
+                JRaftNode.open(RaftSettings.defaults(Path.of(arguments[0])), server, transport.getClient(), registry);
         BenchmarkNode node = new BenchmarkNode();
         for (int number = 0; number < GROUP_COUNT; number++) {
             List<NodeAddress> voters = new ArrayList<>(nodes);

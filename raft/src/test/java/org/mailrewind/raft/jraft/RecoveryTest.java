@@ -181,16 +181,16 @@ class RecoveryTest {
     void checkpointOlderThanTheLogIsReplacedFromPeers() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
             Node node = cluster.nodes.get(1);
-            node.group.checkpoint().join();
+            node.group.writeCheckpoint().join();
             Path checkpoints = node.findFile("checkpoints");
             Path backup = root.resolve("backup");
             FileUtils.copyDirectory(checkpoints.toFile(), backup.toFile());
             cluster.append("b");
             cluster.waitForValues("a", "b");
-            node.group.checkpoint().join();
+            node.group.writeCheckpoint().join();
             cluster.append("c");
             cluster.waitForValues("a", "b", "c");
-            node.group.checkpoint().join();
+            node.group.writeCheckpoint().join();
             node.kill();
             FileUtils.deleteDirectory(checkpoints.toFile());
             Files.move(backup, checkpoints);
@@ -203,7 +203,7 @@ class RecoveryTest {
     void failedStateMachineIsRebuilt() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
             Node node = cluster.waitForLeader();
-            node.group.checkpoint().join();
+            node.group.writeCheckpoint().join();
             node.state.failNextApply = true;
             cluster.append("b");
             cluster.waitForValues("a", "b");
@@ -242,7 +242,7 @@ class RecoveryTest {
     void damagedCheckpointIsKeptUntilAPeerCanReplaceIt() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
             Node node = cluster.nodes.get(1);
-            node.group.checkpoint().join();
+            node.group.writeCheckpoint().join();
             cluster.nodes.forEach(Node::kill);
             Path file = node.findFile("state.values");
             damageFile(file, "a");
@@ -261,10 +261,10 @@ class RecoveryTest {
     void leaderWithADamagedCheckpointRebuildsItself() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
             Node leader = cluster.waitForLeader();
-            leader.group.checkpoint().join();
+            leader.group.writeCheckpoint().join();
             cluster.append("b");
             cluster.waitForValues("a", "b");
-            leader.group.checkpoint().join();
+            leader.group.writeCheckpoint().join();
             damageFile(leader.findFile("state.values"), "b");
             Node wiped = cluster.listOthers(leader).getFirst();
             wiped.kill();

@@ -34,7 +34,7 @@ class ReplicationTest {
                 Throwable failure = catchThrowable(
                         cluster.listOthers(leader).getFirst().group.readBarrier()::join);
                 return RaftException.findIn(failure)
-                        .flatMap(RaftException::leaderHint)
+                        .flatMap(RaftException::getLeaderHint)
                         .equals(Optional.of(leader.address));
             });
         }
@@ -45,7 +45,7 @@ class ReplicationTest {
         try (TestCluster cluster = new TestCluster(root, 1, NO_DEMOTION)) {
             Node node = cluster.waitForLeader();
             assertThat(node.propose("a").join()).isEqualTo(1);
-            node.group.checkpoint().join();
+            node.group.writeCheckpoint().join();
             cluster.append("b");
             node.stop();
             node.start();
@@ -59,7 +59,7 @@ class ReplicationTest {
         try (TestCluster cluster = new TestCluster(root, 1, NO_DEMOTION)) {
             cluster.append("a");
             Node node = cluster.waitForLeader();
-            node.group.checkpoint().join();
+            node.group.writeCheckpoint().join();
             cluster.append("b");
             node.stop();
             node.startWith(node.state);
@@ -139,7 +139,7 @@ class ReplicationTest {
             List<Node> oldNodes = List.copyOf(cluster.nodes);
             for (String value : List.of("a", "b")) {
                 cluster.append(value);
-                cluster.waitForLeader().group.checkpoint().join();
+                cluster.waitForLeader().group.writeCheckpoint().join();
             }
             List<Node> newNodes = List.of(cluster.addNode(), cluster.addNode());
             for (Node node : newNodes) {

@@ -65,7 +65,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     static RaftException.Reason getFailureReason(CompletableFuture<?> result) {
-        return RaftException.findIn(catchThrowable(result::join)).orElseThrow().reason();
+        return RaftException.findIn(catchThrowable(result::join)).orElseThrow().getReason();
     }
 
     /** Returns a leader whose read barrier has just passed. */

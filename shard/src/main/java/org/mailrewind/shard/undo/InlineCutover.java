@@ -54,7 +54,7 @@ final class InlineCutover {
      */
     static CompletableFuture<Void> runHeld(StepContext step, MailboxReplayer replayer) {
         step.resources.cutoverConflicts().increment();
-        return step.runWithWritesHeld(replayer.getId(), () -> attempt(step, replayer))
+        return step.runWithWritesHeld(replayer.getId(), () -> runAttempt(step, replayer))
                 .thenComposeAsync(
                         outcome -> switch (outcome) {
                             case APPLIED -> CompletableFuture.completedFuture(null);
@@ -65,7 +65,7 @@ final class InlineCutover {
     }
 
     /** Returns {@code STAGE_LOST} if the cutover has become too large, since it then needs a new stage. */
-    private static CompletableFuture<CutoverOutcome> attempt(StepContext step, MailboxReplayer replayer) {
+    private static CompletableFuture<CutoverOutcome> runAttempt(StepContext step, MailboxReplayer replayer) {
         try (ShardView view = step.shard.openView()) {
             StoredMailbox mailbox = step.findUncutMailbox(view, replayer.getId());
             if (mailbox == null) {

@@ -217,8 +217,8 @@ final class TestShard implements AutoCloseable {
                 Cursor cursor =
                         snapshot.scan(family, new byte[0], HexFormat.of().parseHex("ff".repeat(9)))) {
             while (cursor.next()) {
-                rows.add(HexFormat.of().formatHex(cursor.key()) + "="
-                        + HexFormat.of().formatHex(cursor.value()));
+                rows.add(HexFormat.of().formatHex(cursor.getKey()) + "="
+                        + HexFormat.of().formatHex(cursor.getValue()));
             }
         }
         return rows;

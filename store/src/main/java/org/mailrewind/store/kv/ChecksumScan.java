@@ -33,10 +33,10 @@ public final class ChecksumScan {
                 try (Cursor cursor = snapshot.scanUncached(families.element(), nextKey, LAST_KEY)) {
                     while (cursor.next()) {
                         if (remainingBytes < 0) {
-                            nextKey = cursor.key();
+                            nextKey = cursor.getKey();
                             return false;
                         }
-                        remainingBytes -= Math.max(MIN_ROW_COST_BYTES, cursor.value().length);
+                        remainingBytes -= Math.max(MIN_ROW_COST_BYTES, cursor.getValue().length);
                     }
                 }
                 nextKey = new byte[0];

@@ -5,9 +5,9 @@ public interface Cursor extends AutoCloseable {
     /** Moves to the next row, and returns false if there is none. */
     boolean next();
 
-    byte[] key();
+    byte[] getKey();
 
-    byte[] value();
+    byte[] getValue();
 
     @Override
     void close();

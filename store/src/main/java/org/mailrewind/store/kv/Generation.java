@@ -150,13 +150,13 @@ final class Generation {
         }
 
         @Override
-        public byte[] key() {
+        public byte[] getKey() {
             checkValid();
             return iterator.key();
         }
 
         @Override
-        public byte[] value() {
+        public byte[] getValue() {
             checkValid();
             return iterator.value();
         }

@@ -27,10 +27,10 @@ public final class MergingCursor implements Cursor {
     public boolean next() {
         do {
             if (advanceBase) {
-                baseKey = base.next() ? base.key() : null;
+                baseKey = base.next() ? base.getKey() : null;
             }
             if (advanceOverlay) {
-                overlayKey = overlay.next() ? overlay.key() : null;
+                overlayKey = overlay.next() ? overlay.getKey() : null;
             }
             if (baseKey == null && overlayKey == null) {
                 return false;
@@ -43,13 +43,13 @@ public final class MergingCursor implements Cursor {
     }
 
     @Override
-    public byte[] key() {
-        return advanceOverlay ? overlay.key() : base.key();
+    public byte[] getKey() {
+        return advanceOverlay ? overlay.getKey() : base.getKey();
     }
 
     @Override
-    public byte[] value() {
-        return advanceOverlay ? overlay.value() : base.value();
+    public byte[] getValue() {
+        return advanceOverlay ? overlay.getValue() : base.getValue();
     }
 
     @Override

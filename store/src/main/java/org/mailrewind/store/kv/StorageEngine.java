@@ -35,14 +35,14 @@ public final class StorageEngine implements AutoCloseable {
      */
     public StorageEngine(long memoryBytes, int backgroundThreadCount) {
         NativeLibrary.loadLibrary();
-        blockCache = own(new LRUCache(memoryBytes, 4, false, 0.3));
+        blockCache = registerNativeObject(new LRUCache(memoryBytes, 4, false, 0.3));
         long writeBufferBytes = memoryBytes / 2;
-        databaseOptions = own(new DBOptions())
+        databaseOptions = registerNativeObject(new DBOptions())
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
                 // The Raft log is the only write-ahead log, so a crash must leave all families at one batch boundary.
                 .setAtomicFlush(true)
-                .setWriteBufferManager(own(new WriteBufferManager(writeBufferBytes, blockCache)))
+                .setWriteBufferManager(registerNativeObject(new WriteBufferManager(writeBufferBytes, blockCache)))
                 // The manager flushes whichever database writes next, so one database must not take the whole budget.
                 .setDbWriteBufferSize(Math.clamp(writeBufferBytes / 8, 8 * MIB, 256 * MIB))
                 .setMaxBackgroundJobs(Math.max(2, backgroundThreadCount))
@@ -73,14 +73,14 @@ public final class StorageEngine implements AutoCloseable {
         BlockBasedTableConfig table = new BlockBasedTableConfig()
                 .setBlockCache(blockCache)
                 .setBlockSize(blockSizeBytes)
-                .setFilterPolicy(own(new BloomFilter(10)))
+                .setFilterPolicy(registerNativeObject(new BloomFilter(10)))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true)
                 .setPinL0FilterAndIndexBlocksInCache(true);
-        ColumnFamilyOptions options = own(createBaseOptions(family))
+        ColumnFamilyOptions options = registerNativeObject(createBaseOptions(family))
                 .setTableFormatConfig(table)
                 .setWriteBufferSize(128 * MIB)
                 .setArenaBlockSize(128 * KIB)
@@ -94,8 +94,9 @@ public final class StorageEngine implements AutoCloseable {
         // The apply thread waits for META and STATE blocks, and LZ4 decompresses them several times faster.
         if (family != Family.META && family != Family.STATE) {
             options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
-                    .setBottommostCompressionOptions(
-                            own(new CompressionOptions()).setLevel(1).setEnabled(true));
+                    .setBottommostCompressionOptions(registerNativeObject(new CompressionOptions())
+                            .setLevel(1)
+                            .setEnabled(true));
         }
         if (family == Family.BODIES) {
             options.setEnableBlobFiles(true)
@@ -121,7 +122,7 @@ public final class StorageEngine implements AutoCloseable {
         return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties);
     }
 
-    private <T extends AbstractNativeReference> T own(T nativeObject) {
+    private <T extends AbstractNativeReference> T registerNativeObject(T nativeObject) {
         nativeObjects.add(nativeObject);
         return nativeObject;
     }

@@ -151,12 +151,12 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         }
 
         @Override
-        public byte[] key() {
+        public byte[] getKey() {
             return writes.get(index).key();
         }
 
         @Override
-        public byte[] value() {
+        public byte[] getValue() {
             return Objects.requireNonNull(writes.get(index).value());
         }
 

@@ -165,8 +165,8 @@ class DatabaseTest {
         List<String> keys = new ArrayList<>();
         try (Cursor cursor = rows.scan(Family.STATE, toBytes("a"), toBytes("z"))) {
             while (cursor.next()) {
-                keys.add(new String(cursor.key(), UTF_8));
-                assertThat(cursor.value()).isEqualTo(toBytes("value of " + keys.getLast()));
+                keys.add(new String(cursor.getKey(), UTF_8));
+                assertThat(cursor.getValue()).isEqualTo(toBytes("value of " + keys.getLast()));
             }
         }
         return keys;

@@ -20,7 +20,7 @@ final class SingleReplicaNode implements RaftNode {
     }
 
     @Override
-    public NodeAddress address() {
+    public NodeAddress getAddress() {
         return address;
     }
 
