@@ -40,6 +40,5 @@ writes in order.
 
 No history ended with different contents because of a replay rule.
 
-## Runs
-
-RUNS
+Trying the runbook showed that a password change does not end a hijacker's open IMAP session. Checking the password on
+every request would add a row read to each, so the runbook says to restart the front-ends instead.
