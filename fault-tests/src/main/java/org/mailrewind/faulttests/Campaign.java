@@ -15,10 +15,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.check.Checker;
 import org.mailrewind.faulttests.check.Violation;
+import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
 import org.mailrewind.faulttests.cluster.AdminClient;
 import org.mailrewind.faulttests.fault.FaultInjector;
 import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Timelines;
 import org.mailrewind.faulttests.history.UndoHistory;
@@ -85,9 +87,9 @@ final class Campaign {
             workload.waitUntilServing();
             Waits.sleep(WARMUP);
             for (UndoPlan plan : plans) {
-                UndoHistory undo = operator.runUndo(plan, rewindPoints.get(random.nextInt(2)), ++generation);
-                round.timelines().undos().add(undo);
-                report.countUndo(undo);
+                if (!report.hasViolations()) {
+                    runUndo(operator, plan, rewindPoints.get(random.nextInt(2)), round);
+                }
             }
             workload.stop();
             workload.readEverything();
@@ -108,6 +110,21 @@ final class Campaign {
         mailboxes.forEach(mailbox -> mailbox.listings().removeIf(listing -> !listing.quiescent()));
         previousRound = round;
         LOG.info("Checked {}: {}", name, report.formatJson());
+    }
+
+    /** If the undo or the recovery gets stuck, the record is still checked, with that undo's outcome unknown. */
+    private void runUndo(Operator operator, UndoPlan plan, String rewindPoint, Round round) throws IOException {
+        long startNanos = System.nanoTime();
+        try {
+            UndoHistory undo = operator.runUndo(plan, rewindPoint, ++generation);
+            round.timelines().undos().add(undo);
+            report.countUndo(undo);
+        } catch (ViolationException e) {
+            report.addViolation("an undo to " + rewindPoint, e.toViolation());
+            Interval unfinished = new Interval(startNanos, Long.MAX_VALUE);
+            String id = admin.get("/undo").path("id").asText();
+            round.timelines().undos().add(new UndoHistory(id, generation, unfinished, unfinished, false));
+        }
     }
 
     private void checkRound(Round round) throws IOException {

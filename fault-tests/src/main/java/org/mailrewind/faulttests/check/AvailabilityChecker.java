@@ -24,7 +24,7 @@ public final class AvailabilityChecker implements Checker {
                 boolean duringUndo = startNanos >= undo.interval().startNanos()
                         && startNanos <= undo.interval().endNanos();
                 boolean unavailable = attempt.write()
-                        ? attempt.interval().getDuration().compareTo(MAX_WRITE_DURATION) > 0
+                        ? attempt.interval().toDuration().compareTo(MAX_WRITE_DURATION) > 0
                         : attempt.outcome() != Outcome.ACKNOWLEDGED;
                 if (undo.faultFree() && duringUndo && unavailable) {
                     violations.accept(new Violation(Promise.AVAILABLE_DURING_UNDO, attempt + " during " + undo));

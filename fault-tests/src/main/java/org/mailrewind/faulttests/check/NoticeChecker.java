@@ -71,7 +71,7 @@ final class NoticeChecker implements Checker {
     /** Returns the mail that certainly existed at the cutover, which then changed its generation keyword. */
     private static List<EmailHistory> listCertainChanges(MailboxHistory mailbox, UndoHistory undo) {
         Interval commit = undo.commit();
-        if (commit == null) {
+        if (commit == null || commit.endNanos() == Long.MAX_VALUE) {
             return List.of();
         }
         return mailbox.emailsBySubject().values().stream()

@@ -49,7 +49,7 @@ public final class FaultInjector {
                     Waits.sleep(DIVERGENCE_TIME);
                 }
             }
-            case CLOCK_SKEW -> {
+            case CLOCK_SKEW, LARGE_CLOCK_SKEW -> {
                 node.kill();
                 node.startWithAdjustableClock();
                 waitUntilHealthy();
@@ -73,11 +73,7 @@ public final class FaultInjector {
                 Waits.waitUntil("the exit of " + node + " after SIGTERM", () -> !node.isRunning());
                 node.start();
             }
-            case FREEZE -> {
-                node.sendSignal("STOP");
-                Waits.sleep(duration);
-                node.sendSignal("CONT");
-            }
+            case FREEZE -> freezeNode(node, duration);
             case ISOLATE -> holdPartition(List.of(node), others, true, duration);
             case DROP_INBOUND -> holdPartition(others, List.of(node), false, duration);
             case DROP_OUTBOUND -> holdPartition(List.of(node), others, false, duration);
@@ -86,7 +82,8 @@ public final class FaultInjector {
                 holdPartition(minority, listOthers(sandbox.getNodes(), minority), true, duration.plusSeconds(2));
             }
             case CUT_LINK -> holdPartition(List.of(node), List.of(pickNode(peers)), true, duration);
-            case CLOCK_SKEW -> skewClock(node, duration);
+            case CLOCK_SKEW -> skewClock(node, Duration.ofSeconds((long) Math.pow(3600, random.nextDouble())), duration);
+            case LARGE_CLOCK_SKEW -> skewClock(node, Duration.ofDays(30), duration);
             case EMPTY_DISK, OLD_DISK, CORRUPT_FILE -> {
                 node.kill();
                 damageDisk(kind, node);
@@ -98,7 +95,10 @@ public final class FaultInjector {
                 Waits.sleep(duration);
                 node.getDisk().releaseSpace();
             }
-            case CHANGE_MEMBERSHIP -> changeMembership();
+            case CHANGE_MEMBERSHIP -> changeMembership(List.of());
+            case INTERRUPTED_MEMBERSHIP_CHANGE -> changeMembership(List.of(node));
+            case INTERRUPTED_RECOVERY -> interruptRecovery(node);
+            case FLAPPING -> flapNodes();
         }
         waitUntilHealthy(kind == FaultKind.FULL_DISK || kind == FaultKind.CORRUPT_FILE ? List.of(node) : List.of());
     }
@@ -184,9 +184,8 @@ public final class FaultInjector {
         }
     }
 
-    private void skewClock(Node node, Duration duration) throws IOException {
-        Duration offset =
-                Duration.ofSeconds((random.nextBoolean() ? 1 : -1) * (long) Math.pow(3600, random.nextDouble()));
+    private void skewClock(Node node, Duration magnitude, Duration duration) throws IOException {
+        Duration offset = random.nextBoolean() ? magnitude : magnitude.negated();
         LOG.info("The clock of {} is off by {}", node, offset);
         node.setClockOffset(offset);
         Waits.sleep(duration.plusSeconds(2));
@@ -218,23 +217,61 @@ public final class FaultInjector {
         healNetwork();
     }
 
-    private void changeMembership() throws IOException {
+    private void interruptRecovery(Node node) throws IOException {
+        node.kill();
+        node.getDisk().eraseData();
+        node.start();
+        waitUntilListening(node);
+        crashAfterRandomDelay(List.of(pickNode(sandbox.getStorageNodes())));
+    }
+
+    private void crashAfterRandomDelay(List<Node> nodes) throws IOException {
+        Waits.sleep(Duration.ofMillis(random.nextInt(2000)));
+        crashNodes(nodes, true, Duration.ZERO);
+    }
+
+    private void flapNodes() throws IOException {
+        for (int count = 0; count < 10; count++) {
+            Node node = pickNode(sandbox.getStorageNodes());
+            List<Node> peers = listOthers(sandbox.getStorageNodes(), List.of(node));
+            Duration duration = Duration.ofMillis(500 + random.nextInt(1000));
+            switch (random.nextInt(3)) {
+                case 0 -> freezeNode(node, duration);
+                case 1 -> holdPartition(peers, List.of(node), false, duration);
+                default -> holdPartition(List.of(node), peers, random.nextBoolean(), duration);
+            }
+        }
+    }
+
+    private static void freezeNode(Node node, Duration duration) throws IOException {
+        node.sendSignal("STOP");
+        Waits.sleep(duration);
+        node.sendSignal("CONT");
+    }
+
+    private static void waitUntilListening(Node node) {
+        Waits.waitUntil("the start of " + node, () -> {
+            new Socket(node.getHost(), Sandbox.RPC_PORT).close();
+            return true;
+        });
+    }
+
+    private void changeMembership(List<Node> crashingNodes) throws IOException {
         List<Node> nodes = sandbox.getStorageNodes();
         if (nodes.size() == sandbox.getInitialNodeCount()) {
             Node node = sandbox.startStorageNode();
             LOG.info("Adding {}", node);
-            Waits.waitUntil("the start of " + node, () -> {
-                new Socket(node.getHost(), Sandbox.RPC_PORT).close();
-                return true;
-            });
+            waitUntilListening(node);
             admin.runCommand(
                     "cluster", "add-node", node.getName(), "--address", node.getHost() + ":" + Sandbox.RPC_PORT);
+            crashAfterRandomDelay(crashingNodes);
             return;
         }
         // The first two stay, because the configuration files name only the initial nodes.
         Node node = pickNode(nodes.subList(2, nodes.size()));
         LOG.info("Draining {}", node);
         admin.runCommand("cluster", "drain-node", node.getName(), "--no-wait");
+        crashAfterRandomDelay(crashingNodes);
         Waits.waitUntil(
                 "the drain of " + node,
                 () -> admin.get("/cluster")

@@ -31,7 +31,15 @@ public enum FaultKind {
     CLUSTER_CRASH(false),
     CLUSTER_POWER_LOSS(false),
     /** Adds a storage node or, if one was added before, drains and removes one. */
-    CHANGE_MEMBERSHIP(false);
+    CHANGE_MEMBERSHIP(false),
+    /** As {@link #CHANGE_MEMBERSHIP}, with a power loss of the target while replicas move. */
+    INTERRUPTED_MEMBERSHIP_CHANGE(false),
+    /** As {@link #EMPTY_DISK}, with a power loss of any storage node while the target catches up. */
+    INTERRUPTED_RECOVERY(false),
+    /** Ten short freezes and partitions of random storage nodes, with no time to recover between them. */
+    FLAPPING(false),
+    /** As {@link #CLOCK_SKEW}, by 30 days, which is more than the retention window. */
+    LARGE_CLOCK_SKEW(false);
 
     private final boolean applicableToFrontend;
 

@@ -12,7 +12,7 @@ public record Interval(long startNanos, long endNanos) {
         return endNanos < other.startNanos;
     }
 
-    public Duration getDuration() {
+    public Duration toDuration() {
         return Duration.ofNanos(endNanos - startNanos);
     }
 

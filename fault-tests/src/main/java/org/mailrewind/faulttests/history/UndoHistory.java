@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
  * One undo. It replaces the filter of all of a round's mail with that of {@code generation}.
  *
  * @param interval from the rewind request until the operator saw the final state
- * @param commit from the first request that allowed a commit until the operator saw {@code committed}; null if aborted
+ * @param commit from the first request that allowed a commit until the operator saw {@code committed}; null if aborted,
+ *     and it ends at {@link Long#MAX_VALUE} if the undo never finished
  * @param faultFree whether the cluster was healthy at the start and no fault was injected
  */
 public record UndoHistory(

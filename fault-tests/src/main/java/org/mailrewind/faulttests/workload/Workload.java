@@ -128,7 +128,7 @@ public final class Workload implements AutoCloseable {
                 mailbox.addEmail(email.subject(), email.kind(), TestEmail.computeChecksum(email.body()), write);
                 return;
             }
-            if (interval.getDuration().compareTo(Waits.TIMEOUT) > 0) {
+            if (interval.toDuration().compareTo(Waits.TIMEOUT) > 0) {
                 throw new ViolationException(
                         Promise.SERVICE_RESUMES,
                         mailbox.address() + " accepted no mail for " + Waits.TIMEOUT + ": " + attempt);
