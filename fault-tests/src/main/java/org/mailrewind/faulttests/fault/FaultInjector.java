@@ -82,7 +82,8 @@ public final class FaultInjector {
                 holdPartition(minority, listOthers(sandbox.getNodes(), minority), true, duration.plusSeconds(2));
             }
             case CUT_LINK -> holdPartition(List.of(node), List.of(pickNode(peers)), true, duration);
-            case CLOCK_SKEW -> skewClock(node, Duration.ofSeconds((long) Math.pow(3600, random.nextDouble())), duration);
+            case CLOCK_SKEW ->
+                skewClock(node, Duration.ofSeconds((long) Math.pow(3600, random.nextDouble())), duration);
             case LARGE_CLOCK_SKEW -> skewClock(node, Duration.ofDays(30), duration);
             case EMPTY_DISK, OLD_DISK, CORRUPT_FILE -> {
                 node.kill();

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +51,11 @@ final class LibraryOptions extends NodeOptions {
             @Override
             public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions raftOptions) {
                 return voteStorage;
+            }
+
+            @Override
+            public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
+                return new CheckpointDownload.Storage(checkpointDirectory, nodeOptions.getRaftOptions());
             }
         });
         RaftOptions options = getRaftOptions();

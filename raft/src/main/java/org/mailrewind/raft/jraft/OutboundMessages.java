@@ -1,5 +1,6 @@
 package org.mailrewind.raft.jraft;
 
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
@@ -11,10 +12,10 @@ import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 
@@ -23,7 +24,7 @@ final class OutboundMessages {
     private final NodeContext context;
     private final Executor replicationExecutor;
     private final Map<Endpoint, NodeAddress> addresses = new ConcurrentHashMap<>();
-    private final AtomicInteger transferCount = new AtomicInteger();
+    private final Set<NodeAddress> downloadingPeers = ConcurrentHashMap.newKeySet();
 
     OutboundMessages(NodeContext context, String groupId) {
         this.context = context;
@@ -32,7 +33,7 @@ final class OutboundMessages {
 
     /** Returns whether a follower is downloading this replica's checkpoint. */
     boolean isTransferringCheckpoint() {
-        return transferCount.get() > 0;
+        return !downloadingPeers.isEmpty();
     }
 
     void send(Endpoint endpoint, Object request, InvokeCallback callback, Duration timeout) {
@@ -48,11 +49,7 @@ final class OutboundMessages {
                         .build()); // Only the Elector starts elections.
             case RequestVoteRequest vote -> client.call(peer, LibraryProtocol.REQUEST_VOTE, vote, timeout);
             case TimeoutNowRequest handOver -> client.call(peer, LibraryProtocol.TIMEOUT_NOW, handOver, timeout);
-            case InstallSnapshotRequest install -> {
-                transferCount.incrementAndGet();
-                yield client.call(peer, LibraryProtocol.INSTALL_CHECKPOINT, install, timeout)
-                        .whenComplete((_, _) -> transferCount.decrementAndGet());
-            }
+            case InstallSnapshotRequest install -> offerCheckpoint(peer, install, timeout);
             case GetFileRequest read ->
                 client.call(peer, LibraryProtocol.GET_FILE, read, timeout)
                         .thenCompose(chunk -> context.transferThrottle().delay(chunk));
@@ -62,5 +59,20 @@ final class OutboundMessages {
         };
         Executor executor = request instanceof AppendEntriesRequest ? replicationExecutor : Workers::runBlocking;
         response.whenCompleteAsync(callback::complete, executor);
+    }
+
+    /**
+     * While a learner is promoted, the library runs two replicators for it. A second offer would end the first, which
+     * closes the files that the peer is downloading, and the two would go on interrupting each other.
+     */
+    private CompletableFuture<? extends Message> offerCheckpoint(
+            NodeAddress peer, InstallSnapshotRequest request, Duration timeout) {
+        if (!downloadingPeers.add(peer)) {
+            return CompletableFuture.completedFuture(
+                    LibraryProtocol.createError(RaftError.EBUSY, "the peer is downloading a checkpoint"));
+        }
+        return context.client()
+                .call(peer, LibraryProtocol.INSTALL_CHECKPOINT, request, timeout)
+                .whenComplete((_, _) -> downloadingPeers.remove(peer));
     }
 }

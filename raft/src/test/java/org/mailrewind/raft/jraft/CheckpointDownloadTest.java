@@ -1,0 +1,134 @@
+package org.mailrewind.raft.jraft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
+import com.alipay.sofa.jraft.rpc.impl.core.DefaultRaftClientService;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CheckpointDownloadTest {
+    private final List<String> requestedFiles = new CopyOnWriteArrayList<>();
+    private CheckpointDownload.Storage leader;
+    private CheckpointDownload.Storage follower;
+
+    @BeforeEach
+    void createStorages(@TempDir Path root) {
+        LibrarySetup.initialize();
+        leader = new CheckpointDownload.Storage(root.resolve("leader"), new RaftOptions());
+        follower = new CheckpointDownload.Storage(root.resolve("follower"), new RaftOptions());
+        leader.setServerAddr(new Endpoint("leader", 1));
+        assertThat(leader.init(null) && follower.init(null)).isTrue();
+    }
+
+    @Test
+    void stopsAtTheFirstFailureAndResumesWithTheMissingFiles() throws Exception {
+        writeCheckpoint(1, "state.a", "state.b", "state.c", "state.d");
+        assertThat(download(2).isOk()).isFalse();
+        assertThat(requestedFiles).hasSize(3);
+
+        assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.b", "state.c", "state.d");
+        assertThat(requestedFiles).hasSize(2);
+    }
+
+    @Test
+    void dropsKeptFilesThatTheNextCheckpointLacks() throws Exception {
+        writeCheckpoint(1, "state.a", "state.b", "state.c", "state.d");
+        assertThat(download(3).isOk()).isFalse();
+
+        writeCheckpoint(2, "state.e");
+        assertHoldsFiles(download(Integer.MAX_VALUE), "state.e");
+    }
+
+    @Test
+    void reusesTheFilesOfItsPreviousCheckpoint() throws Exception {
+        writeCheckpoint(1, "state.a");
+        assertHoldsFiles(download(Integer.MAX_VALUE), "state.a");
+
+        writeCheckpoint(2, "state.a", "state.b");
+        assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.b");
+        assertThat(requestedFiles).containsExactly("state.b");
+    }
+
+    private void writeCheckpoint(long index, String... names) throws IOException {
+        try (SnapshotWriter writer = leader.create()) {
+            writer.saveMeta(SnapshotMeta.newBuilder()
+                    .setLastIncludedIndex(index)
+                    .setLastIncludedTerm(1)
+                    .build());
+            for (String name : names) {
+                Files.writeString(Path.of(writer.getPath(), name), name);
+                writer.addFile(
+                        name, LocalFileMeta.newBuilder().setChecksum(name).build());
+            }
+        }
+    }
+
+    /** Downloads from a leader that fails after serving {@code servedFileCount} state files. */
+    private SnapshotCopier download(int servedFileCount) throws IOException, InterruptedException {
+        requestedFiles.clear();
+        SnapshotCopierOptions options = new SnapshotCopierOptions();
+        options.setRaftOptions(new RaftOptions());
+        options.setRaftClientService(new DefaultRaftClientService(null) {
+            @Override
+            public boolean connect(Endpoint endpoint) {
+                return true;
+            }
+
+            @Override
+            public Future<Message> getFile(
+                    Endpoint endpoint,
+                    GetFileRequest request,
+                    int timeoutMs,
+                    RpcResponseClosure<GetFileResponse> done) {
+                if (request.getFilename().startsWith("state.")) {
+                    requestedFiles.add(request.getFilename());
+                }
+                done.setResponse((GetFileResponse) FileService.getInstance().handleGetFile(request, null));
+                done.run(
+                        requestedFiles.size() > servedFileCount
+                                ? new Status(RaftError.ECANCELED, "failed")
+                                : Status.OK());
+                return CompletableFuture.completedFuture(null);
+            }
+        });
+        try (SnapshotReader offered = leader.open()) {
+            SnapshotCopier download = follower.startToCopyFrom(offered.generateURIForCopy(), options);
+            download.join();
+            return download;
+        }
+    }
+
+    private static void assertHoldsFiles(SnapshotCopier download, String... names) throws IOException {
+        assertThat(download.isOk()).as(download.toString()).isTrue();
+        try (SnapshotReader checkpoint = download.getReader()) {
+            assertThat(Path.of(checkpoint.getPath()).toFile().list((_, name) -> name.startsWith("state.")))
+                    .containsExactlyInAnyOrder(names);
+            for (String name : names) {
+                assertThat(Path.of(checkpoint.getPath(), name)).hasContent(name);
+            }
+        }
+    }
+}
