@@ -1,13 +1,18 @@
 package org.mailrewind.raft.jraft;
 
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
+import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -58,15 +63,18 @@ record Checkpoint(Path directory) {
                     file = describeFile(name, target);
                 }
                 manifest.addFiles(file);
-                String checksum = file.getSize() + ":" + Integer.toHexString(file.getCrc32C());
-                writer.addFile(
-                        FILE_PREFIX + name,
-                        LocalFileMeta.newBuilder().setChecksum(checksum).build());
+                writer.addFile(FILE_PREFIX + name, toLibraryFile(file));
             }
         }
         checkpoint.writeManifest(manifest.build());
         writer.addFile(MANIFEST);
         Files.delete(staging);
+    }
+
+    private static LocalFileMeta toLibraryFile(CheckpointManifest.File file) {
+        return LocalFileMeta.newBuilder()
+                .setChecksum(file.getSize() + ":" + Integer.toHexString(file.getCrc32C()))
+                .build();
     }
 
     private Path resolveFile(String name) {
@@ -118,11 +126,44 @@ record Checkpoint(Path directory) {
 
     /** Reads every file, and throws {@link DamagedException} if one differs from the manifest. */
     void verify() throws IOException {
+        verifyLibraryListing();
         for (CheckpointManifest.File expected : readManifest().getFilesList()) {
             Path path = resolveFile(expected.getName());
             if (!Files.exists(path) || !describeFile(expected.getName(), path).equals(expected)) {
                 throw new DamagedException("checkpoint file " + path + " is missing or fails its checksum", null);
             }
+        }
+    }
+
+    /** The library keeps its own list of the files, without a checksum, and trusts it. This compares it to the manifest. */
+    void verifyLibraryListing() throws IOException {
+        CheckpointManifest manifest = readManifest();
+        Map<String, LocalFileMeta> expectedFiles = new HashMap<>(Map.of(MANIFEST, LocalFileMeta.getDefaultInstance()));
+        manifest.getFilesList().forEach(file -> expectedFiles.put(FILE_PREFIX + file.getName(), toLibraryFile(file)));
+        LocalSnapshotPbMeta listing = readLibraryListing(directory);
+        Map<String, LocalFileMeta> listedFiles = new HashMap<>();
+        listing.getFilesList().forEach(file -> listedFiles.put(file.getName(), file.getMeta()));
+        if (!listedFiles.equals(expectedFiles)
+                || !listing.getMeta().toByteString().equals(manifest.getRaftMetadata())) {
+            throw new DamagedException("the file list of checkpoint " + directory + " differs from its manifest", null);
+        }
+    }
+
+    /** Parses {@code length | message type | length | message}. Unlike the library, it does not trust the lengths. */
+    static LocalSnapshotPbMeta readLibraryListing(Path directory) throws IOException {
+        try {
+            ByteBuffer content =
+                    ByteBuffer.wrap(Files.readAllBytes(directory.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE)));
+            int typeLength = content.getInt();
+            String type = ByteString.copyFrom(content.slice(), typeLength).toStringUtf8();
+            content.position(content.position() + typeLength);
+            if (!type.equals(LocalSnapshotPbMeta.getDescriptor().getFullName())
+                    || content.getInt() != content.remaining()) {
+                throw new InvalidProtocolBufferException("wrong message type or length");
+            }
+            return LocalSnapshotPbMeta.parseFrom(content);
+        } catch (NoSuchFileException | InvalidProtocolBufferException | RuntimeException e) {
+            throw new DamagedException("the file list of checkpoint " + directory + " is unreadable", e);
         }
     }
 

@@ -34,8 +34,20 @@ final class CheckpointDownload extends SnapshotCopier {
 
     /** The library's checkpoint directories, with this class for downloads. */
     static final class Storage extends LocalSnapshotStorage {
+        private final Path downloadDirectory;
+
         Storage(Path directory, RaftOptions options) {
             super(directory.toString(), null, options);
+            downloadDirectory = directory.resolve("temp");
+        }
+
+        private boolean hasPartialDownload() throws IOException {
+            try {
+                Checkpoint.readLibraryListing(downloadDirectory);
+                return true;
+            } catch (Checkpoint.DamagedException _) {
+                return false;
+            }
         }
 
         @Override
@@ -50,7 +62,7 @@ final class CheckpointDownload extends SnapshotCopier {
         }
     }
 
-    private final LocalSnapshotStorage storage;
+    private final Storage storage;
     private final RemoteFileCopier source;
     private final LocalSnapshotMetaTable remoteFiles;
     private final CountDownLatch ended = new CountDownLatch(1);
@@ -58,7 +70,7 @@ final class CheckpointDownload extends SnapshotCopier {
     private volatile @Nullable Session session;
     private @Nullable SnapshotReader reader;
 
-    private CheckpointDownload(LocalSnapshotStorage storage, RemoteFileCopier source, RaftOptions options) {
+    private CheckpointDownload(Storage storage, RemoteFileCopier source, RaftOptions options) {
         this.storage = storage;
         this.source = source;
         remoteFiles = new LocalSnapshotMetaTable(options);
@@ -127,10 +139,7 @@ final class CheckpointDownload extends SnapshotCopier {
 
     /** Opens the download directory, which then holds only complete files of the remote checkpoint. */
     private LocalSnapshotWriter openWriter() throws IOException {
-        LocalSnapshotWriter writer = (LocalSnapshotWriter) storage.create(false);
-        if (writer == null) {
-            writer = (LocalSnapshotWriter) storage.create(true); // The earlier download's list is damaged.
-        }
+        LocalSnapshotWriter writer = (LocalSnapshotWriter) storage.create(!storage.hasPartialDownload());
         if (writer == null) {
             throw new IOException("cannot create the directory for a checkpoint");
         }

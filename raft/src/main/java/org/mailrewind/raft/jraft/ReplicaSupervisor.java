@@ -143,6 +143,8 @@ final class ReplicaSupervisor<A, R> {
     private boolean repairStorage() throws IOException {
         if (neededRepair.get() == Repair.RESET_STATE) {
             verifyCheckpoint();
+        } else if (neededRepair.get() == null || neededRepair.get() == Repair.RESTART) {
+            verifyCheckpointListing();
         }
         Repair repair = neededRepair.get();
         if (repair == Repair.REBUILD_FROM_PEERS && !peerHasData) {
@@ -162,6 +164,17 @@ final class ReplicaSupervisor<A, R> {
             stateMachine.reset();
         }
         return neededRepair.compareAndSet(repair, null);
+    }
+
+    private void verifyCheckpointListing() throws IOException {
+        Optional<Checkpoint> checkpoint = directory.findLatestCheckpoint();
+        try {
+            if (checkpoint.isPresent()) {
+                checkpoint.get().verifyLibraryListing();
+            }
+        } catch (Checkpoint.DamagedException e) {
+            fail(Repair.REBUILD_FROM_PEERS, e);
+        }
     }
 
     /** Reads the whole latest checkpoint, and fails the replica if it is damaged. Blocks. */

@@ -257,6 +257,22 @@ class RecoveryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"LocalSnapshotPbMeta", "state.values"})
+    void checkpointWithADamagedFileListIsReplacedFromPeers(String damagedText) throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node node = cluster.nodes.get(1);
+            node.group.writeCheckpoint().join();
+            node.kill();
+            Path file = node.findFile("__raft_snapshot_meta");
+            damageFile(file, damagedText);
+            node.start();
+            cluster.append("b");
+            cluster.waitForValues("a", "b");
+            assertThat(file).doesNotExist();
+        }
+    }
+
     @Test
     void leaderWithADamagedCheckpointRebuildsItself() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
