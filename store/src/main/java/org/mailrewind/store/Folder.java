@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
@@ -11,7 +12,7 @@ public final class Folder {
     String name;
     long uidValidity;
     long uidNext = 1;
-    /** Each verb that clients can notice adds 1, so the difference of two MODSEQs counts the changes between. */
+    /** Each verb that clients can notice adds 1. A published stage adds more. */
     long highestModseq = 1;
     /** The position of the last such verb, whose history row links to the one before. */
     long lastChangePosition;
@@ -28,6 +29,9 @@ public final class Folder {
     long tailChunkIndex;
 
     UidChunk tailChunk = new UidChunk();
+
+    @Nullable
+    StageSummary lastStage;
 
     Folder(long id, String name, long uidValidity) {
         this.id = id;
@@ -83,6 +87,19 @@ public final class Folder {
         return hasForwards;
     }
 
+    /** Returns the last published stage that changed this folder, unless it is no newer than {@code modseq}. */
+    public @Nullable StageSummary findStageAfter(long modseq) {
+        return lastStage != null && lastStage.modseq() > modseq ? lastStage : null;
+    }
+
+    /** Returns the number of verbs that changed this folder after {@code modseq}; an earlier stage inflates it. */
+    long countChangesAfter(long modseq) {
+        StageSummary stage = findStageAfter(modseq);
+        return stage == null
+                ? highestModseq - modseq
+                : highestModseq - stage.modseq() + 1 + Math.max(0, stage.previousModseq() - modseq);
+    }
+
     static Folder decode(long id, byte[] value) {
         Decoder in = new Decoder(value);
         Folder folder = new Folder(id, in.readString(), in.readVarint());
@@ -98,6 +115,7 @@ public final class Folder {
         folder.hasForwards = in.readBoolean();
         folder.tailChunkIndex = in.readVarint();
         folder.tailChunk = UidChunk.decode(in);
+        folder.lastStage = in.hasRemaining() ? StageSummary.decode(in) : null;
         return folder;
     }
 
@@ -116,6 +134,10 @@ public final class Folder {
                 .putVarint(recentCount)
                 .putBoolean(hasForwards)
                 .putVarint(tailChunkIndex);
-        return tailChunk.encode(out).build();
+        tailChunk.encode(out);
+        if (lastStage != null) {
+            lastStage.encode(out);
+        }
+        return out.build();
     }
 }

@@ -22,7 +22,7 @@ import org.mailrewind.store.kv.Rows;
  */
 public final class HistoryTable {
     /** Beyond these bounds, scanning the folder is cheaper than following its links. */
-    private static final int MAX_FOLLOWED_LINK_COUNT = 4096;
+    static final int MAX_FOLLOWED_LINK_COUNT = 4096;
 
     private static final int MAX_CHANGED_UID_COUNT = 65_536;
 
@@ -59,10 +59,10 @@ public final class HistoryTable {
 
     /**
      * Returns the UIDs that appeared, changed or disappeared after {@code modseq}, in any order and with repeats, or
-     * null if the records are reclaimed or too many.
+     * null if the records are reclaimed or too many. The UIDs of {@link Folder#findStageAfter} are not included.
      */
     public long @Nullable [] findChangedUids(Folder folder, long modseq) {
-        long linkCount = folder.highestModseq - modseq;
+        long linkCount = folder.countChangesAfter(modseq);
         if (linkCount > MAX_FOLLOWED_LINK_COUNT) {
             return null;
         }

@@ -18,6 +18,7 @@ import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.store.StageHeader.StagedFolder;
+import org.mailrewind.store.StageSummary.UidSpan;
 import org.mailrewind.store.StoredEmail.Usage;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Encoder;
@@ -125,8 +126,9 @@ public final class Stage {
         for (Map.Entry<Long, StagedFolder> entry : header.folders.entrySet()) {
             Folder folder = live.folders.find(entry.getKey());
             StagedFolder staged = entry.getValue();
+            // Once a later stage has replaced its summary, only a large MODSEQ jump makes clients scan the folder.
             if (folder != null
-                    && (folder.highestModseq >= staged.modseq
+                    && (folder.highestModseq + HistoryTable.MAX_FOLLOWED_LINK_COUNT >= staged.modseq
                             || (staged.uidNext > staged.firstUid && folder.uidNext > staged.firstUid))) {
                 return 0;
             }
@@ -169,13 +171,14 @@ public final class Stage {
     void publishFolder(Folder folder) {
         StagedFolder staged = Objects.requireNonNull(header.folders.remove(folder.id));
         int countBefore = folder.messageCount;
-        chunks.publish(live.folders, folder);
+        long previousModseq = folder.highestModseq;
+        UidSpan updated = chunks.publish(live.folders, folder);
         folder.sizeBytes += staged.addedBytes;
         folder.uidNext = staged.uidNext > staged.firstUid ? staged.uidNext : folder.uidNext;
         folder.hasForwards |= staged.hasForwards;
-        // The jump makes every client that is behind scan the folder instead of following the history's links.
         folder.highestModseq = staged.modseq;
-        live.getVerbModseq(folder);
+        folder.lastStage = new StageSummary(
+                previousModseq, live.getVerbModseq(folder), new UidSpan(staged.firstUid, staged.uidNext), updated);
         live.folders.markDirty(folder);
         live.head.messageCount += folder.messageCount - countBefore;
         live.head.usedBytes += staged.addedBytes;

@@ -5,6 +5,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.store.StageSummary.UidSpan;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -20,6 +21,13 @@ final class StagedChunks {
         static Delta decode(byte[] value) {
             Decoder in = new Decoder(value);
             return new Delta(BitSet.valueOf(in.readBytes()), UidChunk.decode(in));
+        }
+
+        /** Returns the bits of the messages that keep their UID. */
+        BitSet computeUpdatedBits() {
+            BitSet bits = (BitSet) cleared.clone();
+            bits.and(added.present());
+            return bits;
         }
     }
 
@@ -56,8 +64,9 @@ final class StagedChunks {
         rows.put(STATE, key, delta.added().encode(out).build());
     }
 
-    /** Applies a folder's differences to its indexes and counts. */
-    void publish(FolderTable folders, Folder folder) {
+    /** Applies a folder's differences to its indexes and counts, and returns the span of the UIDs updated in place. */
+    UidSpan publish(FolderTable folders, Folder folder) {
+        UidSpan updated = UidSpan.EMPTY;
         try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.STAGED_CHUNK, folder.id))) {
             while (cursor.next()) {
                 Delta delta = Delta.decode(cursor.getValue());
@@ -75,8 +84,16 @@ final class StagedChunks {
                     }
                     addToCounts(folder, chunkIndex, chunk, 1);
                 });
+                BitSet updatedBits = delta.computeUpdatedBits();
+                if (!updatedBits.isEmpty()) {
+                    long baseUid = chunkIndex * UidChunk.UID_COUNT;
+                    updated = new UidSpan(
+                            updated.isEmpty() ? baseUid + updatedBits.nextSetBit(0) : updated.start(),
+                            baseUid + updatedBits.length());
+                }
             }
         }
+        return updated;
     }
 
     private static void addToCounts(Folder folder, long chunkIndex, UidChunk chunk, int sign) {

@@ -90,6 +90,9 @@ final class PendingChanges {
                 addChanged(message);
             }
         }
+        if (page.hasAdded()) {
+            addedUids.addAll(UidSet.fromProto(page.getAdded()).startingAt(view.getUidNext()));
+        }
         addVanished(getVanished(page));
     }
 

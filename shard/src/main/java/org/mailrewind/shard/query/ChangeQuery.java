@@ -6,6 +6,8 @@ import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.FolderSync;
 import org.mailrewind.shard.machine.Responses;
 import org.mailrewind.store.Folder;
+import org.mailrewind.store.StageSummary;
+import org.mailrewind.store.StageSummary.UidSpan;
 import org.mailrewind.store.StoredMailbox;
 
 /**
@@ -30,12 +32,17 @@ public final class ChangeQuery {
         if (modseq >= folder.getHighestModseq() && !sync.getListExisting()) {
             return changes.build();
         }
-        UidSet changedUids = findChangedUids(mailbox, folder, modseq);
+        UidSet changedUids = findUidsToVisit(mailbox, folder, modseq);
+        StageSummary stage = folder.findStageAfter(modseq);
+        if (stage != null && changedUids != null && sync.getUid() == 0) {
+            UidSet existing = MailboxQueries.listUids(mailbox.getFolders(), folder);
+            changes.setAdded(existing.intersect(toUidSet(stage.added())).toProto());
+        }
         long resumeUid = readPage(mailbox, folder, modseq, Integer.toUnsignedLong(sync.getUid()), changedUids, changes);
         long passModseq = sync.getUid() == 0 ? folder.getHighestModseq() : sync.getPassModseq();
         FolderSync.Builder nextPage = FolderSync.newBuilder()
                 .setFolderId(folder.getId())
-                .setListExisting(sync.getListExisting() || changedUids == null);
+                .setListExisting(sync.getListExisting() || changedUids == null || stage != null);
         if (resumeUid != 0) {
             changes.setNextPage(
                     nextPage.setModseq(modseq).setUid((int) resumeUid).setPassModseq(passModseq));
@@ -49,10 +56,25 @@ public final class ChangeQuery {
         return changes.build();
     }
 
-    /** Returns null if the folder must be scanned instead. */
+    /** Returns a superset of the existing UIDs that changed, or null if the folder must be scanned instead. */
     static @Nullable UidSet findChangedUids(StoredMailbox mailbox, Folder folder, long modseq) {
+        UidSet uids = findUidsToVisit(mailbox, folder, modseq);
+        StageSummary stage = folder.findStageAfter(modseq);
+        return uids == null || stage == null ? uids : uids.union(toUidSet(stage.added()));
+    }
+
+    /** Leaves out the UIDs that a stage added or removed, which the folder's bitmaps give more cheaply. */
+    private static @Nullable UidSet findUidsToVisit(StoredMailbox mailbox, Folder folder, long modseq) {
         long[] uids = mailbox.getHistory().findChangedUids(folder, modseq);
-        return uids == null ? null : UidSet.of(uids);
+        if (uids == null) {
+            return null;
+        }
+        StageSummary stage = folder.findStageAfter(modseq);
+        return stage == null ? UidSet.of(uids) : UidSet.of(uids).union(toUidSet(stage.updated()));
+    }
+
+    private static UidSet toUidSet(UidSpan span) {
+        return span.isEmpty() ? UidSet.EMPTY : UidSet.ofRange(span.start(), span.end() - 1);
     }
 
     private static long readPage(
