@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -91,12 +92,19 @@ final class StageBuilder {
         return unsentParts.size() + unsentPages.size();
     }
 
-    /** Removes and returns the next command; there must be one. */
-    StageCutover takeCommand(StoredMailbox mailbox) {
+    /** Removes and returns up to {@code maxCount} commands that may apply in any order: one part, and pages. */
+    List<StageCutover> takeCommands(StoredMailbox mailbox, int maxCount) {
+        List<StageCutover> commands = new ArrayList<>();
         if (!unsentParts.isEmpty()) {
-            return unsentParts.removeFirst().build();
+            commands.add(unsentParts.removeFirst().build());
         }
-        int index = unsentPages.removeFirst();
+        while (commands.size() < maxCount && !unsentPages.isEmpty()) {
+            commands.add(createPageCommand(unsentPages.removeFirst(), mailbox));
+        }
+        return commands;
+    }
+
+    private StageCutover createPageCommand(int index, StoredMailbox mailbox) {
         ByteString data = index < notice.getPageCount()
                 ? notice.renderPage(index, replayer.getSubjects(mailbox))
                 : ByteString.EMPTY;

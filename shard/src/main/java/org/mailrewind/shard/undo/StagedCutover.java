@@ -25,6 +25,9 @@ final class StagedCutover {
     /** If the rounds have not shrunk by now, only holding the writes makes them. */
     private static final int MAX_UNHELD_ROUND_COUNT = 8;
 
+    /** While writes wait, commands share their round trips. Otherwise each leaves a gap for the shard's clients. */
+    private static final int MAX_HELD_COMMANDS_IN_FLIGHT = 8;
+
     private final StepContext step;
     private final MailboxReplayer replayer;
     private @Nullable StageBuilder stage;
@@ -84,15 +87,19 @@ final class StagedCutover {
                     ? step.proposeCutovers(List.of(current.buildCutover())).thenApply(List::getFirst)
                     : completedFuture(CutoverOutcome.CONFLICT);
         }
-        StageCutover command;
+        List<StageCutover> commands;
         try (ShardView view = step.shard.openView()) {
             StoredMailbox mailbox = step.findUncutMailbox(view, replayer.getId());
             if (mailbox == null) {
                 return completedFuture(CutoverOutcome.APPLIED);
             }
-            command = current.takeCommand(mailbox);
+            commands = current.takeCommands(mailbox, publish ? MAX_HELD_COMMANDS_IN_FLIGHT : 1);
         }
-        return sendCommand(command)
+        return commands.stream()
+                .map(this::sendCommand)
+                .reduce((first, second) -> first.thenCombine(
+                        second, (outcome, other) -> outcome == CutoverOutcome.APPLIED ? other : outcome))
+                .orElseThrow()
                 .thenComposeAsync(
                         outcome -> outcome == CutoverOutcome.APPLIED
                                 ? sendCommands(current, publish)
