@@ -78,6 +78,34 @@ public final class EmailTable {
                 : read(message.emailId(), get(message.emailId()), 0, length);
     }
 
+    public EmailReader createReader() {
+        return new EmailReader(this);
+    }
+
+    /** Copies an email to the start of {@code target}, given its stored {@code header}. */
+    void readInto(EmailId id, StoredEmail email, byte[] header, byte[] target) {
+        if (email.chunkSizeBytes() != 0) {
+            for (int offset = 0; offset < email.sizeBytes(); offset += email.chunkSizeBytes()) {
+                byte[] key = getChunkKey(email.uploadId(), offset / email.chunkSizeBytes());
+                readBodyRow(key, target, offset, Math.min(email.chunkSizeBytes(), email.sizeBytes() - offset));
+            }
+            return;
+        }
+        System.arraycopy(header, 0, target, 0, header.length);
+        if (email.sizeBytes() > header.length) {
+            byte[] key = Keys.of(mailbox, Keys.BODY, id.value());
+            readBodyRow(key, target, header.length, email.sizeBytes() - header.length);
+        }
+    }
+
+    private void readBodyRow(byte[] key, byte[] target, int offset, int expectedSizeBytes) {
+        int sizeBytes = rows.readInto(BODIES, key, target, offset);
+        if (sizeBytes < expectedSizeBytes) {
+            throw new IllegalStateException("a body row of mailbox " + mailbox + " is absent or has fewer than "
+                    + expectedSizeBytes + " bytes");
+        }
+    }
+
     public ByteString readWhole(EmailId id) {
         StoredEmail email = get(id);
         return read(id, email, 0, email.sizeBytes());

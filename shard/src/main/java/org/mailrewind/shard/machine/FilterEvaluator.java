@@ -1,6 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -39,14 +38,14 @@ public final class FilterEvaluator {
             Envelope envelope,
             int sizeBytes,
             byte[] header,
-            Supplier<ByteString> wholeEmail,
+            Supplier<ByteBuffer> wholeEmail,
             Predicate<String> folderExists) {
         SieveInput input = new SieveInput(
                 envelope.getSender(),
                 envelope.getRecipient(),
                 sizeBytes,
                 ByteBuffer.wrap(header),
-                () -> ByteBuffer.wrap(wholeEmail.get().toByteArray()),
+                wholeEmail,
                 folderExists);
         Verdict.Builder verdict = Verdict.newBuilder();
         for (SieveTarget sieveTarget : script.evaluate(input)) {

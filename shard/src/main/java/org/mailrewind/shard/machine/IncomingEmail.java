@@ -67,8 +67,8 @@ public final class IncomingEmail {
         return header;
     }
 
-    public ByteString readWhole() {
-        return read(getSizeBytes(content));
+    public ByteBuffer readWhole() {
+        return ByteBuffer.wrap(read(getSizeBytes(content)).toByteArray());
     }
 
     public EmailSummary summarize() {

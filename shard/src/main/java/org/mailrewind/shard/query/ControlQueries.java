@@ -25,6 +25,7 @@ import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.Points;
 import org.mailrewind.shard.machine.Refusals;
 import org.mailrewind.sieve.SieveScript;
+import org.mailrewind.store.EmailReader;
 import org.mailrewind.store.HeaderCursor;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
@@ -133,17 +134,19 @@ public final class ControlQueries {
         MailboxScan scan = new MailboxScan(shard);
         ByteString nextPage = scan.run("", page, (_, mailbox, offset) -> {
             long position = Math.max(offset, since);
+            EmailReader bodies = mailbox.getEmails().createReader();
             try (HeaderCursor headers = mailbox.getEmails().openHeaders(position)) {
                 return scan.visitHistory(mailbox, position, record -> {
                     Deliver deliver = record.getVerb().getDeliver();
                     if (record.getVerb().hasDeliver() && !deliver.getDuplicate()) {
                         EmailId id = Verbs.getEmailId(record.getPosition(), deliver);
+                        byte[] header = headers.read(id);
                         Verdict verdict = FilterEvaluator.evaluate(
                                 script,
                                 deliver.getEnvelope(),
                                 deliver.getSizeBytes(),
-                                headers.read(id),
-                                () -> mailbox.getEmails().readWhole(id),
+                                header,
+                                () -> bodies.read(id, header),
                                 name -> mailbox.getFolders().find(FolderNames.normalize(name)) != null);
                         scan.charge(10 + (script.readsBody() ? deliver.getSizeBytes() / 512 : 0));
                         VerdictKey key = new VerdictKey(

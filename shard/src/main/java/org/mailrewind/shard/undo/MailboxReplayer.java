@@ -22,6 +22,7 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DiffUpdate;
 import org.mailrewind.replay.MailboxReplay;
 import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.store.EmailReader;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.HeaderCursor;
 import org.mailrewind.store.HistoryCursor;
@@ -55,6 +56,7 @@ final class MailboxReplayer {
     // Set only during catchUp.
     private @Nullable EmailTable emails;
     private @Nullable HeaderCursor headers;
+    private @Nullable EmailReader bodies;
 
     MailboxReplayer(ShardPlan plan, Address address, StoredMailbox mailbox) {
         this.plan = plan;
@@ -94,6 +96,7 @@ final class MailboxReplayer {
                 headers.close();
             }
             headers = null;
+            bodies = null;
             emails = null;
         }
         return verbCount - previousVerbCount;
@@ -167,6 +170,7 @@ final class MailboxReplayer {
         if (headers == null) {
             // The record being replayed is the first that needs a header. A repeat's earlier email is a point read.
             headers = table.openHeaders(replay.getLastPosition() - 1);
+            bodies = table.createReader();
         }
         byte[] header = headers.read(emailId);
         Verdict verdict = FilterEvaluator.evaluate(
@@ -174,7 +178,7 @@ final class MailboxReplayer {
                 deliver.getEnvelope(),
                 deliver.getSizeBytes(),
                 header,
-                () -> table.readWhole(emailId),
+                () -> Objects.requireNonNull(bodies).read(emailId, header),
                 folderExists);
         if (undo == plan.getUndo()) {
             verdicts.add(deliver.getVerdict(), verdict);

@@ -81,6 +81,7 @@ public final class Database implements AutoCloseable {
         current.acquire();
         try (Checkpoint checkpoint = Checkpoint.create(current.rocks)) {
             checkpoint.createCheckpoint(target.toString());
+            current.updateBlobCollection();
         } catch (RocksDBException e) {
             throw StorageException.of(e);
         } finally {

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -34,6 +35,7 @@ final class Generation {
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean retired;
     private volatile boolean deleteOnClose;
+    private volatile double blobAgeCutoff;
 
     Generation(StorageEngine engine, Path directory) {
         this.directory = directory;
@@ -102,6 +104,31 @@ final class Generation {
             return rocks.get(getHandle(family), options, key);
         } catch (RocksDBException e) {
             throw StorageException.of(e);
+        }
+    }
+
+    int readInto(ReadOptions options, Family family, byte[] key, byte[] target, int offset) {
+        checkInService();
+        try {
+            return rocks.get(getHandle(family), options, key, 0, key.length, target, offset, target.length - offset);
+        } catch (RocksDBException e) {
+            throw StorageException.of(e);
+        }
+    }
+
+    /** Applies {@link BlobCollectionPolicy} to the later compactions. The caller holds a reference. */
+    void updateBlobCollection() throws RocksDBException {
+        ColumnFamilyHandle bodies = getHandle(Family.BODIES);
+        double ageCutoff = BlobCollectionPolicy.computeAgeCutoff(
+                rocks.getLongProperty(bodies, "rocksdb.live-blob-file-size"),
+                rocks.getLongProperty(bodies, "rocksdb.live-blob-file-garbage-size"));
+        if (ageCutoff != blobAgeCutoff) {
+            rocks.setOptions(
+                    bodies,
+                    MutableColumnFamilyOptions.builder()
+                            .setBlobGarbageCollectionAgeCutoff(ageCutoff)
+                            .build());
+            blobAgeCutoff = ageCutoff;
         }
     }
 

@@ -25,7 +25,17 @@ public final class Snapshot implements RowReader, AutoCloseable {
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
         checkOpen();
-        return generation.get(family == Family.BODIES ? scanOptions : cachedOptions, family, key);
+        return generation.get(getPointReadOptions(family), family, key);
+    }
+
+    @Override
+    public int readInto(Family family, byte[] key, byte[] target, int offset) {
+        checkOpen();
+        return generation.readInto(getPointReadOptions(family), family, key, target, offset);
+    }
+
+    private ReadOptions getPointReadOptions(Family family) {
+        return family == Family.BODIES ? scanOptions : cachedOptions;
     }
 
     @Override

@@ -14,9 +14,11 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Priority;
 import org.rocksdb.WriteBufferManager;
 
 /** The RocksDB options and memory that all databases of one node share. Close it after them. */
@@ -31,10 +33,12 @@ public final class StorageEngine implements AutoCloseable {
 
     /**
      * @param memoryBytes the native memory for cached blocks, indexes, filters and write buffers together
-     * @param backgroundThreadCount the flush and compaction threads, which all databases of the process share
+     * @param backgroundThreadCount the most flushes, and the most compactions, that run at once in the process
      */
     public StorageEngine(long memoryBytes, int backgroundThreadCount) {
         NativeLibrary.loadLibrary();
+        // RocksDB would give flushes a quarter of the jobs: one thread for all databases, which limits large mail.
+        Env.getDefault().setBackgroundThreads(backgroundThreadCount, Priority.HIGH);
         blockCache = registerNativeObject(new LRUCache(memoryBytes, 4, false, 0.3));
         long writeBufferBytes = memoryBytes / 2;
         databaseOptions = registerNativeObject(new DBOptions())
@@ -103,8 +107,9 @@ public final class StorageEngine implements AutoCloseable {
                     .setMinBlobSize(2 * KIB)
                     .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
                     .setEnableBlobGarbageCollection(true)
-                    .setBlobGarbageCollectionAgeCutoff(0.1)
-                    .setBlobGarbageCollectionForceThreshold(0.5);
+                    // Each checkpoint sets the cutoff.
+                    .setBlobGarbageCollectionAgeCutoff(0)
+                    .setBlobGarbageCollectionForceThreshold(BlobCollectionPolicy.MIN_GARBAGE_FRACTION);
         }
         return options;
     }

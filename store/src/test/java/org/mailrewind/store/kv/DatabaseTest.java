@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.RocksDBException;
 
 class DatabaseTest {
     @AutoClose
@@ -136,6 +138,53 @@ class DatabaseTest {
             count++;
         }
         return count;
+    }
+
+    @Test
+    void blobFilesAreRewrittenOnlyOnceTheyHoldGarbage() throws RocksDBException {
+        Generation generation = new Generation(engine, directory.resolve("generation"));
+        try (WriteBuffer buffer = new WriteBuffer(generation)) {
+            byte[] body = new byte[4096];
+            for (int file = 0; file < 20; file++) {
+                for (int index = 0; index < 4; index++) {
+                    buffer.put(Family.BODIES, toBytes(index + "-" + file), body);
+                }
+                commitAndCompact(buffer, generation);
+            }
+            List<String> files = listBlobFiles(generation);
+            assertThat(files).hasSize(20);
+            buffer.delete(Family.BODIES, toBytes("0-0"));
+            commitAndCompact(buffer, generation);
+            commitAndCompact(buffer, generation);
+            assertThat(listBlobFiles(generation)).isEqualTo(files);
+
+            for (int file = 0; file < 20; file++) {
+                buffer.delete(Family.BODIES, toBytes("1-" + file));
+                buffer.delete(Family.BODIES, toBytes("2-" + file));
+            }
+            commitAndCompact(buffer, generation);
+            commitAndCompact(buffer, generation);
+            assertThat(listBlobFiles(generation)).doesNotContain(files.getFirst());
+            assertThat(buffer.get(Family.BODIES, toBytes("3-0"))).isEqualTo(body);
+        } finally {
+            generation.retire(false).join();
+        }
+    }
+
+    private static void commitAndCompact(WriteBuffer buffer, Generation generation) throws RocksDBException {
+        buffer.commit();
+        try (CompactRangeOptions options = new CompactRangeOptions()) {
+            options.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
+            generation.rocks.compactRange(generation.getHandle(Family.BODIES), null, null, options);
+        }
+        generation.updateBlobCollection();
+    }
+
+    private static List<String> listBlobFiles(Generation generation) throws RocksDBException {
+        return generation.rocks.getLiveFiles(false).files.stream()
+                .filter(file -> file.endsWith(".blob"))
+                .sorted()
+                .toList();
     }
 
     private Database open() throws IOException {
