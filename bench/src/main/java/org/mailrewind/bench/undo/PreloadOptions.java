@@ -2,7 +2,7 @@ package org.mailrewind.bench.undo;
 
 import picocli.CommandLine.Option;
 
-/** The options that make mailboxes larger than the incident alone would. */
+/** The options of the load phase: old mail, one large mailbox, and the order of the history. */
 public final class PreloadOptions {
     @Option(
             names = "--preexisting-messages",
@@ -22,8 +22,18 @@ public final class PreloadOptions {
             description = "How many of those are misfiled in the window (default: 0).")
     int largeMailboxChangeCount;
 
+    @Option(
+            names = "--passes",
+            paramLabel = "N",
+            description = "Visits in which each mailbox's history is written; more scatter it further on the disk"
+                    + " (default: ${DEFAULT-VALUE}).")
+    int passCount = 4;
+
     /** Throws {@link IllegalArgumentException} for an option that is out of range. */
     public void validate() {
+        if (passCount < 1) {
+            throw new IllegalArgumentException("--passes must be positive");
+        }
         if (preexistingMessageCount < 0) {
             throw new IllegalArgumentException("--preexisting-messages cannot be negative");
         }

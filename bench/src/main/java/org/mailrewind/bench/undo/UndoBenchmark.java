@@ -28,9 +28,6 @@ import org.mailrewind.bench.session.ProtocolService;
 public final class UndoBenchmark {
     private static final Duration COOLDOWN = Duration.ofSeconds(1);
 
-    /** A mailbox's history is written in several visits, so that it does not lie in one run on the disk. */
-    private static final int PASS_COUNT = 4;
-
     /**
      * How the benchmark reaches the cluster.
      *
@@ -125,7 +122,7 @@ public final class UndoBenchmark {
                         .sum()
                 + (long) options.largeMailboxChangeCount * largeMailboxes.size();
         return player.measure(verbCount, progress, () -> {
-            player.playWindow(mailboxes, PASS_COUNT);
+            player.playWindow(mailboxes, options.passCount);
             player.deliverBulk(largeMailboxes, options.largeMailboxChangeCount, MailKind.MISFILED);
         });
     }
