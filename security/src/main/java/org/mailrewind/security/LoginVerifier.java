@@ -20,6 +20,8 @@ import java.util.function.LongSupplier;
 import org.apache.commons.codec.digest.HmacAlgorithms;
 import org.apache.commons.codec.digest.HmacUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Verifies passwords on its own threads. Thread-safe.
@@ -40,6 +42,7 @@ public final class LoginVerifier implements AutoCloseable {
 
     static final int FREE_FAILURE_COUNT = 10;
     static final Duration FAILURE_INTERVAL = Duration.ofSeconds(2);
+    private static final Logger LOG = LoggerFactory.getLogger(LoginVerifier.class);
     private static final Duration MAX_DELAY = Duration.ofSeconds(6);
     private static final int MAX_PASSWORD_CHARS = 1024;
     private static final int MAX_CACHE_ENTRIES = 500_000;
@@ -109,6 +112,10 @@ public final class LoginVerifier implements AutoCloseable {
         return result.thenApply(outcome -> {
             registry.counter("mailrewind.logins", "result", outcome.name().toLowerCase(Locale.ROOT))
                     .increment();
+            if (outcome == Result.REJECTED) {
+                // Without the login name, which can be a password typed into the wrong field.
+                LOG.info("Rejected a login from {}", clientAddress.getHostAddress());
+            }
             return outcome;
         });
     }
