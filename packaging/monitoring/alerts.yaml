@@ -14,6 +14,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The coordinator has no leader. Mail flows, but no undo or filter change can run."
+      - alert: MailrewindLeaderlessShards
+        expr: max(mailrewind_topology_shards) - sum(mailrewind_shard_leaders) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no leader, so their mailboxes are unavailable. Run `mailrewind cluster status`."
+      - alert: MailrewindInboxShareDropped
+        expr: sum(rate(mailrewind_filter_verdicts_total{verdict="inbox"}[10m])) / sum(rate(mailrewind_filter_verdicts_total[10m]))
+          < 0.8 * sum(rate(mailrewind_filter_verdicts_total{verdict="inbox"}[1d])) / sum(rate(mailrewind_filter_verdicts_total[1d]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The share of mail that reaches INBOX is a fifth below its daily mean. Check the filter in the console."
       - alert: MailrewindDeliveriesDeferred
         expr: sum(rate(mailrewind_smtp_deliveries_seconds_count{outcome=~"not_stored|unknown"}[5m]))
           > 0.01 * sum(rate(mailrewind_smtp_deliveries_seconds_count[5m]))

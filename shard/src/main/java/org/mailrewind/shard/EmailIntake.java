@@ -99,6 +99,9 @@ final class EmailIntake {
                 return CompletableFuture.completedFuture(Retry.DELIVERY_IN_PROGRESS);
             }
         }
+        if (command.hasVerdict()) {
+            resources.verdicts.recordVerdict(command.getVerdict());
+        }
         return replica.getProposer()
                 .submit(Command.newBuilder().setMailbox(command).build(), Proposer.Priority.WRITE, id);
     }

@@ -28,6 +28,7 @@ final class NodeResources implements AutoCloseable {
     final MeterRegistry registry;
     final Counter appliedVerbs;
     final Counter corruptions;
+    final VerdictMetrics verdicts;
 
     NodeResources(ShardOptions options, MeterRegistry registry) {
         this.options = options;
@@ -41,6 +42,7 @@ final class NodeResources implements AutoCloseable {
         appliedVerbs = Counter.builder("mailrewind.shard.verbs")
                 .description("Verbs applied while leading")
                 .register(registry);
+        verdicts = new VerdictMetrics(registry);
         corruptions = Counter.builder("mailrewind.shard.corruptions")
                 .description("Reads that found corrupt data")
                 .register(registry);

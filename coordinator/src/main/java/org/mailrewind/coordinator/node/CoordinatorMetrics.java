@@ -22,7 +22,13 @@ final class CoordinatorMetrics {
             MeterRegistry registry,
             Supplier<Topology> topology,
             Supplier<Optional<CoordinatorState>> leaderState,
-            Supplier<Number> clockOffsetMs) {
+            Supplier<Number> clockOffsetMs, Supplier<Number> shardLeaderCount) {
+        Gauge.builder("mailrewind.topology.shards", () -> topology.get().getShardsCount())
+                .description("Shards in the cluster")
+                .register(registry);
+        Gauge.builder("mailrewind.shard.leaders", shardLeaderCount)
+                .description("Shards that this node leads")
+                .register(registry);
         Gauge.builder("mailrewind.topology.epoch", () -> topology.get().getEpoch())
                 .register(registry);
         Gauge.builder("mailrewind.clock.offset", () -> clockOffsetMs.get().doubleValue() / 1_000)

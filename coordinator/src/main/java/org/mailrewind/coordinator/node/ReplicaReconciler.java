@@ -82,6 +82,14 @@ final class ReplicaReconciler {
                 .toList();
     }
 
+    /** Returns the number of shards that this node leads. The coordinator's group is not a shard. */
+    long countShardLeaders() {
+        return replicas.entrySet().stream()
+                .filter(entry -> entry.getKey() != Topologies.COORDINATOR_GROUP
+                        && entry.getValue().getGroup().isLeader())
+                .count();
+    }
+
     boolean areAllServing(Topology topology) {
         return listHostedGroups(topology).stream()
                 .allMatch(group ->
