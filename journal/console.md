@@ -14,5 +14,9 @@ reload in the middle of an undo, and that a checkout with only a JDK and Maven c
 
 None of the alternatives was built; these are design arguments, not measurements.
 
+**What the screenshots changed.** An idle front-end read as "0.0 ms", and now as "idle". With 40 nodes (mocked responses)
+the latency chart fell below the first screen, so p99 is also a figure at the top. With two of three nodes stopped, a
+10 s poll timeout blamed the answering node and hid the API's own "the coordinator has no leader".
+
 **Known gap.** The commit request names the undo but not the revision of its repair. The console compares the repair
 again after the confirmation, which leaves one round trip in which a revision and its whole replay would go unnoticed.

@@ -177,6 +177,7 @@ class AdminServerTest {
             POST /api/v1/undo/run | {"to": "1h", "cancel_operations": ["op9"]} | no operation op9
             POST /api/v1/undo/rewind | {"to": "snapshot:missing"} | names no snapshot
             POST /api/v1/filters | {"source": "keep;\\nredirect \\"a@example.com\\";"} | line 2
+            POST /api/v1/filters/check | {"source": "keep;\\n  misspelled;"} | line 2, column 3
             POST /api/v1/mailboxes | {"mailboxes": [{"address": "a@example.com", "password": "hunter2"}]} | no {SCHEME} prefix
             POST /api/v1/mailboxes | {"mailboxes": hunter2} | not valid JSON at line 1
             GET /api/v1/mailboxes?page=x | '' | next_page

@@ -173,6 +173,20 @@ class ConsoleIT {
     }
 
     @Test
+    void resumesAnUndoThatWasPausedElsewhere() throws Exception {
+        openReplayedUndo();
+        signIn("admin.token");
+
+        CLUSTER.run("undo", "pause");
+        browser.clickElement(".status-bar a", "paused");
+        browser.clickElement("button", "Resume");
+
+        TestCluster.waitUntil(
+                "the undo is resumed",
+                () -> !CLUSTER.run("undo", "status").required("paused").asBoolean());
+    }
+
+    @Test
     void readOnlyTokenCanLookButNotChange() throws Exception {
         openReplayedUndo();
         signIn("read-only.token");

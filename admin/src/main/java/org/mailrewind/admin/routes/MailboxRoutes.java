@@ -97,7 +97,7 @@ public record MailboxRoutes(Backend backend) {
         backend.recordAction(
                 request,
                 "mailbox create",
-                accounts.size() + " mailboxes: "
+                (accounts.size() == 1 ? "" : accounts.size() + " mailboxes: ")
                         + accounts.keySet().stream().limit(3).collect(Collectors.joining(", "))
                         + (accounts.size() > 3 ? ", ..." : ""));
 

@@ -48,6 +48,11 @@ export function renderValueAxis(step, { left, right, top, bottom }) {
   });
 }
 
+/** @param {string} text */
+function renderPlaceholder(text) {
+  return createSvg("text", { class: "placeholder", x: "50%", y: HEIGHT / 2 - 10, "text-anchor": "middle" }, text);
+}
+
 export class DeliveryChart {
   #svg = createSvg("svg", { class: "chart", height: HEIGHT, "aria-hidden": "true" });
   #cursor = createSvg("rect", { class: "cursor", y: PLOT.top, height: PLOT.bottom - PLOT.top });
@@ -85,6 +90,11 @@ export class DeliveryChart {
     this.#slider.ariaValueText = data.selectedMs ? formatTime(data.selectedMs) : "None";
     this.#draw();
     this.#showBucket(NaN);
+  }
+
+  /** @param {string} text shown until there is data */
+  showPlaceholder(text) {
+    setContents(this.#svg, renderPlaceholder(text));
   }
 
   get #bucketMs() {
@@ -181,12 +191,7 @@ export class DeliveryChart {
       this.#cursor,
       this.#renderBars(data, (PLOT.bottom - PLOT.top) / (4 * step)),
       this.#renderMarkers(data),
-      this.#buckets.size === 0 &&
-        createSvg(
-          "text",
-          { class: "placeholder", x: "50%", y: HEIGHT / 2 - 10, "text-anchor": "middle" },
-          "No deliveries in this range",
-        ),
+      this.#buckets.size === 0 && renderPlaceholder("No deliveries in this range"),
     );
   }
 

@@ -1,6 +1,7 @@
 // A line diff by longest common subsequence.
 
 import { div, span } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
 
 /** Above this product of the line counts, the differing range is shown as removed and added in full. */
 const MAX_TABLE_CELL_COUNT = 4_000_000;
@@ -105,5 +106,12 @@ export function renderDiff(lines) {
     }
     isCollapsed = !isShown;
   }
-  return div({ class: "diff", tabindex: 0, role: "group", "aria-label": "Differences" }, rows);
+  const countLines = (/** @type {DiffLine["kind"]} */ kind) => lines.filter((line) => line.kind === kind).length;
+  return [
+    div({ class: "diff", tabindex: 0, role: "group", "aria-label": "Differences" }, rows),
+    div(
+      "diff-summary muted small",
+      `${formatQuantity(countLines("added"), "line")} added, ${formatCount(countLines("removed"))} removed`,
+    ),
+  ];
 }

@@ -30,8 +30,11 @@ export function formatPercent(count, total) {
   return `${(total === 0 ? 0 : (100 * count) / total).toFixed(1)}%`;
 }
 
-/** @param {number} milliseconds */
+/** @param {number} milliseconds zero if there was no recent request */
 export function formatLatency(milliseconds) {
+  if (milliseconds === 0) {
+    return "idle";
+  }
   return `${milliseconds < 10 ? milliseconds.toFixed(1) : formatCount(milliseconds)} ms`;
 }
 

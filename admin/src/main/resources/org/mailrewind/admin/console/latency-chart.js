@@ -40,6 +40,6 @@ export function renderLatencyCard() {
         return createSvg("polyline", { class: className, points: points.join(" ") });
       }),
     ),
-    p("muted small", "Milliseconds from a front-end's request to the shard's response, on the slowest front-end."),
+    p("muted small", "Milliseconds per shard request, on the slowest front-end."),
   );
 }

@@ -6,7 +6,8 @@ import { getJson, postJson, waitFor } from "./api.js";
 
 const UNDO_INTERVAL_MS = 1_000;
 const CLUSTER_INTERVAL_MS = 2_000;
-const POLL_TIMEOUT_MS = 10_000;
+/** Short, so that an unresponsive node shows soon. GET /undo waits longer, for a coordinator election. */
+const CLUSTER_TIMEOUT_MS = 10_000;
 export const LATENCY_WINDOW_MS = 120_000;
 
 export const state = {
@@ -47,7 +48,7 @@ export function getOpenUndo() {
 export async function refreshUndo() {
   const expectedActionCount = actionCount;
   /** @type {Undo | {id: null}} */
-  const undo = await getJson("/undo", {}, POLL_TIMEOUT_MS);
+  const undo = await getJson("/undo");
   if (actionCount === expectedActionCount) {
     state.undo = undo.id === null ? null : undo;
   }
@@ -55,7 +56,7 @@ export async function refreshUndo() {
 
 async function refreshCluster() {
   /** @type {Cluster} */
-  const cluster = await getJson("/cluster", {}, POLL_TIMEOUT_MS);
+  const cluster = await getJson("/cluster", {}, CLUSTER_TIMEOUT_MS);
   state.cluster = cluster;
   /** @type {Latency[]} */
   const latencies = cluster.nodes.flatMap((node) => (node.state === "up" && node.client_latency) || []);

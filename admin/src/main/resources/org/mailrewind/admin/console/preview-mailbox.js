@@ -38,26 +38,31 @@ function renderTimeline(title, folders, changedIds, changeClass) {
   return div(
     { class: "timeline", role: "group", "aria-label": title },
     h3({}, title),
-    folders.length === 0 && p("muted", "The mailbox does not exist."),
-    folders.map((folder) => {
-      const changedCount = folder.messages.filter((message) => changedIds.has(message.email_id)).length;
-      const omittedCount = folder.message_count - folder.messages.length;
-      return details(
-        { open: changedCount > 0 },
-        summary({}, renderFolder(folder.name), span("muted", ` ${formatQuantity(folder.message_count, "message")}`)),
-        ul(
-          { tabindex: folder.messages.length > 0 && 0 },
-          folder.messages.map((message) =>
-            li(
-              changedIds.has(message.email_id) ? changeClass : {},
-              renderSubject(message.subject),
-              span("muted small user-text", message.flags.join(" ")),
+    folders.every((folder) => folder.message_count === 0) && p("muted", "No messages."),
+    folders
+      .toSorted((left, right) => Number(right.name === "INBOX") - Number(left.name === "INBOX"))
+      .map((folder) => {
+        if (folder.message_count === 0) {
+          return null;
+        }
+        const changedCount = folder.messages.filter((message) => changedIds.has(message.email_id)).length;
+        const omittedCount = folder.message_count - folder.messages.length;
+        return details(
+          { open: changedCount > 0 },
+          summary({}, renderFolder(folder.name), span("muted", ` ${formatQuantity(folder.message_count, "message")}`)),
+          ul(
+            { tabindex: 0 },
+            folder.messages.map((message) =>
+              li(
+                changedIds.has(message.email_id) ? changeClass : {},
+                renderSubject(message.subject),
+                span("muted small user-text", message.flags.join(" ")),
+              ),
             ),
+            omittedCount > 0 && li("muted", `and ${formatCount(omittedCount)} more`),
           ),
-          omittedCount > 0 && li("muted", `and ${formatCount(omittedCount)} more`),
-        ),
-      );
-    }),
+        );
+      }),
   );
 }
 
@@ -74,7 +79,7 @@ export function renderInspection({ mailbox, changes, folders, live, repaired }) 
     folders.length > 0 &&
       div(
         "row",
-        folders.map(({ name, change }) => span({}, renderFolder(name), ` ${change}`)),
+        folders.map(({ name, change }) => span({}, "Folder ", renderFolder(name), ` ${change}`)),
       ),
     changes.length > 0 && [
       h3({}, `${formatQuantity(changes.length, "change")} in ${mailbox}`),

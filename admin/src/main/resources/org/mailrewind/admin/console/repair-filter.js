@@ -9,6 +9,7 @@ import {
   renderCheckbox,
   renderEmptyState,
   renderNotice,
+  requestConfirmation,
 } from "./components.js";
 import { computeDiff, renderDiff } from "./diff.js";
 import { button, div, label, option, p, select, setContents, span, strong } from "./dom.js";
@@ -98,13 +99,23 @@ export async function renderFilterRepair(filters) {
   );
   editor.setSource(getDraft().source ?? comparedSource);
 
+  let loadedSource = comparedSource;
+  /** @param {number} version */
+  async function loadVersion(version) {
+    const isEdited = computeDiff(loadedSource, getDraft().source ?? "").some(({ kind }) => kind !== "equal");
+    if (
+      !isEdited ||
+      (await requestConfirmation(`Load version ${version}?`, p({}, "It replaces your edits."), "Load", "destructive"))
+    ) {
+      loadedSource = await fetchSource(version);
+      editor.setSource(loadedSource);
+    }
+  }
   const previousVersion = filters.findLast(({ version }) => version < faultyVersion)?.version;
   const loadButtons = [previousVersion, faultyVersion].map(
     (version) =>
       version !== undefined &&
-      renderActionButton(`Load v${version}`, { variant: "small", errorOutput }, async () =>
-        editor.setSource(await fetchSource(version)),
-      ),
+      renderActionButton(`Load v${version}`, { variant: "small", errorOutput }, () => loadVersion(version)),
   );
   const cards = div(
     { class: "columns", hidden: !getDraft().replacesFilter },

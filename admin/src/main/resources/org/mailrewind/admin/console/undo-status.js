@@ -35,13 +35,25 @@ export function renderNoUndo() {
 }
 
 /** @param {Undo} undo */
+function describeFilterRepair({ repair, activated_filter_version: version, finished_at: finishedAt }) {
+  if (repair.filter === null) {
+    return "Not replaced; the active filter stays";
+  }
+  if (version !== null) {
+    return `Replaced, and activated as v${version}`;
+  }
+  return repair.until !== null || finishedAt !== null
+    ? "Replaced in the range; the active filter stays"
+    : "Replaced; the commit activates it unless a newer one is set";
+}
+
+/** @param {Undo} undo */
 export function renderRepairSummary(undo) {
   const { repair } = undo;
-  const version = undo.activated_filter_version;
   const rows = [
     ["Rewind point", undo.to],
     ["Scope", [...undo.mailboxes, ...undo.domains].join(", ") || "All mailboxes"],
-    ["Filter", repair.filter === null ? "Not replaced" : `Replaced${version ? `, activated as v${version}` : ""}`],
+    ["Filter", describeFilterRepair(undo)],
     ["Repair from", repair.since],
     ["Repair until", repair.until],
     ["Cancels", [...repair.cancel_operations, ...repair.cancel_clients].join(", ")],

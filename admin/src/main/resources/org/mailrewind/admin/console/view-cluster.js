@@ -105,7 +105,7 @@ function renderOverview(cluster) {
 /** @param {ClusterNode[]} nodes */
 function renderStorageNodes(nodes) {
   return renderTable(nodes, [
-    ["Node", (node) => [node.name, node.coordinator && span("muted small", " coordinator")]],
+    ["Node", (node) => [node.name, node.coordinator && span("muted small", " · coordinator replica")]],
     ["State", renderNodeState],
     ["Host", (node) => node.host],
     ["Zone", (node) => node.zone || "–"],

@@ -10,7 +10,7 @@ import {
   renderStatistics,
 } from "./components.js";
 import { createRegion, div, span } from "./dom.js";
-import { formatCount, formatQuantity } from "./format.js";
+import { formatCount, formatLatency, formatQuantity } from "./format.js";
 import { renderLatencyCard } from "./latency-chart.js";
 import { state, watchState } from "./monitor.js";
 import { getControlsKey, getProblemsKey, renderControls, renderProblems } from "./undo-actions.js";
@@ -26,7 +26,10 @@ function renderStateNotice(undo) {
         renderLinkButton("#repair", "Edit repair", "small"),
       );
     case "replaying":
-      return renderNotice("info", "The cluster is building the repaired timeline. Users see no change.");
+      return renderNotice(
+        "info",
+        `${undo.paused ? "The replay is paused" : "The cluster is building the repaired timeline"}. Users see no change.`,
+      );
     case "replayed":
       return renderNotice(
         "info",
@@ -35,7 +38,7 @@ function renderStateNotice(undo) {
       );
     case "committing":
       return renderNotice(
-        "warning",
+        undo.paused ? "warning" : "info",
         undo.paused
           ? "The cutover is paused. Mail keeps flowing, and the remaining mailboxes are on their old timeline."
           : "Mailboxes are being cut over. The cluster continues if you close this page.",
@@ -76,6 +79,7 @@ function renderFigures(undo) {
       ["Messages changed", formatCount(undo.changes)],
       ["Compensations", formatCount(undo.compensations)],
       ["Verbs replayed", formatCount(undo.verbs_replayed)],
+      ["Client latency p99", formatLatency(state.latencySamples.at(-1)?.p99Ms ?? 0)],
     ]),
     renderProgress(undo),
   ];
@@ -97,7 +101,10 @@ export function renderCommitView({ signal, readOnly }) {
       return [renderStateNotice(undo), undo.verification && renderVerificationResult(undo.verification)];
     });
     problems.update(undo && getProblemsKey(undo), () => undo && renderProblems(undo, options));
-    figures.update(undo, () => undo && !["rewound", "aborted"].includes(undo.state) && renderFigures(undo));
+    figures.update(
+      [undo, state.latencySamples.at(-1)?.p99Ms],
+      () => undo && !["rewound", "aborted"].includes(undo.state) && renderFigures(undo),
+    );
     summary.update(
       undo && [getControlsKey(undo), undo.skipped_mailboxes],
       () => undo && renderCard(`Undo ${undo.id}`, null, renderRepairSummary(undo)),
@@ -114,6 +121,6 @@ export function renderCommitView({ signal, readOnly }) {
     notices.element,
     problems.element,
     figures.element,
-    div("columns stretch", latency.element, summary.element),
+    div("columns", latency.element, summary.element),
   ];
 }

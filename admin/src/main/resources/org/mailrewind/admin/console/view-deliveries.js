@@ -24,7 +24,8 @@ import { formatDuration, formatTime } from "./format.js";
 import { getOpenUndo, state, watchState } from "./monitor.js";
 import { listSeries, renderShares } from "./verdicts.js";
 
-const REFRESH_INTERVAL_MS = 15_000;
+const MIN_REFRESH_INTERVAL_MS = 10_000;
+const MAX_REFRESH_INTERVAL_MS = 60_000;
 const MAX_EVENT_ROW_COUNT = 100;
 
 /** Every bucket is a multiple of the 10 s at which the shards count deliveries. */
@@ -112,7 +113,14 @@ class DeliveriesView {
       }
       this.#range ??= findDefaultRange(this.#events ?? []);
       await this.#refreshCounts(this.#range);
-      await waitFor(REFRESH_INTERVAL_MS);
+      // Each refresh reads every shard's counts, so a long range is refreshed less often.
+      const hasFailed = this.#errors.counts ?? this.#errors.events;
+      await waitFor(
+        Math.max(
+          MIN_REFRESH_INTERVAL_MS,
+          hasFailed ? 0 : Math.min(MAX_REFRESH_INTERVAL_MS, this.#range.bucketSeconds * 500),
+        ),
+      );
     }
   }
 
@@ -187,20 +195,26 @@ class DeliveriesView {
       const seconds = this.#counts.deliveries.bucket_seconds;
       this.#bucketText.textContent = `One bar per ${formatDuration(seconds).replace(" 0 s", "")}`;
       this.#chart.setData({ ...this.#counts, series, events, selectedMs: findPointTimeMs(getDraft().to, events) });
+    } else {
+      this.#chart.showPlaceholder(this.#errors.counts ? "Delivery counts are unavailable" : "Loading…");
     }
     const error = this.#errors.counts ?? this.#errors.events;
     const message = error ? formatError(error) : null;
     this.#errorRegion.update(message, () => message && renderNotice("danger", message));
     // The rows are not rendered again while they hold the keyboard focus.
     if (!this.#eventRegion.element.contains(document.activeElement)) {
-      this.#eventRegion.update([this.#events, series, getOpenUndo()?.id], () => this.#renderEvents(series));
+      this.#eventRegion.update([this.#events, !this.#errors.events, series, getOpenUndo()?.id], () =>
+        this.#renderEvents(series),
+      );
     }
   }
 
   /** @param {import("./verdicts.js").Series[]} series */
   #renderEvents(series) {
     if (!this.#events) {
-      return renderLoading();
+      return this.#errors.events
+        ? renderEmptyState("Events are unavailable", "The page keeps trying.")
+        : renderLoading();
     }
     if (this.#events.length === 0) {
       return renderEmptyState(

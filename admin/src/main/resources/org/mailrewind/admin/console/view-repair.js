@@ -58,7 +58,7 @@ function renderChoices(name, title, choices, emptyText) {
     .filter(({ id }, index) => index < MAX_CHOICE_COUNT || selectedIds.includes(id))
     .map(({ id, time, description }) =>
       renderCheckbox(
-        [strong({}, `${id} `), span("user-text", description), span("muted", ` · ${formatTime(time)}`)],
+        [strong({}, `${id} `), span("user-text", description), span("muted small block", formatTime(time))],
         selectedIds.includes(id),
         (checked) =>
           updateDraft({ [name]: [...getDraft()[name].filter((other) => other !== id), ...(checked ? [id] : [])] }),

@@ -22,7 +22,8 @@ final class CoordinatorMetrics {
             MeterRegistry registry,
             Supplier<Topology> topology,
             Supplier<Optional<CoordinatorState>> leaderState,
-            Supplier<Number> clockOffsetMs, Supplier<Number> shardLeaderCount) {
+            Supplier<Number> clockOffsetMs,
+            Supplier<Number> shardLeaderCount) {
         Gauge.builder("mailrewind.topology.shards", () -> topology.get().getShardsCount())
                 .description("Shards in the cluster")
                 .register(registry);

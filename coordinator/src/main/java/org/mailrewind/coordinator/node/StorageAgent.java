@@ -100,7 +100,12 @@ public final class StorageAgent implements AutoCloseable {
         StorageAgent agent = new StorageAgent(options, description, raft, rpc, shardClient, shards);
         agent.topologyStore.load();
         agent.registerMethods(server);
-        CoordinatorMetrics.register(registry, agent::getTopology, agent::findLeaderState, () -> agent.clockOffsetMs, agent.reconciler::countShardLeaders);
+        CoordinatorMetrics.register(
+                registry,
+                agent::getTopology,
+                agent::findLeaderState,
+                () -> agent.clockOffsetMs,
+                agent.reconciler::countShardLeaders);
         agent.replicaThread.repeat(RECONCILE_INTERVAL_MS, agent::reconcileReplicas);
         agent.heartbeatThread.execute(agent::joinCluster);
         return agent;
