@@ -35,16 +35,18 @@ export function renderNoUndo() {
 }
 
 /** @param {Undo} undo */
-function describeFilterRepair({ repair, activated_filter_version: version, finished_at: finishedAt }) {
-  if (repair.filter === null) {
-    return "Not replaced; the active filter stays";
-  }
+function describeFilterRepair({ repair, state, activated_filter_version: version, mailboxes, domains }) {
+  const replacement = repair.filter === null ? "Not replaced" : "Replaced";
   if (version !== null) {
-    return `Replaced, and activated as v${version}`;
+    return `${replacement}; the commit activated v${version}`;
   }
-  return repair.until !== null || finishedAt !== null
-    ? "Replaced in the range; the active filter stays"
-    : "Replaced; the commit activates it unless a newer one is set";
+  const canActivate = ["rewound", "replaying", "replayed"].includes(state) && mailboxes.length + domains.length === 0;
+  if (canActivate && repair.filter !== null && repair.until === null) {
+    return "Replaced; the commit activates it unless a newer one is set";
+  }
+  return canActivate && repair.revert_undos.length > 0
+    ? `${replacement}; if a reverted undo set the active filter, the commit restores the previous one`
+    : `${replacement}; the active filter stays`;
 }
 
 /** @param {Undo} undo */
