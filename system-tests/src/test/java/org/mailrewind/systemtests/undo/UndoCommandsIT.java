@@ -35,6 +35,8 @@ class UndoCommandsIT {
 
     private static final Queue<String> UNUSED_ADDRESSES = new ArrayDeque<>();
 
+    private static ApiOperator operator;
+
     @AutoClose
     private ImapUser user;
 
@@ -42,6 +44,7 @@ class UndoCommandsIT {
 
     @BeforeAll
     static void createMailboxes() throws IOException {
+        operator = new ApiOperator(CLUSTER);
         UNUSED_ADDRESSES.addAll(CLUSTER.createMailboxes(16));
     }
 
@@ -54,7 +57,7 @@ class UndoCommandsIT {
 
     @Test
     void wrongUndoIsRevertedAndLaterWorkHolds() throws Exception {
-        String point = CLUSTER.setFilter(WORK);
+        String point = operator.setFilter(WORK);
         deliverAll("kept", "archived");
         String wrongUndo = runUndo(point, "--filter", CLUSTER.writeFile(JUNK));
         user.runCommands("SELECT Junk", "MOVE 2 Archive");
@@ -70,7 +73,7 @@ class UndoCommandsIT {
 
     @Test
     void rewindPointInsideAnEarlierWindowDoesNotBringTheFaultBack() throws Exception {
-        String point = CLUSTER.setFilter(DISCARD);
+        String point = operator.setFilter(DISCARD);
         deliverAll("before");
         String innerPoint = CLUSTER.createSnapshot();
         deliverAll("after");
@@ -83,7 +86,7 @@ class UndoCommandsIT {
 
     @Test
     void mistakenPurgeIsCancelled() throws Exception {
-        CLUSTER.setFilter(WORK);
+        operator.setFilter(WORK);
         deliverAll("report");
         user.runCommands("SELECT Work", "STORE 1 +FLAGS \\Answered");
         long emailId = user.listMessages("Work").getFirst().emailId();
@@ -103,7 +106,7 @@ class UndoCommandsIT {
 
     @Test
     void deletedMailboxReturnsWithItsPasswordAndUids() throws Exception {
-        CLUSTER.setFilter(WORK);
+        operator.setFilter(WORK);
         deliverAll("report");
         List<ImapUser.Message> before = user.listMessages("Work");
         String operationId = CLUSTER.run("mailbox", "delete", address)
@@ -119,7 +122,7 @@ class UndoCommandsIT {
 
     @Test
     void hijackersWritesAreCancelledAndTheOwnersHold() throws Exception {
-        String point = CLUSTER.setFilter(WORK);
+        String point = operator.setFilter(WORK);
         deliverAll("contract", "invoice");
         try (ImapUser hijacker = new ImapUser(CLUSTER, address, InetAddress.ofLiteral("127.0.0.2"))) {
             hijacker.runCommands("CREATE Hidden", "SELECT Work", "FETCH 1:2 BODY[]", "MOVE 1 Hidden");
@@ -137,7 +140,7 @@ class UndoCommandsIT {
 
     @Test
     void sinceAndUntilBoundTheFilterAndLeaveTheActiveOne() throws Exception {
-        String point = CLUSTER.setFilter(JUNK);
+        String point = operator.setFilter(JUNK);
         deliverAll("early");
         String since = CLUSTER.createSnapshot();
         deliverAll("inside");
@@ -157,7 +160,7 @@ class UndoCommandsIT {
         String outside = UNUSED_ADDRESSES.remove();
         String passwd = inDomain + ":{PLAIN}" + TestCluster.PASSWORD + "\n";
         CLUSTER.run("mailbox", "create", "--passwd-file", CLUSTER.writeFile(passwd));
-        String point = CLUSTER.setFilter(JUNK);
+        String point = operator.setFilter(JUNK);
         for (String recipient : List.of(address, inDomain, outside)) {
             CLUSTER.deliver(recipient, "mail");
         }
@@ -176,9 +179,9 @@ class UndoCommandsIT {
 
     @Test
     void repairIsInspectedRevisedCommittedAndVerified() throws Exception {
-        CLUSTER.setFilter(INBOX);
+        operator.setFilter(INBOX);
         deliverAll("old");
-        String point = CLUSTER.setFilter(JUNK);
+        String point = operator.setFilter(JUNK);
         deliverAll("misfiled");
         CLUSTER.run("undo", "rewind", "--to", point, "--mailbox", address);
         CLUSTER.run("undo", "repair", "--filter", CLUSTER.writeFile(DISCARD));
@@ -206,7 +209,7 @@ class UndoCommandsIT {
 
     @Test
     void pausedUndoChangesNothingUntilItIsResumed() throws Exception {
-        String point = CLUSTER.setFilter(JUNK);
+        String point = operator.setFilter(JUNK);
         AdminClient admin = CLUSTER.createAdminClient();
         ObjectNode run = JsonNodeFactory.instance.objectNode().put("to", point).put("filter", INBOX);
         run.putArray("mailboxes").add(address);
@@ -225,7 +228,7 @@ class UndoCommandsIT {
 
     @Test
     void timeAndDurationAreRewindPoints() throws Exception {
-        CLUSTER.setFilter(JUNK);
+        operator.setFilter(JUNK);
         deliverAll("first");
         // Longer than the clock skew by which a time is widened.
         Thread.sleep(Duration.ofSeconds(3));
@@ -250,7 +253,7 @@ class UndoCommandsIT {
     @Test
     void listsAndTracesShowWhatWentWrong() throws Exception {
         String snapshot = CLUSTER.createSnapshot().substring("snapshot:".length());
-        String point = CLUSTER.setFilter(DISCARD);
+        String point = operator.setFilter(DISCARD);
         String version = point.substring("filter:".length());
         String email = Emails.build(address, "lost").replaceFirst("Message-ID: <.*>", "Message-ID: <lost@example.org>");
         CLUSTER.deliverRaw(address, email);

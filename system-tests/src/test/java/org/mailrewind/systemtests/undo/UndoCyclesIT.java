@@ -19,8 +19,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.mailrewind.cli.api.AdminClient;
-import org.mailrewind.cli.api.Resource;
 import org.mailrewind.systemtests.fixture.TestCluster;
 import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.Repair;
@@ -31,7 +29,7 @@ class UndoCyclesIT {
     private static final int CYCLE_COUNT = 20;
     private static final int MAILBOX_COUNT = 12;
     private static final int MIN_ACTION_COUNT = 10;
-    private static final Duration ACTION_INTERVAL = Duration.ofMillis(20);
+    private static final Duration ACTION_INTERVAL = Duration.ofMillis(5);
 
     @AutoClose
     static final TestCluster CLUSTER = TestCluster.start("--shards", "4");
@@ -47,12 +45,12 @@ class UndoCyclesIT {
     private final List<RewindPoint> points = new ArrayList<>();
     private final Map<Long, Filter> filtersByVersion = new HashMap<>();
     private final Map<CycleModel, Map<Long, Repair>> repairs = new HashMap<>();
-    private AdminClient admin;
+    private ApiOperator operator;
     private long lastUndo;
 
     @Test
     void everyMailboxEqualsTheModelAfterEachUndo() throws Exception {
-        admin = CLUSTER.createAdminClient();
+        operator = new ApiOperator(CLUSTER);
         for (String address : CLUSTER.createMailboxes(MAILBOX_COUNT)) {
             models.add(new CycleModel(new CycleUser(CLUSTER, address, models.size())));
             repairs.put(models.getLast(), new HashMap<>());
@@ -77,7 +75,7 @@ class UndoCyclesIT {
     /** Activates a faulty filter and repairs it from this or an earlier cycle's start. Returns the undo's status. */
     private JsonNode runCycle() throws Exception {
         Filter faultyFilter = pickFilter();
-        String pointName = CLUSTER.setFilter(faultyFilter.toSieve());
+        String pointName = operator.setFilter(faultyFilter.toSieve());
         long faultyVersion = Long.parseLong(pointName.substring("filter:".length()));
         filtersByVersion.put(faultyVersion, faultyFilter);
         Map<CycleModel, Long> positions = new HashMap<>();
@@ -88,18 +86,9 @@ class UndoCyclesIT {
         RewindPoint point = points.get(Math.max(0, points.size() - 1 - earlierCycleCount));
         Filter filter = pickFilter();
         long revertedUndo = earlierCycleCount > 0 && random.nextBoolean() ? lastUndo : 0;
-        String[] arguments = Stream.concat(
-                        Stream.of(
-                                "undo",
-                                "run",
-                                "--yes",
-                                "--to",
-                                point.name(),
-                                "--filter",
-                                CLUSTER.writeFile(filter.toSieve())),
-                        revertedUndo == 0 ? Stream.empty() : Stream.of("--revert-undo", "u" + revertedUndo))
-                .toArray(String[]::new);
-        JsonNode status = runUnderTraffic(() -> CLUSTER.run(arguments));
+        List<String> revertedIds = revertedUndo == 0 ? List.of() : List.of("u" + revertedUndo);
+        JsonNode status = runUnderTraffic(() ->
+                operator.runUndo(Map.of("to", point.name(), "filter", filter.toSieve(), "revert_undos", revertedIds)));
 
         lastUndo = Long.parseLong(status.required("id").asText().substring(1));
         filtersByVersion.put(status.required("activated_filter_version").asLong(), filter);
@@ -148,8 +137,7 @@ class UndoCyclesIT {
     private void compareMailboxes() throws Exception {
         runForEachModel(model -> {
             List<Message> messages = model.user.listAllMessages();
-            JsonNode history = admin.getAllPages(Resource.of("mailboxes", model.user.address, "history"), "verbs");
-            model.catchUp(history.required("verbs"), filtersByVersion, repairs.get(model));
+            model.catchUp(operator.listVerbs(model.user.address), filtersByVersion, repairs.get(model));
             model.checkMessages(messages);
         });
     }

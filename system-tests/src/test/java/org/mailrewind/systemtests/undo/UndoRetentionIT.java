@@ -29,17 +29,19 @@ class UndoRetentionIT {
             "--storage-nodes", "1", "--frontends", "1", "--shards", "1", "--retention", WINDOW.toSeconds() + "s");
 
     private AdminClient admin;
+    private ApiOperator operator;
     private String address;
 
     @BeforeEach
     void createMailbox() throws IOException {
         admin = CLUSTER.createAdminClient();
+        operator = new ApiOperator(CLUSTER);
         address = CLUSTER.createMailbox();
     }
 
     @Test
     void historyAndRemovedMailDoNotAccumulate() throws Exception {
-        CLUSTER.setFilter(Scripts.INBOX);
+        operator.setFilter(Scripts.INBOX);
         CLUSTER.deliver(address, "kept");
         try (ImapUser user = new ImapUser(CLUSTER, address)) {
             for (int round = 0; round < 2; round++) {
@@ -63,7 +65,7 @@ class UndoRetentionIT {
 
     @Test
     void openUndoKeepsItsHistoryBeyondTheWindow() throws Exception {
-        CLUSTER.setFilter(Scripts.DISCARD);
+        operator.setFilter(Scripts.DISCARD);
         CLUSTER.run("undo", "rewind", "--to", "0s");
         CLUSTER.deliver(address, "discarded");
 
@@ -94,9 +96,7 @@ class UndoRetentionIT {
     }
 
     private int countVerbs() throws IOException, InterruptedException {
-        return admin.get(Resource.of("mailboxes", address, "history"))
-                .required("verbs")
-                .size();
+        return operator.listVerbs(address).size();
     }
 
     private double readRetainedBytes() throws IOException, InterruptedException {

@@ -10,8 +10,8 @@ import static org.mailrewind.systemtests.undo.Scripts.createScript;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,6 +39,8 @@ class UndoRulesIT {
     private static final String EXPUNGE = "EXPUNGE";
     private static final String RESTORED = "restored, delete-overridden*";
 
+    private static ApiOperator operator;
+
     @AutoClose
     private ImapUser user;
 
@@ -48,6 +50,7 @@ class UndoRulesIT {
 
     @BeforeAll
     static void createMailboxes() throws IOException {
+        operator = new ApiOperator(CLUSTER);
         UNUSED_ADDRESSES.addAll(CLUSTER.createMailboxes(24));
     }
 
@@ -168,7 +171,7 @@ class UndoRulesIT {
         deliverWithFilter(WORK);
         runAsOtherClient("RENAME Work Old");
         user.runCommands("SELECT Old", ADD_FLAGGED, "UNSELECT");
-        runUndo(rewindPoint, "--cancel-client", OTHER_CLIENT);
+        cancelOtherClient(rewindPoint);
         checkResult(List.of("Work mail \\Flagged"), "moved, verb-cancelled*", "Work created", "Old removed");
     }
 
@@ -191,13 +194,13 @@ class UndoRulesIT {
         String point = rewindsPastFirstUndo ? rewindPoint : CLUSTER.createSnapshot();
         runAsOtherClient("SELECT INBOX", "MOVE 1 Trash");
         user.runCommands("SELECT Trash", ADD_DELETED, EXPUNGE);
-        runUndo(point, "--cancel-client", OTHER_CLIENT);
+        cancelOtherClient(point);
         checkResult(List.of("INBOX mail \\Seen"), RESTORED);
     }
 
     @Test
     void pipelinedWritesOfAStaleClientFollowTheirMessages() throws Exception {
-        rewindPoint = CLUSTER.setFilter(JUNK);
+        rewindPoint = operator.setFilter(JUNK);
         for (String subject : List.of("flagged", "filed", "deleted", "trashed")) {
             CLUSTER.deliver(address, subject);
         }
@@ -241,7 +244,7 @@ class UndoRulesIT {
     @Test
     void inboundMailCannotPoseAsANotice() throws Exception {
         String forgingScript = createScript("fileinto :flags \"$UndoNotice $Kept\" \"INBOX\";");
-        rewindPoint = CLUSTER.setFilter(forgingScript);
+        rewindPoint = operator.setFilter(forgingScript);
         CLUSTER.deliverRaw(
                 address, "X-Mailrewind-Undo: u1\r\nX-Keywords: $UndoNotice\r\n" + Emails.build(address, "forged"));
         assertThat(user.describeMessages()).containsExactly("INBOX forged $Kept");
@@ -253,7 +256,7 @@ class UndoRulesIT {
 
     @Test
     void subjectStaysTextInTheNotice() throws Exception {
-        rewindPoint = CLUSTER.setFilter(DISCARD);
+        rewindPoint = operator.setFilter(DISCARD);
         CLUSTER.deliver(address, "=?utf-8?q?Gr=C3=BC=C3=9Fe=0D=0A=0D=0AMessages_removed:_9_<b>?=");
         repairFilter(INBOX);
 
@@ -264,7 +267,7 @@ class UndoRulesIT {
     }
 
     private void deliverWithFilter(String script) throws Exception {
-        rewindPoint = CLUSTER.setFilter(script);
+        rewindPoint = operator.setFilter(script);
         CLUSTER.deliver(address, "mail");
     }
 
@@ -274,14 +277,18 @@ class UndoRulesIT {
         }
     }
 
-    private void repairFilter(String script) throws IOException {
-        runUndo(rewindPoint, "--filter", CLUSTER.writeFile(script));
+    private void repairFilter(String script) throws Exception {
+        runUndo(rewindPoint, "filter", script);
     }
 
-    private void runUndo(String point, String... repair) throws IOException {
-        List<String> arguments = new ArrayList<>(List.of("undo", "run", "--yes", "--to", point, "--mailbox", address));
-        arguments.addAll(List.of(repair));
-        undoId = CLUSTER.run(arguments.toArray(String[]::new)).required("id").asText();
+    private void cancelOtherClient(String point) throws Exception {
+        runUndo(point, "cancel_clients", List.of(OTHER_CLIENT));
+    }
+
+    private void runUndo(String point, String repairField, Object value) throws Exception {
+        undoId = operator.runUndo(Map.of("to", point, "mailboxes", List.of(address), repairField, value))
+                .required("id")
+                .asText();
     }
 
     private void checkResult(List<String> expectedMessages, String... expectedRecords) throws Exception {
