@@ -62,7 +62,12 @@
         <version>3.6.1</version>
         <configuration>
           <forkCount>${system.test.forks}</forkCount>
-          <argLine>-Xmx2g</argLine>
+          <argLine>-Xmx2g -XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
+          <!-- The clusters are short-lived and share the machine: optimizing compilation would take most of its CPU. -->
+          <environmentVariables>
+            <MAILREWIND_NODE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4</MAILREWIND_NODE_JAVA_OPTIONS>
+            <MAILREWIND_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</MAILREWIND_JAVA_OPTIONS>
+          </environmentVariables>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <mailrewind.launcher>${maven.multiModuleProjectDirectory}/bin/mailrewind</mailrewind.launcher>
