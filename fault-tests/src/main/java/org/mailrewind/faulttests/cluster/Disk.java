@@ -87,6 +87,8 @@ public final class Disk {
     /** Undoes {@link #fillSpace}. The node may be running. */
     public void releaseSpace() throws IOException {
         Files.deleteIfExists(ballast);
+        // Otherwise a later power loss could bring the file back.
+        Programs.runProgram("sync", mountPoint);
     }
 
     /** Inverts some bytes of a random file, and returns which. */
