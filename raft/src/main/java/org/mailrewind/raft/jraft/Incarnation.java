@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.GroupStatus;
@@ -40,6 +41,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     private final Proposals<A, R> proposals;
     private final MembershipChanges membershipChanges;
     private final CheckpointScheduler checkpoints;
+    private final AtomicBoolean handingOver = new AtomicBoolean();
 
     private volatile boolean inService = true;
     private volatile boolean rolledBack;
@@ -154,6 +156,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
         Leadership servingNow = getServingLeadership();
         if (servingNow != null) {
             membershipChanges.onTick(servingNow);
+            handOverIfDiskIsLow();
         } else if (current == null) {
             membershipChanges.onTickWithoutLeadership();
         }
@@ -162,6 +165,19 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
             Workers.runBlocking(this::clearRollbackMarker);
         }
         return current;
+    }
+
+    /** A leader without space refuses writes that the other replicas could take. */
+    private void handOverIfDiskIsLow() {
+        if (context.disk().isLow() && handingOver.compareAndSet(false, true)) {
+            Workers.runBlocking(() -> {
+                try {
+                    LeaderHandOver.handOverToAnyVoter(this);
+                } finally {
+                    handingOver.set(false);
+                }
+            });
+        }
     }
 
     private void clearRollbackMarker() {

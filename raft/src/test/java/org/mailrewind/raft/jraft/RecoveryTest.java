@@ -291,6 +291,18 @@ class RecoveryTest {
     }
 
     @Test
+    void leaderWithAFullDiskHandsOver() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node full = cluster.waitForLeader();
+            full.freeBytes = 0;
+            waitUntil("another leader", () -> cluster.listOthers(full).stream().anyMatch(Node::passesReadBarrier));
+            cluster.append("b");
+            full.freeBytes = Long.MAX_VALUE;
+            cluster.waitForValues("a", "b");
+        }
+    }
+
+    @Test
     void followerWithAFullDiskCatchesUpLater() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
             Node full = cluster.listOthers(cluster.waitForLeader()).getLast();
