@@ -156,7 +156,7 @@ final class Operator {
     private void injectFault(Fault fault, Node node, String state) throws IOException {
         LOG.info("Fault {} on {} ({}) while {}", fault.kind(), node, fault.target(), state);
         long startNanos = System.nanoTime();
-        requireNonNull(injector).injectFault(fault.kind(), node);
+        requireNonNull(injector).injectFault(fault.kind(), node, workload::waitUntilServing);
         workload.waitUntilServing();
         LOG.info("Healthy and serving after {}", Interval.endNow(startNanos));
         report.countFault(fault.kind().name(), fault.target().name(), state);

@@ -59,29 +59,43 @@ public final class FaultInjector {
         return node;
     }
 
-    /** Injects the fault, keeps it for a random time, removes its cause and waits for a healthy cluster. */
-    public void injectFault(FaultKind kind, Node node) throws IOException {
+    /**
+     * Injects the fault, keeps it for a random time, removes its cause and waits for a healthy cluster.
+     *
+     * @param serviceCheck runs before the cause is removed, if the fault leaves a majority that must go on serving
+     */
+    public void injectFault(FaultKind kind, Node node, Runnable serviceCheck) throws IOException {
         Duration duration = Duration.ofMillis(random.nextInt(8) == 0 ? 12_000 : 300 + random.nextInt(3700));
+        Runnable hold = () -> {
+            Waits.sleep(duration);
+            if (sandbox.getStorageNodes().contains(node)) {
+                serviceCheck.run();
+            }
+        };
         List<Node> others = listOthers(sandbox.getNodes(), List.of(node));
         List<Node> peers = listOthers(sandbox.getStorageNodes(), List.of(node));
         switch (kind) {
-            case KILL, POWER_LOSS -> crashNodes(List.of(node), kind == FaultKind.POWER_LOSS, duration);
+            case KILL, POWER_LOSS -> crashNodes(List.of(node), kind == FaultKind.POWER_LOSS, hold);
             case CLUSTER_CRASH, CLUSTER_POWER_LOSS ->
-                crashNodes(sandbox.getNodes(), kind == FaultKind.CLUSTER_POWER_LOSS, Duration.ZERO);
+                crashNodes(sandbox.getNodes(), kind == FaultKind.CLUSTER_POWER_LOSS, () -> {});
             case RESTART -> {
                 node.sendSignal("TERM");
                 Waits.waitUntil("the exit of " + node + " after SIGTERM", () -> !node.isRunning());
                 node.start();
             }
-            case FREEZE -> freezeNode(node, duration);
-            case ISOLATE -> holdPartition(List.of(node), others, true, duration);
-            case DROP_INBOUND -> holdPartition(others, List.of(node), false, duration);
-            case DROP_OUTBOUND -> holdPartition(List.of(node), others, false, duration);
+            case FREEZE -> freezeNode(node, hold);
+            case ISOLATE -> holdPartition(List.of(node), others, true, hold);
+            case DROP_INBOUND -> holdPartition(others, List.of(node), false, hold);
+            case DROP_OUTBOUND -> holdPartition(List.of(node), others, false, hold);
             case SPLIT -> {
                 List<Node> minority = List.of(node, pickNode(sandbox.getFrontends()));
-                holdPartition(minority, listOthers(sandbox.getNodes(), minority), true, duration.plusSeconds(2));
+                holdPartition(
+                        minority,
+                        listOthers(sandbox.getNodes(), minority),
+                        true,
+                        () -> Waits.sleep(duration.plusSeconds(2)));
             }
-            case CUT_LINK -> holdPartition(List.of(node), List.of(pickNode(peers)), true, duration);
+            case CUT_LINK -> holdPartition(List.of(node), List.of(pickNode(peers)), true, hold);
             case CLOCK_SKEW ->
                 skewClock(node, Duration.ofSeconds((long) Math.pow(3600, random.nextDouble())), duration);
             case LARGE_CLOCK_SKEW -> skewClock(node, Duration.ofDays(30), duration);
@@ -93,7 +107,7 @@ public final class FaultInjector {
             case OLD_DISK_WITH_STALE_PEER -> restoreBesideStalePeer(node, pickNode(peers));
             case FULL_DISK -> {
                 node.getDisk().fillSpace();
-                Waits.sleep(duration);
+                hold.run();
                 node.getDisk().releaseSpace();
             }
             case CHANGE_MEMBERSHIP -> changeMembership(List.of());
@@ -149,7 +163,7 @@ public final class FaultInjector {
         return pickNode(candidates.isEmpty() ? sandbox.getStorageNodes() : candidates);
     }
 
-    private static void crashNodes(List<Node> nodes, boolean powerLoss, Duration downtime) throws IOException {
+    private static void crashNodes(List<Node> nodes, boolean powerLoss, Runnable hold) throws IOException {
         nodes.forEach(Node::sendKillSignal);
         for (Node node : nodes) {
             node.awaitExit();
@@ -157,19 +171,19 @@ public final class FaultInjector {
                 node.getDisk().dropUnsyncedWrites();
             }
         }
-        Waits.sleep(downtime);
+        hold.run();
         for (Node node : nodes) {
             node.start();
         }
     }
 
-    private void holdPartition(List<Node> senders, List<Node> receivers, boolean bothWays, Duration duration)
+    private void holdPartition(List<Node> senders, List<Node> receivers, boolean bothWays, Runnable hold)
             throws IOException {
         dropPackets(senders, receivers);
         if (bothWays) {
             dropPackets(receivers, senders);
         }
-        Waits.sleep(duration);
+        hold.run();
         healNetwork();
     }
 
@@ -228,7 +242,7 @@ public final class FaultInjector {
 
     private void crashAfterRandomDelay(List<Node> nodes) throws IOException {
         Waits.sleep(Duration.ofMillis(random.nextInt(2000)));
-        crashNodes(nodes, true, Duration.ZERO);
+        crashNodes(nodes, true, () -> {});
     }
 
     private void flapNodes() throws IOException {
@@ -236,17 +250,18 @@ public final class FaultInjector {
             Node node = pickNode(sandbox.getStorageNodes());
             List<Node> peers = listOthers(sandbox.getStorageNodes(), List.of(node));
             Duration duration = Duration.ofMillis(500 + random.nextInt(1000));
+            Runnable hold = () -> Waits.sleep(duration);
             switch (random.nextInt(3)) {
-                case 0 -> freezeNode(node, duration);
-                case 1 -> holdPartition(peers, List.of(node), false, duration);
-                default -> holdPartition(List.of(node), peers, random.nextBoolean(), duration);
+                case 0 -> freezeNode(node, hold);
+                case 1 -> holdPartition(peers, List.of(node), false, hold);
+                default -> holdPartition(List.of(node), peers, random.nextBoolean(), hold);
             }
         }
     }
 
-    private static void freezeNode(Node node, Duration duration) throws IOException {
+    private static void freezeNode(Node node, Runnable hold) throws IOException {
         node.sendSignal("STOP");
-        Waits.sleep(duration);
+        hold.run();
         node.sendSignal("CONT");
     }
 

@@ -32,7 +32,8 @@ final class LeaderHandOver {
     static void handOver(Incarnation<?, ?> replica, Leadership leadership, NodeAddress target) {
         String group = "group " + replica.node.getGroupId();
         if (!waitUntil(() -> isReady(replica, leadership, target), DRAIN_TIMEOUT)) {
-            throw new RaftException(Reason.OVERLOADED, target + " is not a caught-up voter with free disk space in " + group);
+            throw new RaftException(
+                    Reason.OVERLOADED, target + " is not a caught-up voter with free disk space in " + group);
         }
         if (!transfer(replica, target)) {
             throw new RaftException(Reason.OUTCOME_UNKNOWN, target + " has not become the leader of " + group);
