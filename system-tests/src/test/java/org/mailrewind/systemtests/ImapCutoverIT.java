@@ -116,6 +116,26 @@ class ImapCutoverIT {
         }
     }
 
+    /** More than 256 changes are staged, and reach a session as UID ranges instead of messages. */
+    @Test
+    void openSessionsFollowAStagedCutover() throws Exception {
+        for (int number = 3; number <= 300; number++) {
+            CLUSTER.deliver(address, "good " + number);
+        }
+        try (Transcript junk = openJunk();
+                Transcript inbox = CLUSTER.openImap(address, 1)) {
+            inbox.runImap("SELECT INBOX");
+            CLUSTER.runUndo(point, REPAIRED_FILTER);
+
+            assertThat(junk.runImap("NOOP"))
+                    .filteredOn(line -> line.endsWith(" EXPUNGE"))
+                    .hasSize(300)
+                    .doesNotContain("* 2 EXPUNGE");
+            assertThat(inbox.runImap("NOOP")).contains("* 301 EXISTS");
+            assertThat(inbox.runImap("SEARCH SUBJECT \"good 300\"")).startsWith("* SEARCH 300");
+        }
+    }
+
     private Transcript openJunk() throws IOException {
         Transcript session = CLUSTER.openImap(address, 0);
         session.runImap("SELECT Junk");

@@ -13,10 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.FolderSync;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.client.proto.Poll;
 import org.mailrewind.systemtests.property.Forwards.Forward;
 import org.mailrewind.systemtests.reference.Change;
@@ -149,7 +152,7 @@ final class CutoverChecks {
                         .removeIf(
                                 uid -> !UidSet.fromProto(changes.getExisting()).contains(uid));
             }
-            changes.getMessagesList()
+            Stream.concat(changes.getMessagesList().stream(), fetchAdded(mailbox, folder.id(), changes, view).stream())
                     .forEach(info -> view.put(
                             Integer.toUnsignedLong(info.getUid()),
                             Observation.toPlacement(0, name, info.getFlags()).flags()));
@@ -165,6 +168,24 @@ final class CutoverChecks {
                             countMessagesWithFlag(view, Placement.DELETED)),
                     "the counts of all, unseen and deleted messages in " + name);
         });
+    }
+
+    /** A session learns only the UIDs of the messages that a stage adds. Each must exist, and be new to it. */
+    private static List<MessageInfo> fetchAdded(
+            MailboxUnderTest mailbox, long folderId, FolderChanges changes, Map<Long, Set<String>> view) {
+        UidSet added = UidSet.fromProto(changes.getAdded());
+        if (added.isEmpty()) {
+            return List.of();
+        }
+        List<MessageInfo> messages = mailbox.call(MailboxRequest.newBuilder()
+                        .setFetchMessages(
+                                FetchMessages.newBuilder().setFolderId(folderId).setUids(changes.getAdded())))
+                .getMessages()
+                .getMessagesList();
+        TIMELINE_NEVER_REGRESSES.check(
+                messages.size() == added.size() && added.stream().noneMatch(view::containsKey),
+                () -> "the added UIDs " + added + " include an absent or known one");
+        return messages;
     }
 
     private static int countMessagesWithFlag(Map<Long, Set<String>> flagsByUid, String flag) {
