@@ -29,6 +29,9 @@ final class Generation {
     private static final Logger LOG = LoggerFactory.getLogger(Generation.class);
 
     final RocksDB rocks;
+    /** Caches {@link Family#STATE}. */
+    final RowCache stateCache = new RowCache();
+
     private final Path directory;
     private final List<ColumnFamilyHandle> handles = new ArrayList<>();
     private final AtomicInteger referenceCount = new AtomicInteger(1);

@@ -12,11 +12,13 @@ public final class Snapshot implements RowReader, AutoCloseable {
     private final org.rocksdb.Snapshot rocksSnapshot;
     private final ReadOptions cachedOptions;
     private final ReadOptions scanOptions;
+    private final long cacheStamp;
     private volatile boolean closed;
 
     Snapshot(Generation generation, boolean bulk) {
         generation.acquire();
         this.generation = generation;
+        cacheStamp = generation.stateCache.getPublishedStamp();
         rocksSnapshot = generation.rocks.getSnapshot();
         cachedOptions = new ReadOptions().setSnapshot(rocksSnapshot);
         scanOptions = bulk ? new ReadOptions(cachedOptions).setFillCache(false) : cachedOptions;
@@ -25,6 +27,11 @@ public final class Snapshot implements RowReader, AutoCloseable {
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
         checkOpen();
+        generation.checkInService();
+        byte[] cached = family == Family.STATE ? generation.stateCache.find(key, cacheStamp) : null;
+        if (cached != null) {
+            return cached;
+        }
         return generation.get(getPointReadOptions(family), family, key);
     }
 

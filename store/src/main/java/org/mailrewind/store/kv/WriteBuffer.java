@@ -43,7 +43,22 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
         Write write = getWrites(family).get(key);
-        return write != null ? write.value() : generation.get(readOptions, family, key);
+        if (write != null) {
+            return write.value();
+        }
+        return family == Family.STATE ? readState(key) : generation.get(readOptions, family, key);
+    }
+
+    private byte @Nullable [] readState(byte[] key) {
+        generation.checkInService();
+        byte[] value = generation.stateCache.findLatest(key);
+        if (value == null) {
+            value = generation.get(readOptions, Family.STATE, key);
+            if (value != null) {
+                generation.stateCache.put(key, value);
+            }
+        }
+        return value;
     }
 
     @Override
@@ -108,10 +123,15 @@ public final class WriteBuffer implements Rows, AutoCloseable {
                     }
                 }
             }
+            for (Write write : getWrites(Family.STATE).values()) {
+                generation.stateCache.update(write.key(), write.value());
+            }
             generation.rocks.write(writeOptions, batch);
         } catch (RocksDBException e) {
+            generation.stateCache.clear();
             throw StorageException.of(e);
         }
+        generation.stateCache.publish();
         writesByFamily.forEach(Map::clear);
         sinceSavepoint.clear();
         sizeBytes = 0;
