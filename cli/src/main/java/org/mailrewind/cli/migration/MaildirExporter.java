@@ -13,10 +13,16 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
@@ -29,10 +35,15 @@ import org.mailrewind.model.FolderNames;
  * it appears only once complete, so a repeated run downloads only what is missing and updates the flags of the rest.
  */
 public final class MaildirExporter {
+    private static final int MAX_BATCH_EMAIL_COUNT = 32;
+    private static final long MAX_BATCH_BYTES = 32 << 20;
+
     private final AdminClient client;
     private final String address;
     private final ProgressBar progress;
     private final ArrayNode warnings = Json.createArray(List.of());
+    private final List<Callable<Void>> pendingDownloads = new ArrayList<>();
+    private long pendingBytes;
     private long totalCount;
     private long exportedCount;
     private long existingCount;
@@ -94,8 +105,13 @@ public final class MaildirExporter {
                     "cur", baseName + MaildirFormat.FLAGS_SEPARATOR + formatLetters(message, flagsByLetter));
             Path existing = existingFiles.get(baseName);
             if (existing == null) {
-                writeFile(directory, file, client.download(Resource.of("mailboxes", address, "emails", emailId)), date);
-                exportedCount++;
+                addDownload(
+                        () -> {
+                            byte[] email = client.download(Resource.of("mailboxes", address, "emails", emailId));
+                            writeFile(directory, file, email, date);
+                            return null;
+                        },
+                        message.path("size_bytes").asLong());
             } else {
                 Files.move(existing, file);
                 existingCount++;
@@ -104,6 +120,7 @@ public final class MaildirExporter {
             uidNext = Math.max(uidNext, uid + 1);
             progress.updateCount("exporting", exportedCount + existingCount, totalCount);
         }
+        runDownloads();
         writeControlFile(
                 directory,
                 MaildirFormat.UID_LIST_FILE,
@@ -111,6 +128,28 @@ public final class MaildirExporter {
         try (FileChannel entries = FileChannel.open(directory.resolve("cur"))) {
             entries.force(true);
         }
+    }
+
+    private void addDownload(Callable<Void> download, long sizeBytes) throws IOException, InterruptedException {
+        pendingDownloads.add(download);
+        pendingBytes += sizeBytes;
+        if (pendingDownloads.size() == MAX_BATCH_EMAIL_COUNT || pendingBytes >= MAX_BATCH_BYTES) {
+            runDownloads();
+        }
+    }
+
+    /** Runs the pending downloads concurrently, so that they share round trips and the file system's commits. */
+    private void runDownloads() throws IOException, InterruptedException {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Void> download : executor.invokeAll(pendingDownloads)) {
+                download.get();
+                exportedCount++;
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        }
+        pendingDownloads.clear();
+        pendingBytes = 0;
     }
 
     /** Keeps the letters of an earlier run, because existing file names use them. */
@@ -155,7 +194,7 @@ public final class MaildirExporter {
     }
 
     private static void writeFile(Path directory, Path file, byte[] content, Instant modified) throws IOException {
-        Path temporaryFile = directory.resolve("tmp", "mailrewind-export");
+        Path temporaryFile = directory.resolve("tmp").resolve(file.getFileName());
         Files.write(
                 temporaryFile,
                 content,

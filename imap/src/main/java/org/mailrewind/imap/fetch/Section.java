@@ -15,7 +15,7 @@ import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.ResponseWriter;
 import org.mailrewind.mime.HeaderBlock;
-import org.mailrewind.mime.HeaderField;
+import org.mailrewind.mime.HeaderCursor;
 import org.mailrewind.mime.MimePart;
 
 /**
@@ -127,9 +127,16 @@ record Section(List<Integer> path, Kind kind, List<String> fieldNames) {
     private ByteBuffer filterFields(HeaderBlock headers) {
         Set<String> names = Set.copyOf(fieldNames);
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        for (HeaderField field : headers.getFields()) {
-            if (names.contains(field.getName().toUpperCase(Locale.ROOT)) == (kind == Kind.HEADER_FIELDS)) {
-                bytes.writeBytes(field.getRawBytes());
+        // Most fields are not listed, and their length alone shows it. A shift count is taken modulo 64.
+        long nameLengthMask = 0;
+        for (String name : fieldNames) {
+            nameLengthMask |= 1L << name.length();
+        }
+        for (HeaderCursor cursor = headers.openCursor(); cursor.advance(); ) {
+            boolean listed = (nameLengthMask & (1L << cursor.getNameLength())) != 0
+                    && names.contains(cursor.getField().getName().toUpperCase(Locale.ROOT));
+            if (listed == (kind == Kind.HEADER_FIELDS)) {
+                bytes.writeBytes(cursor.getField().getRawBytes());
             }
         }
         bytes.writeBytes("\r\n".getBytes(US_ASCII));

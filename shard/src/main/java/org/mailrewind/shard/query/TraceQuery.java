@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.HistoryEntry;
 import org.mailrewind.client.proto.MessageTrace;
 import org.mailrewind.client.proto.TraceMessages;
 import org.mailrewind.mime.HeaderBlock;
@@ -125,20 +126,25 @@ final class TraceQuery {
                         .getDiff()
                         .getChangesList()
                         .forEach(change -> addMessageId(tracedByEmail, change.getEmailId(), change.getMessageId()));
-                for (long emailId : HistoryEntries.listEmailIds(record)) {
-                    Traced traced = tracedByEmail.get(emailId);
-                    if (traced != null && record.getPosition() > traced.firstPosition()) {
-                        addEvent(traced.traces().getFirst(), record, emailId);
-                    }
-                }
+                addEvent(record, tracedByEmail);
             });
         }
     }
 
-    private static void addEvent(MessageTrace.Builder trace, HistoryRecord record, long emailId) {
-        if (trace.getEventsCount() < MAX_EVENT_COUNT) {
-            trace.addEvents(
-                    HistoryEntries.toEntry(record).toBuilder().clearEmailIds().addEmailIds(emailId));
+    /** Describing a record costs as much as its messages, so all of its emails share one description. */
+    private static void addEvent(HistoryRecord record, Map<Long, Traced> tracedByEmail) {
+        HistoryEntry event = null;
+        for (long emailId : HistoryEntries.listEmailIds(record)) {
+            Traced traced = tracedByEmail.get(emailId);
+            if (traced == null
+                    || record.getPosition() <= traced.firstPosition()
+                    || traced.traces().getFirst().getEventsCount() >= MAX_EVENT_COUNT) {
+                continue;
+            }
+            if (event == null) {
+                event = HistoryEntries.toEntry(record).toBuilder().clearEmailIds().build();
+            }
+            traced.traces().getFirst().addEvents(event.toBuilder().addEmailIds(emailId));
         }
     }
 
