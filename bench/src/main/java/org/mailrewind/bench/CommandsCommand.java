@@ -38,7 +38,8 @@ final class CommandsCommand extends MeasurementCommand {
         // The additional mailbox is for the warm-up.
         Incident incident = new Incident(seed, 0, messageCounts.size() + 1, MEAN_BODY_BYTES, false);
         return runOnCluster(List.of("--frontends=1"), commandLine -> {
-            CommandTimings timings = new CommandBenchmark(commandLine, incident, getProgress()).measure(messageCounts);
+            CommandTimings timings = new CommandBenchmark(commandLine, incident, getProgress())
+                    .measure(messageCounts.stream().sorted().toList());
             printResult(timings, timings.describe());
             return 0;
         });

@@ -23,11 +23,13 @@ public record CommandBenchmark(CommandLineClient commandLine, Incident incident,
     public static final int MIN_MESSAGE_COUNT = 100;
 
     private static final int DELIVERY_CONCURRENCY = 256;
+    /** An export syncs a file per message, so a larger one would take longer than the rest of the benchmark. */
+    private static final int MAX_EXPORTED_MESSAGE_COUNT = 100_000;
 
     private static final String MBOX =
             "From sender@bench.example Thu Jan  1 00:00:00 2026\nSubject: Imported\n\nText\n";
 
-    /** Fills one mailbox per element of {@code messageCounts}, and one more for the warm-up. */
+    /** Fills one mailbox per element of {@code messageCounts}, which ascend, and one more for the warm-up. */
     public CommandTimings measure(List<Integer> messageCounts) throws IOException {
         Operator operator = new Operator(commandLine, incident);
         operator.createMailboxes(incident.listAddresses());
@@ -46,7 +48,7 @@ public record CommandBenchmark(CommandLineClient commandLine, Incident incident,
             Sampler sampler = new Sampler();
             String address = incident.getAddress(index);
             ImapCommandTimer.measure(service.getNextImapServer(), address, messageCounts.get(index), sampler);
-            measureCommandLine(address, sampler);
+            measureCommandLine(address, messageCounts.get(index), sampler);
             sampler.addMediansTo(medianMs);
         }
         return new CommandTimings(messageCounts, medianMs);
@@ -59,7 +61,7 @@ public record CommandBenchmark(CommandLineClient commandLine, Incident incident,
     }
 
     /** Each time includes the start of the command's JVM. The last command deletes the mailbox. */
-    private void measureCommandLine(String address, Sampler sampler) throws IOException {
+    private void measureCommandLine(String address, int messageCount, Sampler sampler) throws IOException {
         for (List<String> arguments : List.of(
                 List.of("mailbox", "list"),
                 List.of("mailbox", "show", address),
@@ -71,7 +73,9 @@ public record CommandBenchmark(CommandLineClient commandLine, Incident incident,
         }
         sampler.time("mailbox import", () -> commandLine.runWithFile(MBOX, "mailbox", "import", address, "--mbox"));
         measureUndo(address, sampler);
-        measureExport(address, sampler);
+        if (messageCount <= MAX_EXPORTED_MESSAGE_COUNT) {
+            measureExport(address, sampler);
+        }
         time(sampler, "mailbox", "delete", address);
     }
 

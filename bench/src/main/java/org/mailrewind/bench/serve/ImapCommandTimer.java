@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -17,6 +18,7 @@ final class ImapCommandTimer {
     private static final Pattern HIGHEST_MODSEQ = Pattern.compile("HIGHESTMODSEQ (\\d+)");
     private static final Pattern UID_VALIDITY = Pattern.compile("UIDVALIDITY (\\d+)");
     private static final Pattern NEW_UID = Pattern.compile("\\[(?:APPENDUID \\d+|COPYUID \\d+ \\d+) (\\d+)]");
+    private static final Duration READ_TIMEOUT = Duration.ofMinutes(10);
     private static final String EMAIL = "From: sender@bench.example\r\nSubject: Appended\r\n\r\nText\r\n";
 
     private final ImapConnection connection;
@@ -37,6 +39,7 @@ final class ImapCommandTimer {
             }
         }));
         try (ImapConnection connection = new ImapConnection(server, null, address)) {
+            connection.setReadTimeout(READ_TIMEOUT);
             ImapCommandTimer timer = new ImapCommandTimer(connection, sampler, messageCount);
             timer.measureMailboxCommands();
             timer.measureMessageReads();

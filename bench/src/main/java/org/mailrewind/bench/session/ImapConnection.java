@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,10 @@ public final class ImapConnection implements Closeable {
             socket.close();
             throw e;
         }
+    }
+
+    public void setReadTimeout(Duration timeout) throws IOException {
+        socket.setReadTimeout(timeout);
     }
 
     /** Returns whether the capabilities in the LOGIN response include OBJECTID (RFC 8474). */

@@ -142,7 +142,9 @@ final class TraceQuery {
                 continue;
             }
             if (event == null) {
-                event = HistoryEntries.toEntry(record).toBuilder().clearEmailIds().build();
+                event = HistoryEntries.toEntry(record).toBuilder()
+                        .clearEmailIds()
+                        .build();
             }
             traced.traces().getFirst().addEvents(event.toBuilder().addEmailIds(emailId));
         }
