@@ -42,3 +42,16 @@ No history ended with different contents because of a replay rule.
 
 Trying the runbook showed that a password change does not end a hijacker's open IMAP session. Checking the password on
 every request would add a row read to each, so the runbook says to restart the front-ends instead.
+
+When an unrelated change broke the comparison, all 19 tests with a disabled rule still passed, because any violation
+satisfied them. Each now also requires its failing seed to pass with every rule enabled.
+
+## Runs
+
+On a 32-core machine that other work kept at a load of 35 to 220, so the times are upper bounds.
+
+| Run | Result |
+| --- | --- |
+| `UndoPropertyTest`, seeds 1 to 400, 8 threads | 10,000 histories, 317,692 verbs, 26,744 cutovers, 6,575 forwarded UIDs, 648 follow-up notices. No violation; 83 s. |
+| The same scenarios, seeds 1 to 25,000, on the store shortly before `3b795c4` | 625,000 histories. No violation; seed 4,933 stopped as described above. |
+| `UndoCyclesIT` | 20 undos over 12 mailboxes, with 2,680 changes and 302 writes to forwarded UIDs. Every mailbox equalled the model after each; 92 s. |

@@ -46,11 +46,8 @@ enum Checker {
     static final class Violation extends AssertionError {
         private static final long serialVersionUID = 1;
 
-        final Checker checker;
-
         Violation(Checker checker, String description) {
             super(checker + " (" + checker.source + "): " + description);
-            this.checker = checker;
         }
     }
 }

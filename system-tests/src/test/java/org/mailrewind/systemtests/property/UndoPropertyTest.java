@@ -53,10 +53,14 @@ final class UndoPropertyTest {
     /** The store and the model then differ by one rule, exactly as they would if the product had lost it. */
     @ParameterizedTest
     @EnumSource
-    void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory) {
+    void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory, @TempDir Path controlDirectory) {
         Map<Long, Throwable> failures = ScenarioRunner.runSeeds(
                 1, DEFAULT_HISTORY_COUNT / Scenario.HISTORY_COUNT, directory, Set.of(rule), new Statistics());
 
         assertThat(failures.values()).isNotEmpty().hasOnlyElementsOfType(Checker.Violation.class);
+        long failedSeed = failures.keySet().iterator().next();
+        assertThat(ScenarioRunner.runSeeds(failedSeed, 1, controlDirectory, Set.of(), new Statistics()))
+                .as("the same seed with every rule")
+                .isEmpty();
     }
 }
