@@ -33,6 +33,9 @@ final class Elector {
     /** A first election loads classes and opens connections. */
     private static final int TICKS_PER_RANK_AT_START = 5;
 
+    /** A replica with more unapplied entries, as after a restart, would take seconds to serve as the leader. */
+    private static final long MAX_PREFERRED_UNAPPLIED_ENTRIES = 1000;
+
     private static final int MAX_BACKOFF_FACTOR = 8;
     /** After 5 s without a leader, a replica probes once a second, or when a peer probes it. */
     private static final int EAGER_PROBING_TICKS = 50;
@@ -159,11 +162,16 @@ final class Elector {
         leader = null;
     }
 
-    /** Voters campaign in the order of the configuration, which avoids split votes and spreads the leaders. */
+    /**
+     * Voters campaign in the order of the configuration, which avoids split votes and spreads the leaders. Those that
+     * are still applying their log go last.
+     */
     private void deferCampaignByRank(@Nullable NodeAddress lostLeader, int ticksPerRank) {
         List<NodeAddress> candidates = new ArrayList<>(node.getMembership().listAllVoters());
         candidates.remove(lostLeader);
-        deferCampaign(Math.max(0, candidates.indexOf(context.address())) * ticksPerRank);
+        int rank = Math.max(0, candidates.indexOf(context.address()));
+        boolean applying = lostLeader != null && node.countUnappliedEntries() > MAX_PREFERRED_UNAPPLIED_ENTRIES;
+        deferCampaign((applying ? candidates.size() + rank : rank) * ticksPerRank);
     }
 
     private void deferCampaign(int ticks) {

@@ -159,6 +159,7 @@ final class InboundMessages {
                 answer.setAcknowledged(replica.elector.onHeartbeat(leader, group.getTerm()))
                         .setFenced(replica.isFenced())
                         .setLastLogIndex(replica.node.getLastIndex())
+                        .setUnappliedEntries(replica.node.countUnappliedEntries())
                         .setTerm(Math.max(
                                 replica.node.getTerm(),
                                 replica.elector.getFence().getTermFloor()));

@@ -334,7 +334,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
         return current.listFollowerAddresses().stream()
                 .map(peer -> new GroupStatus.Follower(
                         peer,
-                        Math.min(current.getFollower(peer).lagEntries(), lastIndex),
+                        Math.min(current.getFollower(peer).getBacklogEntries(), lastIndex),
                         current.getFollower(peer).silentTicks() * NodeContext.TICK.toMillis()))
                 .toList();
     }

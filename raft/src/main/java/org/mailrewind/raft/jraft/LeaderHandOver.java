@@ -23,7 +23,7 @@ final class LeaderHandOver {
             leadership.listFollowerAddresses().stream()
                     .filter(peer -> isReady(replica, leadership, peer))
                     .min(Comparator.comparingLong(
-                            peer -> leadership.getFollower(peer).lagEntries()))
+                            peer -> leadership.getFollower(peer).getBacklogEntries()))
                     .ifPresent(target -> transfer(replica, target));
         }
     }

@@ -85,6 +85,10 @@ final class LibraryNode extends NodeImpl {
         return getLogManager().getLastLogIndex();
     }
 
+    long countUnappliedEntries() {
+        return Math.max(0, getLastIndex() - getFsmCaller().getLastAppliedIndex());
+    }
+
     long getCommitIndex() {
         return ((BallotBox) BALLOT_BOX.get(this)).getLastCommittedIndex();
     }
