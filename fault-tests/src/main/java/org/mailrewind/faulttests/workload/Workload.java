@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.mailrewind.faulttests.check.Promise;
@@ -28,8 +29,8 @@ import org.mailrewind.faulttests.history.Write;
 public final class Workload implements AutoCloseable {
     public static final String PASSWORD = "fault-test-password";
 
-    private static final int SENDER_COUNT = 32;
-    private static final Duration SENDER_PAUSE = Duration.ofMillis(400);
+    private static final int MAX_DELIVERIES_IN_FLIGHT = 256;
+    private static final Duration SENDER_PAUSE = Duration.ofMillis(12);
     private static final Duration USER_PAUSE = Duration.ofMillis(40);
     private static final Duration READER_PAUSE = Duration.ofMillis(250);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
@@ -51,12 +52,7 @@ public final class Workload implements AutoCloseable {
     }
 
     public void start() {
-        for (int index = 0; index < SENDER_COUNT; index++) {
-            startClient(random -> repeatAction(SENDER_PAUSE, random, () -> {
-                double position = Math.pow(random.nextDouble(), 2);
-                deliverEmail(mailboxes.get((int) (position * mailboxes.size())), random, true);
-            }));
-        }
+        startClient(this::sendMail);
         for (MailboxHistory mailbox : mailboxes.subList(0, mailboxes.size() * 3 / 4)) {
             startClient(random -> {
                 try (MailboxUser user = new MailboxUser(mailbox, frontends, random)) {
@@ -104,6 +100,22 @@ public final class Workload implements AutoCloseable {
             })));
         }
         reads.forEach(Workload::awaitTask);
+    }
+
+    /** Starts deliveries whether or not earlier ones have ended, so that one failed shard does not idle the others. */
+    private void sendMail(Random random) {
+        List<Future<?>> deliveries = new ArrayList<>();
+        Semaphore permits = new Semaphore(MAX_DELIVERIES_IN_FLIGHT);
+        repeatAction(SENDER_PAUSE, random, () -> {
+            MailboxHistory mailbox = mailboxes.get((int) (Math.pow(random.nextDouble(), 2) * mailboxes.size()));
+            if (permits.tryAcquire()) {
+                deliveries.add(submitTask(deliveryRandom -> {
+                    deliverEmail(mailbox, deliveryRandom, true);
+                    permits.release();
+                }));
+            }
+        });
+        deliveries.forEach(Workload::awaitTask);
     }
 
     /**
