@@ -41,7 +41,7 @@ public record GroupStatus(
     /**
      * The leader's view of another replica.
      *
-     * @param lagEntries the number of entries in the leader's log that the replica has not acknowledged
+     * @param lagEntries the number of entries in the leader's log that the replica has not stored and applied
      * @param silentMillis the time since its last response
      */
     public record Follower(NodeAddress address, long lagEntries, long silentMillis) {}

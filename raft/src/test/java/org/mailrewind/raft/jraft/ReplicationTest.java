@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.mailrewind.raft.GroupStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.raft.RaftException;
@@ -183,6 +185,29 @@ class ReplicationTest {
             node.freeBytes = Long.MAX_VALUE;
             cluster.append("resumed");
             assertThat(node.state.copyValues()).endsWith("essential", "resumed").doesNotContain("refused");
+        }
+    }
+
+    @Test
+    void followerLagsUntilItHasAppliedItsEntries() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3, NO_DEMOTION)) {
+            cluster.append("a");
+            cluster.waitForValues("a");
+            Node leader = cluster.waitForLeader();
+            Node slow = cluster.listOthers(leader).getFirst();
+            LongSupplier lagEntries = () -> leader.group.getStatus().followers().stream()
+                    .filter(follower -> follower.address().equals(slow.address))
+                    .mapToLong(GroupStatus.Follower::lagEntries)
+                    .sum();
+            cluster.listOthers(leader).getLast().kill();
+            // The lock blocks the state machine. The entries commit only once this follower has stored them.
+            synchronized (slow.state.values) {
+                leader.propose("b").join();
+                leader.propose("c").join();
+                assertThat(leader.passesReadBarrier()).isTrue();
+                assertThat(lagEntries.getAsLong()).isGreaterThanOrEqualTo(2);
+            }
+            waitUntil("no lag", () -> lagEntries.getAsLong() == 0);
         }
     }
 
