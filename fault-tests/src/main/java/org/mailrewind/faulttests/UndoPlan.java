@@ -56,7 +56,11 @@ record UndoPlan(Map<Phase, Fault> faults, Ending ending) {
                                 Phase.COMMITTING, new Fault(FaultKind.CLUSTER_POWER_LOSS, FaultTarget.SHARD_LEADER)),
                         Ending.COMMIT),
                 new UndoPlan(
-                        Map.of(Phase.REWOUND, new Fault(FaultKind.SPLIT, FaultTarget.COORDINATOR_LEADER), Phase.REPLAYING, new Fault(FaultKind.FULL_DISK, FaultTarget.SHARD_LEADER)),
+                        Map.of(
+                                Phase.REWOUND,
+                                new Fault(FaultKind.SPLIT, FaultTarget.COORDINATOR_LEADER),
+                                Phase.REPLAYING,
+                                new Fault(FaultKind.FULL_DISK, FaultTarget.SHARD_LEADER)),
                         Ending.ABORT),
                 new UndoPlan(
                         Map.of(Phase.REPLAYING, new Fault(FaultKind.EMPTY_DISK, FaultTarget.COORDINATOR_LEADER)),

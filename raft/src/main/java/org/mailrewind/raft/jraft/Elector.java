@@ -98,6 +98,10 @@ final class Elector {
         retired = true;
     }
 
+    synchronized void adoptFence(RecoveryFence earlierFence) {
+        fence = earlierFence;
+    }
+
     synchronized void overrideFence() {
         fence = fence.override();
         leader = null;

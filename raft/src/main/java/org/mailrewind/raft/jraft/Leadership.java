@@ -27,7 +27,13 @@ final class Leadership {
     private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     /** The leader's knowledge of one other replica. {@code silentTicks} counts from its last acknowledgement. */
-    record FollowerState(long acknowledgedRound, long silentTicks, long lagEntries, long unappliedEntries, boolean fenced, boolean diskLow) {
+    record FollowerState(
+            long acknowledgedRound,
+            long silentTicks,
+            long lagEntries,
+            long unappliedEntries,
+            boolean fenced,
+            boolean diskLow) {
         static final FollowerState UNKNOWN = new FollowerState(0, 0, Long.MAX_VALUE, 0, true, false);
 
         /** Returns how many entries the follower would have to receive or apply before it could serve as the leader. */
@@ -101,7 +107,12 @@ final class Leadership {
             followers.compute(peer, (_, known) -> {
                 FollowerState old = known == null ? FollowerState.UNKNOWN : known;
                 return new FollowerState(
-                        old.acknowledgedRound(), old.silentTicks() + 1, old.lagEntries(), old.unappliedEntries(), old.fenced(), old.diskLow());
+                        old.acknowledgedRound(),
+                        old.silentTicks() + 1,
+                        old.lagEntries(),
+                        old.unappliedEntries(),
+                        old.fenced(),
+                        old.diskLow());
             });
         }
         int timeoutTicks = context.getElectionTicks();
@@ -162,7 +173,13 @@ final class Leadership {
             long lagEntries = Math.max(0, node.getLastIndex() - response.getLastLogIndex());
             followers.compute(peer, (_, old) -> {
                 long acknowledgedRound = old == null ? round : Math.max(round, old.acknowledgedRound());
-                return new FollowerState(acknowledgedRound, 0, lagEntries, response.getUnappliedEntries(), response.getFenced(), diskLow);
+                return new FollowerState(
+                        acknowledgedRound,
+                        0,
+                        lagEntries,
+                        response.getUnappliedEntries(),
+                        response.getFenced(),
+                        diskLow);
             });
             confirmRounds();
         }

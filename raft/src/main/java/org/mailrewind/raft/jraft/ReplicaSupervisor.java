@@ -7,6 +7,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.StateMachine;
+import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.fence.RecoveryFence;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;
@@ -112,6 +114,10 @@ final class ReplicaSupervisor<A, R> {
     /** Stops the current incarnation, if any, and starts the next one once the storage is fit for it. Blocks. */
     synchronized void restart() {
         try {
+            Incarnation<A, R> previous = incarnation;
+            RecoveryFence fence = previous == null ? null : previous.elector.getFence();
+            LogPosition lastEntry =
+                    previous != null && fence != null && fence.lifted() ? previous.node.getLastEntry() : null;
             stopIncarnation();
             if (stopped || !repairStorage()) {
                 return;
@@ -119,6 +125,15 @@ final class ReplicaSupervisor<A, R> {
             Incarnation<A, R> next =
                     new Incarnation<>(context, groupId, log, directory, stateMachine, this::recordFailure);
             next.start(initialVoters);
+            // The log has stayed open, so the disk cannot have been exchanged. If the log is also complete, the replica
+            // has forgotten no promise, and need not wait for a voter that may be down.
+            if (fence != null
+                    && lastEntry != null
+                    && next.isInService()
+                    && !directory.isRolledBack()
+                    && next.node.getLastEntry().isAtLeast(lastEntry)) {
+                next.elector.adoptFence(fence);
+            }
             incarnation = next;
         } catch (IOException | InterruptedException | RuntimeException e) {
             LOG.error("Failed to restart the replica of group {}; trying again later", groupId, e);

@@ -200,6 +200,20 @@ class RecoveryTest {
     }
 
     @Test
+    void failedStateMachineRejoinsWhileAnotherVoterIsDown() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node leader = cluster.waitForLeader();
+            Node failing = cluster.listOthers(leader).getFirst();
+            cluster.listOthers(leader).getLast().kill();
+            failing.state.failNextApply = true;
+            cluster.append("b");
+            waitUntil("the reset", () -> failing.state.resetCount.get() == 1);
+            cluster.append("c");
+            waitUntil("the rebuilt state", () -> failing.state.copyValues().contains("c"));
+        }
+    }
+
+    @Test
     void failedStateMachineIsRebuilt() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
             Node node = cluster.waitForLeader();
