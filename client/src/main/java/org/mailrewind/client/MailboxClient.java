@@ -6,6 +6,9 @@ import org.mailrewind.client.proto.MailboxResponse;
 
 /** Executes front-end requests on the shard that owns the mailbox. Thread-safe and non-blocking. */
 public interface MailboxClient {
+    /** A write of more messages returns a {@code resume_uid}. This bounds the time that it occupies the apply thread. */
+    int PAGE_MESSAGE_COUNT = 500;
+
     /**
      * Sends {@code request} to the shard's leader, retrying for up to 2 seconds. A write applies at most once.
      *

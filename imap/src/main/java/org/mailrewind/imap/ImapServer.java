@@ -16,7 +16,12 @@ public final class ImapServer implements Protocol {
 
     public ImapServer(MailboxClient client, LoginVerifier loginVerifier, ImapOptions options, MeterRegistry registry) {
         this.options = options;
-        this.services = new Session.Services(client, loginVerifier, options.spoolDirectory(), options.maxAppendBytes());
+        this.services = new Session.Services(
+                client,
+                loginVerifier,
+                options.spoolDirectory(),
+                options.maxAppendBytes(),
+                options.passwordCheckInterval());
         this.dispatcher = new CommandDispatcher(registry);
     }
 

@@ -150,6 +150,26 @@ class ConnectionTest {
     }
 
     @Test
+    void passwordChangeEndsOpenSession() throws IOException {
+        ImapOptions options = new ImapOptions(
+                SERVER.getOptions().spoolDirectory(), 1000, Duration.ofHours(1), Duration.ofHours(1), Duration.ZERO);
+        try (Listener listener = SERVER.bind(LOOPBACK, options);
+                TestClient client = new TestClient(listener.getLocalAddress())) {
+            client.run("LOGIN " + address + " " + TestServer.PASSWORD);
+            client.run("NOOP");
+            SERVER.setPassword(address, "changed");
+            // A check that times out ends the session at a later command.
+            String response;
+            int commandCount = 0;
+            do {
+                client.sendLine("t NOOP");
+                response = client.readLine();
+            } while (response.startsWith("t OK") && ++commandCount < 100);
+            assertThat(response).startsWith("* BYE The password has changed");
+        }
+    }
+
+    @Test
     void quotaIsReportedAndEnforced() throws IOException {
         SERVER.setQuota(address, 2048);
         try (TestClient client = SERVER.logIn(address)) {

@@ -11,13 +11,61 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.mime.HeaderField;
 
 /** Emails, folders and commands that need several shard requests. */
 class LargeDataTest {
     @AutoClose
     private static final TestServer SERVER = new TestServer();
 
+    private static final byte[] SMALL_EMAIL = "Subject: x\r\n\r\n".getBytes(UTF_8);
+
     private final String address = SERVER.createMailbox();
+
+    @Test
+    void pagedCopyOverQuotaCopiesNothing() throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            fillInboxWith1024Messages(client);
+            SERVER.setQuota(address, 2 * 1024 * SMALL_EMAIL.length - 1);
+            assertThat(client.exchange("COPY 1:* Archive").getLast()).startsWith("t NO [OVERQUOTA]");
+            assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 0)");
+
+            SERVER.setQuota(address, 2 * 1024 * SMALL_EMAIL.length);
+            client.run("COPY 1:* Archive");
+            assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 1024)");
+        }
+    }
+
+    @Test
+    void pagedCopyCompletesIfMailboxFillsBetweenPages() throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            fillInboxWith1024Messages(client);
+            SERVER.failRequests(
+                    request -> {
+                        if (request.getAddress().equals(address)
+                                && request.getCopy().getSelection().getResumed()) {
+                            SERVER.setQuota(address, 1);
+                        }
+                        return false;
+                    },
+                    new IllegalStateException());
+            client.run("COPY 1:* Archive");
+            assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 1024)");
+        }
+    }
+
+    @Test
+    void envelopeIgnoresAddressFieldsAfterFirstMebibyte() throws IOException {
+        String longField = "To: first@example.com" + " ".repeat(HeaderField.MAX_STRUCTURED_VALUE_BYTES) + "()\r\n";
+        try (TestClient client = SERVER.logIn(address)) {
+            client.append("INBOX", (longField + "To: last@example.com\r\n\r\n").getBytes(UTF_8));
+            client.run("EXAMINE INBOX");
+            assertThat(client.run("FETCH 1 ENVELOPE").getFirst())
+                    .contains("\"first\"")
+                    .doesNotContain("\"last\"");
+            assertThat(client.run("SEARCH TO last")).contains("* SEARCH 1");
+        }
+    }
 
     @Test
     void largeEmailIsServedIntact() throws IOException {
@@ -82,6 +130,14 @@ class LargeDataTest {
             client.send("t NOOP\r\n".repeat(10_000).getBytes(UTF_8));
             client.shutDownOutput();
             assertThat(client.readRemaining()).startsWith("t OK Done\r\n".repeat(10_000) + "* BYE");
+        }
+    }
+
+    private static void fillInboxWith1024Messages(TestClient client) throws IOException {
+        client.append("INBOX", SMALL_EMAIL);
+        client.run("SELECT INBOX");
+        for (int count = 1; count < 1024; count *= 2) {
+            client.run("COPY 1:* INBOX");
         }
     }
 }

@@ -95,6 +95,13 @@ final class TestServer implements AutoCloseable {
                 .setSetAlias(SetAlias.newBuilder().setAlias(alias).setMailbox(address)));
     }
 
+    void setPassword(String address, String password) {
+        control(ControlRequest.newBuilder()
+                .setUpdateAccount(UpdateAccount.newBuilder()
+                        .setAddress(address)
+                        .setPasswordHash(PasswordHashes.hashPassword(password))));
+    }
+
     void setQuota(String address, long quotaBytes) {
         control(ControlRequest.newBuilder()
                 .setUpdateAccount(UpdateAccount.newBuilder().setAddress(address).setQuotaBytes(quotaBytes)));

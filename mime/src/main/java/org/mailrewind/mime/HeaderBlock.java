@@ -3,6 +3,8 @@ package org.mailrewind.mime;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The header fields of an email or MIME part (RFC 5322 2.2). Immutable; each lookup scans the raw bytes. */
@@ -49,12 +51,15 @@ public final class HeaderBlock {
         return new HeaderCursor(bytes);
     }
 
-    public List<HeaderField> getFields() {
-        List<HeaderField> fields = new ArrayList<>();
-        for (HeaderCursor cursor = openCursor(); cursor.advance(); ) {
-            fields.add(cursor.getField());
-        }
-        return fields;
+    /** The stream is lazy, because a header block can hold millions of fields. */
+    public Stream<HeaderField> streamFields() {
+        HeaderCursor cursor = openCursor();
+        return Stream.generate(() -> cursor.advance() ? cursor.getField() : null)
+                .takeWhile(Objects::nonNull);
+    }
+
+    public Stream<HeaderField> streamFields(String name) {
+        return streamFields().filter(field -> field.hasName(name));
     }
 
     public @Nullable HeaderField findFirst(String name) {
@@ -66,14 +71,19 @@ public final class HeaderBlock {
         return null;
     }
 
-    public List<HeaderField> findAll(String name) {
-        List<HeaderField> fields = new ArrayList<>();
-        for (HeaderCursor cursor = openCursor(); cursor.advance(); ) {
+    /** Parses the fields named {@code name}, until they exceed {@link HeaderField#MAX_STRUCTURED_VALUE_BYTES} together. */
+    public List<Address> parseAddresses(String name) {
+        List<Address> addresses = new ArrayList<>();
+        long parsedBytes = 0;
+        for (HeaderCursor cursor = openCursor();
+                parsedBytes < HeaderField.MAX_STRUCTURED_VALUE_BYTES && cursor.advance(); ) {
             if (cursor.hasName(name)) {
-                fields.add(cursor.getField());
+                HeaderField field = cursor.getField();
+                addresses.addAll(field.parseAddresses());
+                parsedBytes += field.unfoldValue().getLength();
             }
         }
-        return fields;
+        return addresses;
     }
 
     /** Returns the decoded text of the first field named {@code name}. */

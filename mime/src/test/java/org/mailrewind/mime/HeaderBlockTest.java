@@ -29,9 +29,9 @@ class HeaderBlockTest {
         assertThat(HeaderBlock.findEnd(email)).isEqualTo(2 + header.length());
         for (ByteBuffer buffer : List.of(email, email.asReadOnlyBuffer())) {
             HeaderBlock block = HeaderBlock.of(buffer);
-            assertThat(block.getFields()).map(HeaderField::getName).containsExactly("SUBJECT", "To", "to");
+            assertThat(block.streamFields()).map(HeaderField::getName).containsExactly("SUBJECT", "To", "to");
             assertThat(block.findText("Subject")).isEqualTo("one two");
-            assertThat(block.findAll("TO")).map(HeaderField::getValue).containsExactly("", "b");
+            assertThat(block.streamFields("TO")).map(HeaderField::getValue).containsExactly("", "b");
             assertThat(block.findFirst("To").getRawBytes()).asString(UTF_8).isEqualTo("To:" + lineEnding);
         }
     }

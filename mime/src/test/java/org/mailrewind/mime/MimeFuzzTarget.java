@@ -15,7 +15,7 @@ public final class MimeFuzzTarget {
         for (MimePart part : root.flatten()) {
             checkOffsets(part);
             HtmlText.extract(ByteRange.of(part.decodeText()));
-            for (HeaderField field : part.getHeaders().getFields()) {
+            for (HeaderField field : part.getHeaders().streamFields().toList()) {
                 field.decodeText();
                 field.parseAddresses();
                 field.parseDate();

@@ -69,6 +69,7 @@ public final class CommandDispatcher {
             CommandType type = CommandType.read(reader);
             name = type.name();
             type.checkState(session);
+            session.checkLogin();
             completeCommand(session, reader, type.parseArguments(reader));
         } catch (RuntimeException e) {
             ImapException failure = classifyFailure(session, e);

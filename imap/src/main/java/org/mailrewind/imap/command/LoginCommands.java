@@ -3,13 +3,7 @@ package org.mailrewind.imap.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Base64;
-import org.jspecify.annotations.Nullable;
-import org.mailrewind.client.MailboxClient;
-import org.mailrewind.client.RefusedException;
-import org.mailrewind.client.proto.Account;
-import org.mailrewind.client.proto.FailureCode;
-import org.mailrewind.client.proto.GetAccount;
-import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.imap.session.Login;
 import org.mailrewind.imap.session.MailboxAccess;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
@@ -91,38 +85,21 @@ final class LoginCommands {
             throw createLoginFailure();
         }
         Session.Services services = session.getServices();
-        String passwordHash = findPasswordHash(services.client(), address);
+        String passwordHash = MailboxAccess.awaitResult(Login.readPasswordHash(services.client(), address));
         LoginVerifier.Result result = MailboxAccess.awaitResult(services.loginVerifier()
                 .verifyLogin(
-                        address, password, passwordHash, session.getTransport().getClientAddress()));
+                        address,
+                        password,
+                        passwordHash.isEmpty() ? null : passwordHash,
+                        session.getTransport().getClientAddress()));
         return switch (result) {
             case ACCEPTED -> {
-                session.authenticate(address);
+                session.authenticate(address, passwordHash);
                 yield "[CAPABILITY " + session.getCapabilities() + "] Logged in";
             }
             case REJECTED -> throw createLoginFailure();
             case THROTTLED -> throw ImapException.no("[UNAVAILABLE] Too many login attempts; try again later");
         };
-    }
-
-    /** Returns null for an unknown address, a deleted mailbox and an alias, which all fail like a wrong password. */
-    private static @Nullable String findPasswordHash(MailboxClient client, String address) {
-        MailboxRequest request = MailboxRequest.newBuilder()
-                .setAddress(address)
-                .setGetAccount(GetAccount.getDefaultInstance())
-                .build();
-        try {
-            Account account = MailboxAccess.awaitResult(client.call(request)).getAccount();
-            boolean canLogIn = account.getAddress().equals(address)
-                    && !account.getDeleted()
-                    && !account.getPasswordHash().isEmpty();
-            return canLogIn ? account.getPasswordHash() : null;
-        } catch (RefusedException e) {
-            if (e.getCode() != FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX) {
-                throw e;
-            }
-            return null;
-        }
     }
 
     private static ImapException createLoginFailure() {

@@ -25,7 +25,7 @@ record MessageSet(SequenceSet set, boolean byUid) {
                 && !set.hasStar()
                 && !set.ranges().startingAt(view.getUidNext()).isEmpty()) {
             // The client may have learned these UIDs on another connection.
-            session.getMailbox().pollBeforeWrite();
+            session.getMailbox().readBeforeWrite(session.getMailbox()::poll);
             session.getSelectedFolder().announceNewMessages();
         }
         return view.resolveForWrite(set, byUid);

@@ -1,8 +1,6 @@
 package org.mailrewind.imap.command;
 
 import org.mailrewind.client.proto.Account;
-import org.mailrewind.client.proto.GetAccount;
-import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.ImapException;
@@ -18,7 +16,7 @@ final class QuotaCommands {
             if (!root.isEmpty()) {
                 throw ImapException.no("[NONEXISTENT] The only quota root is \"\"");
             }
-            writeQuota(session, readAccount(session));
+            writeQuota(session, session.getMailbox().readAccount());
             return "Done";
         };
     }
@@ -27,7 +25,7 @@ final class QuotaCommands {
         reader.expect(' ');
         String name = reader.readFolderName();
         return session -> {
-            Account account = readAccount(session);
+            Account account = session.getMailbox().readAccount();
             session.getWriter().write("* QUOTAROOT ").writeFolderName(name).writeLine(" \"\"");
             writeQuota(session, account);
             return "Done";
@@ -46,12 +44,6 @@ final class QuotaCommands {
 
     static long convertToKibibytes(long sizeBytes) {
         return Math.ceilDiv(sizeBytes, 1024);
-    }
-
-    private static Account readAccount(Session session) {
-        return session.getMailbox()
-                .read(MailboxRequest.newBuilder().setGetAccount(GetAccount.getDefaultInstance()))
-                .getAccount();
     }
 
     private static void writeQuota(Session session, Account account) {

@@ -1,14 +1,19 @@
 package org.mailrewind.imap.command;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.StringJoiner;
+import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Placed;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.TransferMessages;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
+import org.mailrewind.imap.syntax.ImapException;
 
 /** COPY and MOVE (RFC 6851), with COPYUID (RFC 4315). */
 record TransferCommand(MessageSet messages, String destination, boolean move) implements Command {
@@ -31,12 +36,13 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         if (move) {
             session.getSelectedFolder().checkWritable();
         }
+        Selection selection = messages.resolveForWrite(session);
+        if (!move && mayNeedSeveralPages(selection)) {
+            session.getMailbox().readBeforeWrite(() -> checkQuota(session, UidSet.fromProto(selection.getUids())));
+        }
         Placed.Builder placed = Placed.newBuilder();
         session.getMailbox()
-                .writePages(
-                        messages.resolveForWrite(session),
-                        this::createRequest,
-                        response -> placed.mergeFrom(response.getPlaced()));
+                .writePages(selection, this::createRequest, response -> placed.mergeFrom(response.getPlaced()));
         if (placed.getUidsCount() == 0) {
             return "None of the messages exist";
         }
@@ -48,6 +54,32 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         // The mapping must precede the EXPUNGE responses.
         session.getWriter().writeLine("* OK " + copyUid + "Moved");
         return "Done";
+    }
+
+    private static boolean mayNeedSeveralPages(Selection selection) {
+        return UidSet.fromProto(selection.getUids())
+                        .union(UidSet.fromProto(selection.getUnlistedRanges()))
+                        .size()
+                > MailboxClient.PAGE_MESSAGE_COUNT;
+    }
+
+    /** Throws NO unless copies of all {@code uids} fit the quota. The shard checks only the first page. */
+    private static void checkQuota(Session session, UidSet uids) {
+        Account account = session.getMailbox().readAccount();
+        if (account.getQuotaBytes() == 0) {
+            return;
+        }
+        LongSummaryStatistics sizes = new LongSummaryStatistics();
+        session.getSelectedFolder()
+                .fetchPages(
+                        FetchMessages.newBuilder(),
+                        uids,
+                        (page, _) -> page.forEach(message -> sizes.accept(message.getSizeBytes())));
+        if (sizes.getSum() > Math.max(0, account.getQuotaBytes() - account.getUsedBytes())) {
+            throw ImapException.no(
+                    "[OVERQUOTA] The mailbox uses " + account.getUsedBytes() + " of " + account.getQuotaBytes()
+                            + " bytes, so " + sizes.getSum() + " more do not fit; delete mail or raise the quota");
+        }
     }
 
     private MailboxRequest.Builder createRequest(Selection selection) {

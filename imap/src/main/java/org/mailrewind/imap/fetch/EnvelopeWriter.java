@@ -13,14 +13,14 @@ final class EnvelopeWriter {
 
     static void write(ResponseWriter writer, HeaderBlock headers) {
         writer.write("(").writeString(findValue(headers, "Date")).write(" ").writeString(findValue(headers, "Subject"));
-        List<Address> from = findAddresses(headers, "From");
+        List<Address> from = headers.parseAddresses("From");
         writeAddresses(writer, from);
         for (String name : List.of("Sender", "Reply-To")) {
-            List<Address> addresses = findAddresses(headers, name);
+            List<Address> addresses = headers.parseAddresses(name);
             writeAddresses(writer, addresses.isEmpty() ? from : addresses);
         }
         for (String name : List.of("To", "Cc", "Bcc")) {
-            writeAddresses(writer, findAddresses(headers, name));
+            writeAddresses(writer, headers.parseAddresses(name));
         }
         writer.write(" ").writeString(findValue(headers, "In-Reply-To"));
         writer.write(" ").writeString(findValue(headers, "Message-ID")).write(")");
@@ -29,12 +29,6 @@ final class EnvelopeWriter {
     static byte @Nullable [] findValue(HeaderBlock headers, String name) {
         HeaderField field = headers.findFirst(name);
         return field == null ? null : field.getValueBytes();
-    }
-
-    private static List<Address> findAddresses(HeaderBlock headers, String name) {
-        return headers.findAll(name).stream()
-                .flatMap(field -> field.parseAddresses().stream())
-                .toList();
     }
 
     private static void writeAddresses(ResponseWriter writer, List<Address> addresses) {

@@ -156,7 +156,7 @@ public final class SearchKeyParser {
         TextMatcher matcher = parseText();
         return new SearchKey.Condition(
                 ContentScope.CONTENT_SCOPE_HEADER,
-                email -> email.getHeaders().findAll(fieldName).stream().anyMatch(matcher::occursInField));
+                email -> email.getHeaders().streamFields(fieldName).anyMatch(matcher::occursInField));
     }
 
     private TextMatcher parseText() {

@@ -64,7 +64,8 @@ final class TextMatcher {
     }
 
     private boolean occursInHeaders(MimePart part) {
-        return part.getHeaders().getFields().stream()
+        return part.getHeaders()
+                .streamFields()
                 .anyMatch(field -> occursIn(field.getName() + ": " + field.decodeText()));
     }
 

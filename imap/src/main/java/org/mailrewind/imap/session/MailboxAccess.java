@@ -11,6 +11,7 @@ import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ClaimRecent;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FailureCode;
@@ -18,6 +19,7 @@ import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.FolderList;
 import org.mailrewind.client.proto.FolderStatus;
 import org.mailrewind.client.proto.FolderSync;
+import org.mailrewind.client.proto.GetAccount;
 import org.mailrewind.client.proto.ListFolders;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
@@ -129,10 +131,15 @@ public final class MailboxAccess {
         read(MailboxRequest.newBuilder().setPoll(Poll.getDefaultInstance()));
     }
 
-    /** Polls on behalf of a write, so that a timeout is that of a write. */
-    public void pollBeforeWrite() {
+    public Account readAccount() {
+        return read(MailboxRequest.newBuilder().setGetAccount(GetAccount.getDefaultInstance()))
+                .getAccount();
+    }
+
+    /** Runs {@code reads} on behalf of a write, so that a timeout is that of a write. */
+    public void readBeforeWrite(Runnable reads) {
         try {
-            poll();
+            reads.run();
         } catch (UnavailableException e) {
             mayHaveWritten = true;
             throw e;

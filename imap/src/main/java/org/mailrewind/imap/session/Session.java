@@ -1,6 +1,7 @@
 package org.mailrewind.imap.session;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
@@ -19,13 +20,18 @@ public final class Session {
 
     /** What all sessions of a server share. */
     public record Services(
-            MailboxClient client, LoginVerifier loginVerifier, Path spoolDirectory, int maxAppendBytes) {}
+            MailboxClient client,
+            LoginVerifier loginVerifier,
+            Path spoolDirectory,
+            int maxAppendBytes,
+            Duration passwordCheckInterval) {}
 
     private final Services services;
     private final Transport transport;
     private final ResponseWriter writer;
     private final Set<Extension> extensions = EnumSet.noneOf(Extension.class);
     private final IdleWatcher idleWatcher = new IdleWatcher(this);
+    private @Nullable Login login;
     private @Nullable MailboxAccess mailbox;
     private @Nullable SelectedFolder selectedFolder;
     private boolean closing;
@@ -67,9 +73,17 @@ public final class Session {
     }
 
     /** Binds the session to the mailbox whose password has been verified. */
-    public void authenticate(String address) {
+    public void authenticate(String address, String passwordHash) {
+        login = new Login(services, address, passwordHash);
         mailbox = new MailboxAccess(
                 this, services.client(), address, transport.getClientAddress().getHostAddress());
+    }
+
+    /** Throws a BYE if the session is authenticated with a password that is no longer valid. */
+    public void checkLogin() {
+        if (login != null) {
+            login.checkNotRevoked();
+        }
     }
 
     public MailboxAccess getMailbox() {

@@ -107,11 +107,14 @@ final class MessageCommands {
         Page page = Selector.select(mailbox, request.getSelection(), truncationUid);
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) destination.getUidValidity());
         if (!page.messages().isEmpty()) {
-            Refusals.checkQuota(
-                    mailbox,
-                    page.messages().stream()
-                            .mapToLong(selected -> selected.message().sizeBytes())
-                            .sum());
+            // A COPY must not stop halfway (RFC 9051 6.4.7). The front-end checks the total of a paged one beforehand.
+            if (!request.getSelection().getResumed()) {
+                Refusals.checkQuota(
+                        mailbox,
+                        page.messages().stream()
+                                .mapToLong(selected -> selected.message().sizeBytes())
+                                .sum());
+            }
             Verb.Builder verb = Verb.newBuilder().setCopy(Copy.newBuilder().setDestination(destination.getName()));
             long position = log.apply(verb, page.messages()).getPosition();
             for (int ordinal = 0; ordinal < page.messages().size(); ordinal++) {

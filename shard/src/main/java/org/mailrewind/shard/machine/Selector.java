@@ -1,5 +1,7 @@
 package org.mailrewind.shard.machine;
 
+import static org.mailrewind.client.MailboxClient.PAGE_MESSAGE_COUNT;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,8 +24,6 @@ import org.mailrewind.store.UidIndex;
 
 /** Resolves the UIDs of one request, retired ones included, to one page of messages. */
 final class Selector {
-    /** Bounds the time that one verb occupies the apply thread. */
-    static final int PAGE_MESSAGE_COUNT = 500;
 
     /** Bounds the search for a gap in an unlisted range. A longer range without a gap so far is a compressed list. */
     private static final int MAX_CHECKED_FORWARD_COUNT = 4 * PAGE_MESSAGE_COUNT;

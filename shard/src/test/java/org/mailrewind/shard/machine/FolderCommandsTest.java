@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
@@ -83,7 +84,7 @@ class FolderCommandsTest {
 
     @Test
     void largeFolderIsDeletedInPages() {
-        shard.deliverMany(Selector.PAGE_MESSAGE_COUNT + 1, "Work");
+        shard.deliverMany(MailboxClient.PAGE_MESSAGE_COUNT + 1, "Work");
 
         assertThat(shard.write(deleteFolder("Work")).getResumeUid()).isNotZero();
         assertThat(shard.write(deleteFolder("Work")).getResumeUid()).isZero();
@@ -93,7 +94,7 @@ class FolderCommandsTest {
 
     @Test
     void noPageOfALargeStoreNamesAMessageAlone() {
-        shard.deliverMany(Selector.PAGE_MESSAGE_COUNT + 1, "INBOX");
+        shard.deliverMany(MailboxClient.PAGE_MESSAGE_COUNT + 1, "INBOX");
         int resumeUid =
                 shard.write(addFlags(select(INBOX, UidSet.ALL), "\\Seen")).getResumeUid();
         shard.write(addFlags(select(INBOX, UidSet.ALL.startingAt(resumeUid)).setResumed(true), "\\Seen"));
