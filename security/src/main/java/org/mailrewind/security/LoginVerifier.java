@@ -108,7 +108,7 @@ public final class LoginVerifier implements AutoCloseable {
         Attempter attempter = new Attempter(IpNetwork.ofClient(clientAddress), login);
         CompletableFuture<Result> result = password.length() > MAX_PASSWORD_CHARS
                 ? CompletableFuture.completedFuture(Result.REJECTED)
-                : scheduleAttempt(attempter, password, storedHash == null ? decoyHash : storedHash);
+                : scheduleAttempt(attempter, password, storedHash);
         return result.thenApply(outcome -> {
             registry.counter("mailrewind.logins", "result", outcome.name().toLowerCase(Locale.ROOT))
                     .increment();
@@ -126,7 +126,8 @@ public final class LoginVerifier implements AutoCloseable {
     }
 
     /** Charges the attempt before it runs, so that parallel guesses are throttled like sequential ones. */
-    private synchronized CompletableFuture<Result> scheduleAttempt(Attempter attempter, String password, String hash) {
+    private synchronized CompletableFuture<Result> scheduleAttempt(
+            Attempter attempter, String password, @Nullable String storedHash) {
         long now = nanoClock.getAsLong();
         Long payoff = payoffNanos.getIfPresent(attempter);
         long debtNanos = payoff == null ? 0 : Math.max(0, payoff - now);
@@ -134,8 +135,10 @@ public final class LoginVerifier implements AutoCloseable {
         if (delayNanos > MAX_DELAY.toNanos()) {
             return CompletableFuture.completedFuture(Result.THROTTLED);
         }
+        // If missing mailboxes shared a cache entry, they would answer faster than existing ones.
+        String scope = storedHash == null ? "\0" + attempter.login() : storedHash;
         String key =
-                new HmacUtils(HmacAlgorithms.HMAC_SHA_256, cacheKey).hmacHex((hash + "\0" + password).getBytes(UTF_8));
+                new HmacUtils(HmacAlgorithms.HMAC_SHA_256, cacheKey).hmacHex((scope + "\0" + password).getBytes(UTF_8));
         CompletableFuture<Boolean> verified = results.getIfPresent(key);
         // A repeated password, such as parallel logins of one client, is free unless it is known to be wrong.
         boolean charged = verified == null || !verified.getNow(true);
@@ -144,7 +147,7 @@ public final class LoginVerifier implements AutoCloseable {
             if (executor.getQueue().size() >= MAX_QUEUED_HASHES * (penalty.get() == 0 ? 2 : 1)) {
                 return CompletableFuture.completedFuture(Result.THROTTLED);
             }
-            verified = submitHash(penalty, password, hash);
+            verified = submitHash(penalty, password, storedHash == null ? decoyHash : storedHash);
             results.put(key, verified);
         }
         if (charged) {

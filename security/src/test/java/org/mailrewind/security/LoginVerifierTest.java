@@ -61,6 +61,15 @@ class LoginVerifierTest {
     }
 
     @Test
+    void missingMailboxesDoNotShareACachedResult() {
+        assertThat(verifier.verifyLogin("missing1", "guess", null, CLIENT).join())
+                .isEqualTo(Result.REJECTED);
+        IntStream.range(0, 10_000)
+                .forEach(index -> verifier.verifyLogin("user" + index, "guess" + index, HASH, CLIENT));
+        assertThat(verifier.verifyLogin("missing2", "guess", null, CLIENT)).isNotDone();
+    }
+
+    @Test
     void anotherClientOvertakesAFlood() {
         List<CompletableFuture<Result>> flood = IntStream.range(0, 10_000)
                 .mapToObj(index -> verifier.verifyLogin("user" + index, "guess" + index, HASH, CLIENT))
