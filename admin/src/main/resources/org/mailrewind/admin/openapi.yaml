@@ -227,7 +227,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/filters/test:
     post:
-      summary: What a script would have done to the deliveries after a point
+      summary: What a script would have done to the deliveries after a point (admin token if it tests bodies)
       requestBody:
         content:
           application/json:

@@ -37,12 +37,14 @@ import org.mailrewind.admin.http.Json;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.ShardMethods;
 import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.coordinator.node.InitialNode;
 import org.mailrewind.coordinator.node.ShardReplicas;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.node.StorageAgentOptions;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.state.CoordinatorStateMachine;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.raft.LocalRaftGroup;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
@@ -75,6 +77,7 @@ class AdminServerTest {
         RpcServer rpcServer = network.newServer(node);
         RpcClient rpc = network.newClient(node);
         rpcServer.register(ShardMethods.CONTROL, _ -> completedFuture(ControlResponse.getDefaultInstance()));
+        rpcServer.register(ShardMethods.MAILBOX, _ -> completedFuture(MailboxResponse.getDefaultInstance()));
         RaftNode raft =
                 register(JRaftNode.open(RaftSettings.defaults(directory.resolve("raft")), rpcServer, rpc, registry));
         ShardClient shards = register(new ShardClient(rpc, registry));
@@ -137,6 +140,28 @@ class AdminServerTest {
                 assertThat(send(request, READER, "").statusCode()).as(route).isEqualTo(403);
             }
         }
+    }
+
+    @Test
+    void readOnlyTokenCannotTestBodies() throws Exception {
+        String body = """
+{"since": "1h", "source": "require \\"body\\"; if body :contains \\"x\\" { discard; }"}""";
+        assertThat(send("POST /api/v1/filters/test", READER, body).statusCode()).isEqualTo(403);
+        assertThat(send("POST /api/v1/filters/test", ADMIN, body).statusCode()).isEqualTo(200);
+        assertThat(send("POST /api/v1/filters/test", READER, "{\"since\": \"1h\", \"source\": \"keep;\"}")
+                        .statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void readingAnEmailByIdIsAudited() throws Exception {
+        assertThat(send("GET /api/v1/mailboxes/ann@example.com/emails/" + new EmailId(1), ADMIN, "")
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(parse(send("GET /api/v1/audit", READER, "")).path("entries"))
+                .filteredOn(entry -> entry.path("detail").asText().equals("ann@example.com"))
+                .map(entry -> entry.path("action").asText())
+                .containsExactly("mailbox export");
     }
 
     @Test

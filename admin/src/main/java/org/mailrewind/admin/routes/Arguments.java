@@ -80,9 +80,13 @@ final class Arguments {
 
     /** Returns {@code source} if it is a valid Sieve script. */
     static String checkFilter(String source) {
+        compileFilter(source);
+        return source;
+    }
+
+    static SieveScript compileFilter(String source) {
         try {
-            SieveScript.compile(source);
-            return source;
+            return SieveScript.compile(source);
         } catch (SieveSyntaxException e) {
             throw ApiException.invalid(String.valueOf(e.getMessage()))
                     .with("line", e.getLine())

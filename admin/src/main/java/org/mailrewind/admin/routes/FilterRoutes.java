@@ -98,8 +98,16 @@ public record FilterRoutes(Backend backend) {
 
     private JsonNode testFilter(Request request) {
         Fields fields = request.readFields("source", "since");
+        String source = fields.getText("source");
+        // The counts tell whether a body holds a given text, so repeated tests would reveal the body.
+        if (Arguments.compileFilter(source).readsBody()
+                && request.token().orElseThrow().readOnly()) {
+            throw new ApiException(
+                    ApiException.Code.FORBIDDEN,
+                    "token '" + request.getActor() + "' is read-only; a script that tests bodies needs an admin token");
+        }
         TestFilter.Builder test = TestFilter.newBuilder()
-                .setSource(Arguments.checkFilter(fields.getText("source")))
+                .setSource(source)
                 .setSince(Arguments.parsePoint("since", fields.getText("since"), System.currentTimeMillis()));
         UndoTotalsBuilder totals = new UndoTotalsBuilder();
         long[] changedCount = {0};

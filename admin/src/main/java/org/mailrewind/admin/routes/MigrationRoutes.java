@@ -5,7 +5,9 @@ import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
@@ -32,7 +34,18 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 
 /** The requests behind {@code mailbox import} and {@code mailbox export}. Reading here marks nothing as shown. */
-public record MigrationRoutes(Backend backend) {
+public final class MigrationRoutes {
+    private static final int MAX_RECORDED_KEY_COUNT = 10_000;
+
+    private final Backend backend;
+
+    /** The audit entries that are known to exist. This saves a coordinator write per exported email. */
+    private final Set<String> recordedKeys = ConcurrentHashMap.newKeySet();
+
+    public MigrationRoutes(Backend backend) {
+        this.backend = backend;
+    }
+
     public void register(Router router) {
         router.addAction("POST", "/mailboxes/{address}/folders", this::importFolder);
         router.addAction("POST", "/mailboxes/{address}/messages", this::importMessage);
@@ -115,11 +128,12 @@ public record MigrationRoutes(Backend backend) {
                         response.getResumeUid() == 0 ? null : Integer.toUnsignedString(response.getResumeUid()));
     }
 
-    private Response readEmail(Request request) {
+    private Response readEmail(Request request) throws InterruptedException {
         String address = MailboxRoutes.getAddress(request);
         ReadEmail.Builder read = ReadEmail.newBuilder()
                 .setEmailId(EmailId.parse(request.getPathParameter("email_id")).value())
                 .setLength(EmailUploader.CHUNK_SIZE_BYTES);
+        recordOncePerHour(request, "mailbox export", address);
         ByteString email = ByteString.EMPTY;
         ByteString part;
         do {
@@ -143,7 +157,7 @@ public record MigrationRoutes(Backend backend) {
                 .orElseThrow(() -> ApiException.notFound(address + " has no folder '" + name + "'"));
     }
 
-    /** A migration makes a request per folder, which would flood the audit log. */
+    /** A migration makes a request per folder and email, which would flood the audit log. */
     private void recordOncePerHour(Request request, String action, String address) throws InterruptedException {
         String key = String.join(
                 " ",
@@ -151,7 +165,14 @@ public record MigrationRoutes(Backend backend) {
                 address,
                 request.getActor(),
                 Instant.now().truncatedTo(ChronoUnit.HOURS).toString());
+        if (recordedKeys.contains(key)) {
+            return;
+        }
         backend.submit(request, Backend.createAuditCommand(action, address).setIdempotencyKey(key));
+        if (recordedKeys.size() >= MAX_RECORDED_KEY_COUNT) {
+            recordedKeys.clear();
+        }
+        recordedKeys.add(key);
     }
 
     private static int getUnsigned(Fields fields, String name) {
