@@ -98,6 +98,38 @@ class MigrationIT {
         }
     }
 
+    @Test
+    void aFolderNameThatMaildirCannotHoldDoesNotStopTheExport() throws Exception {
+        String address = CLUSTER.createMailbox();
+        try (Transcript imap = CLUSTER.openImap(address)) {
+            imap.runImap("CREATE " + "A".repeat(300));
+            imap.runImap("CREATE Zeta");
+        }
+        CLUSTER.deliver(address, "kept");
+        Path exported = directory.resolve("Exported");
+        assertThat(CLUSTER.execute("mailbox", "export", address, "--maildir", exported.toString())
+                        .exitStatus())
+                .isEqualTo(1);
+        assertThat(exported.resolve("cur")).isNotEmptyDirectory();
+        assertThat(exported.resolve(".Zeta")).isDirectory();
+    }
+
+    @Test
+    void anInvalidFolderNameDoesNotStopTheImport() throws Exception {
+        String address = CLUSTER.createMailbox();
+        for (String name : List.of(".Empty..Level", ".Valid")) {
+            Files.writeString(
+                    Files.createDirectories(directory.resolve(name, "cur")).resolve("1"),
+                    Emails.build(address, "kept"));
+        }
+        assertThat(CLUSTER.execute("mailbox", "import", address, "--maildir", directory.toString())
+                        .exitStatus())
+                .isEqualTo(1);
+        try (MailClient client = CLUSTER.login(address)) {
+            assertThat(client.listSubjects("Valid")).containsExactly("kept");
+        }
+    }
+
     private static String formatAppend(String arguments, String subject) {
         String email = Emails.build("ann@example.com", subject);
         return "c APPEND " + arguments + " {" + email.length() + "+}\r\n" + email;

@@ -245,19 +245,13 @@ final class MailboxCommands extends BaseCommand {
                 result,
                 _ -> formatFields(result, "folders", "imported", "existing", "warnings")
                         + formatSection("Not imported", result.path("failures"), "source", "error"));
-        if (result.path("failures").isEmpty()) {
-            return ExitCode.OK;
-        }
-        getErrorOutput()
-                .println("mailrewind: " + formatCount(result.path("failures").size(), "message")
-                        + " could not be imported. Fix the cause and run the command again.");
-        return ExitCode.SOFTWARE;
+        return reportFailures(result, "imported");
     }
 
     @Command(
             name = "export",
             description = "Write a mailbox to a Maildir, with its flags, dates and UIDs. Run it again to resume.")
-    void exportMail(
+    int exportMail(
             @Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address,
             @Option(
                             names = "--maildir",
@@ -270,7 +264,22 @@ final class MailboxCommands extends BaseCommand {
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
             result = new MaildirExporter(getClient(), address, progress).exportMailbox(maildir);
         }
-        printResult(result, _ -> formatFields(result, "folders", "exported", "existing", "warnings"));
+        printResult(
+                result,
+                _ -> formatFields(result, "folders", "exported", "existing", "warnings")
+                        + formatSection("Not exported", result.path("failures"), "folder", "error"));
+        return reportFailures(result, "exported");
+    }
+
+    /** Returns the exit status of an import or export. */
+    private int reportFailures(JsonNode result, String participle) {
+        if (result.path("failures").isEmpty()) {
+            return ExitCode.OK;
+        }
+        getErrorOutput()
+                .println("mailrewind: " + formatCount(result.path("failures").size(), "item") + " could not be "
+                        + participle + ". Fix the cause and run the command again.");
+        return ExitCode.SOFTWARE;
     }
 
     private int finishOperation(JsonNode started) throws IOException, InterruptedException {

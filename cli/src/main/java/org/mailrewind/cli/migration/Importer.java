@@ -15,10 +15,10 @@ import org.mailrewind.cli.output.ProgressBar;
 
 /**
  * Copies folders into a mailbox. The cluster ignores a source id that it has seen, so a repeated run stores only what is
- * missing. A message that cannot be read or is refused is reported, and the rest continues.
+ * missing. A folder or message that cannot be read or is refused is reported, and the rest continues.
  */
 public final class Importer {
-    private static final Set<String> MESSAGE_ERROR_CODES = Set.of("invalid_argument", "too_large");
+    private static final Set<String> SOURCE_ERROR_CODES = Set.of("invalid_argument", "too_large");
 
     private final AdminClient client;
     private final String address;
@@ -52,7 +52,13 @@ public final class Importer {
     }
 
     private void importFolder(SourceFolder folder) throws IOException, InterruptedException {
-        JsonNode created = createFolder(folder, 0);
+        JsonNode created;
+        try {
+            created = createFolder(folder, 0);
+        } catch (ApiException e) {
+            recordFailure("folder " + folder.name(), e);
+            return;
+        }
         boolean keepsUids =
                 folder.uidValidity() != 0 && created.path("uid_validity").asLong() == folder.uidValidity();
         if (folder.uidValidity() != 0 && !keepsUids) {
@@ -107,12 +113,17 @@ public final class Importer {
             importedCount++;
             return uid == 0 || storedUid.asLong() == uid;
         } catch (ApiException e) {
-            if (!MESSAGE_ERROR_CODES.contains(e.getBody().path("code").asText())) {
-                throw e;
-            }
-            failures.addObject().put("source", message.location()).put("error", e.getMessage());
+            recordFailure(message.location(), e);
             return true;
         }
+    }
+
+    /** Rethrows an error that is not specific to {@code source}. */
+    private void recordFailure(String source, ApiException error) throws ApiException {
+        if (!SOURCE_ERROR_CODES.contains(error.getBody().path("code").asText())) {
+            throw error;
+        }
+        failures.addObject().put("source", source).put("error", error.getMessage());
     }
 
     private JsonNode createFolder(SourceFolder folder, long uidNext) throws IOException, InterruptedException {

@@ -37,6 +37,7 @@ import org.mailrewind.model.FolderNames;
 public final class MaildirExporter {
     private static final int MAX_BATCH_EMAIL_COUNT = 32;
     private static final long MAX_BATCH_BYTES = 32 << 20;
+    private static final int MAX_FILE_NAME_BYTES = 255;
 
     private final AdminClient client;
     private final String address;
@@ -44,6 +45,7 @@ public final class MaildirExporter {
     private final ArrayNode warnings = Json.createArray(List.of());
     private final List<Callable<Void>> pendingDownloads = new ArrayList<>();
     private long pendingBytes;
+    private final ArrayNode failures = Json.createArray(List.of());
     private long totalCount;
     private long exportedCount;
     private long existingCount;
@@ -54,17 +56,22 @@ public final class MaildirExporter {
         this.progress = progress;
     }
 
-    /** Returns the counts {@code folders}, {@code exported} and {@code existing}, with {@code warnings}. */
+    /** Returns the counts {@code folders}, {@code exported} and {@code existing}, with {@code warnings} and {@code failures}. */
     public ObjectNode exportMailbox(Path root) throws IOException, InterruptedException {
         JsonNode mailbox = client.get(Resource.of("mailboxes", address));
         totalCount = mailbox.path("message_count").asLong();
         for (JsonNode folder : mailbox.path("folders")) {
             String name = folder.path("name").asText();
-            exportFolder(
-                    folder,
-                    name.equals(FolderNames.INBOX)
-                            ? root
-                            : root.resolve("." + MaildirFormat.encodeFolderName(name, ".")));
+            String directoryName = "." + MaildirFormat.encodeFolderName(name, ".");
+            if (directoryName.length() > MAX_FILE_NAME_BYTES) {
+                failures.addObject()
+                        .put("folder", name)
+                        .put(
+                                "error",
+                                "its directory name would exceed " + MAX_FILE_NAME_BYTES + " bytes; rename the folder");
+            } else {
+                exportFolder(folder, name.equals(FolderNames.INBOX) ? root : root.resolve(directoryName));
+            }
         }
         String subscriptions = Json.listStrings(mailbox.path("subscriptions")).stream()
                 .map(name -> MaildirFormat.encodeFolderName(name, "\t") + "\n")
@@ -74,7 +81,8 @@ public final class MaildirExporter {
                 .put("folders", mailbox.path("folders").size())
                 .put("exported", exportedCount)
                 .put("existing", existingCount)
-                .set("warnings", warnings);
+                .<ObjectNode>set("warnings", warnings)
+                .set("failures", failures);
     }
 
     private void exportFolder(JsonNode folder, Path directory) throws IOException, InterruptedException {
