@@ -33,7 +33,7 @@ import org.mailrewind.rpc.RpcServer;
 
 /** One process of {@link RaftBenchmark}. It takes commands on standard input and reports on standard output. */
 final class BenchmarkNode {
-    static final int NODE_COUNT = 3;
+    static final int PROCESS_COUNT = 3;
     static final int GROUP_COUNT = Integer.getInteger("groups", 24);
 
     private final List<RaftGroup<Void, Void>> groups = new ArrayList<>();
@@ -43,7 +43,7 @@ final class BenchmarkNode {
     /** Arguments: data directory, first port, node number. */
     public static void main(String[] arguments) throws Exception {
         int firstPort = Integer.parseInt(arguments[1]);
-        List<NodeAddress> nodes = IntStream.range(0, NODE_COUNT)
+        List<NodeAddress> nodes = IntStream.range(0, PROCESS_COUNT)
                 .mapToObj(number ->
                         new NodeAddress(InetAddress.getLoopbackAddress().getHostAddress(), firstPort + number))
                 .toList();

@@ -21,7 +21,7 @@ final class RaftBenchmark {
 
     private final Path directory;
     private final String firstPort;
-    private final Child[] children = new Child[BenchmarkNode.NODE_COUNT];
+    private final Child[] children = new Child[BenchmarkNode.PROCESS_COUNT];
     private final Semaphore elections = new Semaphore(0);
 
     private RaftBenchmark(Path directory, String firstPort) {
@@ -32,7 +32,7 @@ final class RaftBenchmark {
     public static void main(String[] arguments) throws Exception {
         RaftBenchmark benchmark = new RaftBenchmark(Path.of(arguments[0]), arguments[1]);
         try {
-            for (int number = 0; number < BenchmarkNode.NODE_COUNT; number++) {
+            for (int number = 0; number < BenchmarkNode.PROCESS_COUNT; number++) {
                 benchmark.start(number);
             }
             benchmark.elections.acquire(BenchmarkNode.GROUP_COUNT);
