@@ -26,11 +26,11 @@ class LargeDataTest {
     void pagedCopyOverQuotaCopiesNothing() throws IOException {
         try (TestClient client = SERVER.logIn(address)) {
             fillInboxWith1024Messages(client);
-            SERVER.setQuota(address, 2 * 1024 * SMALL_EMAIL.length - 1);
+            SERVER.setQuota(address, 2L * 1024 * SMALL_EMAIL.length - 1);
             assertThat(client.exchange("COPY 1:* Archive").getLast()).startsWith("t NO [OVERQUOTA]");
             assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 0)");
 
-            SERVER.setQuota(address, 2 * 1024 * SMALL_EMAIL.length);
+            SERVER.setQuota(address, 2L * 1024 * SMALL_EMAIL.length);
             client.run("COPY 1:* Archive");
             assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 1024)");
         }
