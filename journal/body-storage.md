@@ -1,0 +1,104 @@
+# Storing and replaying bodies
+
+## Problem
+
+A body filter with new keys must read every email of the window: 540 MB/s per 8-core node, from a cold cache, beside live
+traffic. Bodies are also nearly all bytes that a node writes. The initial design put them in RocksDB's blob files and
+left append-only segments as the alternative to compare.
+
+All figures are from 8-core AMD EPYC VMs with 32 GiB, on shared hosts. Their virtual disk reads 3.1 to 3.7 GB/s with
+`dd iflag=direct`, probably from the host's cache, and their kernel reads ahead 8 MiB.
+
+## BlobDB against segments
+
+`BodyStoreBenchmark` drives both layouts with the same bodies, one thread per shard. BlobDB is the product's `Database`.
+`SegmentBodyStore` is a prototype: it appends LZ4 records with a CRC-32C, keeps their locations in RocksDB, syncs at each
+checkpoint and rewrites segments that are half garbage. It has no rollback, crash truncation, snapshot isolation or
+transfer to another replica, and it never ran in a cluster.
+
+```sh
+mvn -B -q -pl store -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath.txt
+for phase in write replay churn; do
+  sync; echo 3 > /proc/sys/vm/drop_caches
+  java --enable-native-access=ALL-UNNAMED -Xms2g -Xmx2g -XX:+AlwaysPreTouch \
+    -cp "store/target/test-classes:store/target/classes:$(cat store/target/classpath.txt)" \
+    org.mailrewind.store.benchmark.BodyStoreBenchmark blob $phase /var/tmp/bodies 8 120000   # or: segment
+done
+```
+
+`write` stores 8.7 GB in 8 shards. `replay` reads it mailbox by mailbox and compares every byte. `churn` stores as much
+again while it deletes 70% of the old bodies at random, which leaves 1.14 bytes of compressed live data per byte of one
+phase. The ranges cover three runs of each BlobDB version, and the six segment runs that alternated with them.
+
+| | BlobDB, first version | BlobDB, now | Segments |
+| --- | --- | --- | --- |
+| Write, MB/s | 183–368 | 1,195–1,340 | 1,372–1,853 |
+| Write, CPU µs per body | 286–539 | 229–261 | 142–178 |
+| Of that, on the calling (apply) thread | 38–84 | 41–44 | 132–165 |
+| Write, bytes written per byte | 0.99 | 0.88 | 0.88 |
+| Cold replay, MB/s | 3,136–3,729 | 2,314–2,734 | 610–1,910 |
+| Cold replay, CPU µs per body | 126–142 | 162–176 | 146–301 |
+| Churn, bytes written per byte | 1.33 | 1.05–1.06 | 1.26 |
+| Churn, bytes on disk afterwards | 1.22–1.25 | 1.55–1.64 | 1.26 |
+
+The hosts were busier during the second series: the unchanged segment replay fell from 1,687–1,910 to 610–806 MB/s. So the
+replay difference between the BlobDB versions, whose read paths are the same, is noise. Within each series BlobDB read 1.6
+to 3.8 times as fast as segments.
+
+**BlobDB stays.**
+
+- A flush sorts its bodies by mailbox, so replay walks each blob file front to back and the kernel's read-ahead works.
+  Segments are in arrival order, and replay reads them at random. Segments could win that back by running the filter in
+  arrival order first and keeping the verdicts. That was not built.
+- Segments write with about 30% less CPU, because they skip the memtable. But they compress and write on the apply
+  thread, which every client of the shard waits for. At 600 bodies/s per node the saving is 0.05 cores.
+- Segments would need their own crash, snapshot and transfer protocol, in the one place where a bug loses mail.
+
+The churn rows compare thresholds more than layouts: either can trade writes for space.
+
+## Two defaults that the comparison exposed
+
+**One flush thread.** BlobDB first wrote 5 to 10 times slower than segments, at about 1.4 cores. RocksDB gives flushes a
+quarter of `max_background_jobs`, in a pool that all databases share: one thread per node. With four it writes 1,195 to
+1,340 MB/s. The cluster's bulk load did not get faster (141 s before; 175 s after, with `--passes 50`), so something else
+limits that on these VMs. It was not profiled.
+
+**Garbage collection without garbage.** An age cutoff of 0.1 makes every compaction rewrite the oldest tenth of the blob
+files, even if nothing was deleted. The keys of all bodies fit one level, so every compaction touches every file. Now each
+checkpoint sets the cutoff from the measured garbage (`BlobCollectionPolicy`). One shard, no deletions, one run each:
+
+| Mail written | Bytes written per byte, before | After | CPU µs per body, before | After |
+| --- | --- | --- | --- | --- |
+| 4.4 GB | 1.32 | 0.88 | 367 | 376 |
+| 8.7 GB | 1.43 | 0.88 | 605 | 380 |
+| 17.5 GB | 1.53 | 0.88 | 629 | 373 |
+
+I expected the first column to grow in proportion to the shard. It grows more slowly, probably because at this write rate
+one compaction thread is always busy, so compactions become rarer as they become longer. The new policy costs space: 36
+to 44% above the live data after the churn, against 7 to 10%.
+
+## Replay's roofline
+
+From a CPU profile of one node during a body undo of 5.6 GB of mail (the total includes live traffic):
+
+| Stage | Core-seconds per GB of mail | Note |
+| --- | --- | --- |
+| Blob checksum | 0.43 | 2 GB/s of stored bytes per core: the speed of a CRC-32C without the processor's instruction |
+| Read system calls | 0.39 | Page allocation and the copy from the page cache |
+| LZ4 | 0.09 | |
+| Index lookups and the copy to the heap | 0.20 | |
+| MIME boundaries | 0.13 | |
+| Header rules, key search, history, diff | 0.46 | |
+| Total | 1.70 | 590 MB/s per core, 4.7 GB/s on 8 idle cores |
+
+The disk allows 3.5 GB/s of mail. Live traffic with 75 KB emails and the VMs' network tunnel take 3 to 5 cores, which
+leaves 1.8 to 2.9 GB/s. While all workers are busy, a node reads 1.2 to 2.1 GB/s from the disk, or 1.4 to 2.4 GB/s of mail.
+
+| Change or guess | Result |
+| --- | --- |
+| Read each body into a reused buffer, behind the header that replay already has (`EmailReader`) | Worker CPU fell from 2.5 to 1.7 core-seconds per GB. That is one profile each, on different data. The first profile put the removed allocations and copy at a ninth of the workers' time, so part of the gain is noise. |
+| Guess: replay needs prefetch or more reads in flight | Wrong on this disk. Eight workers and the kernel's read-ahead leave 3 to 10% I/O wait, and about 20% in the last second. Nothing was built. A disk with a high latency and no read-ahead would need it. |
+| Guess: the first run's 20.8 s (224 MB/s) was the cold cache | Wrong. The node had just restarted, the JIT compiler took 29% of the JVM's CPU time, and the low-priority workers got what was left. The same build took 11.4 s in the next run, with the cache dropped again. |
+| The benchmark wrote each mailbox's history in 4 visits | That put a dozen of a mailbox's bodies side by side, which real arrival order does not. `--passes 50` scatters them, and the published figures use it. |
+| Idle I/O class for the workers (`ionice -c 3`, by hand) | Client p99 was 150 ms in two runs against 252 to 420 ms in the three before. The runs did not alternate, and the latency before the undo fell too, so this shows nothing. Not adopted. |
+| Direct reads | Not tried. RocksDB sets them per database, so history and header scans would lose the kernel's read-ahead. |
