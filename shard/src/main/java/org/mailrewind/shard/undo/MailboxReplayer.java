@@ -125,10 +125,11 @@ final class MailboxReplayer {
         return version;
     }
 
+    /** Keeps each subject that it reads, so that a notice rendered again while writes are held reads no header. */
     Function<EmailId, String> getSubjects(StoredMailbox mailbox) {
         return emailId -> {
             String subject = subjects.get(emailId.value());
-            return subject != null ? subject : readSubject(mailbox, emailId);
+            return subject != null ? subject : keepSubject(emailId, readSubject(mailbox, emailId));
         };
     }
 
@@ -183,12 +184,16 @@ final class MailboxReplayer {
         if (undo == plan.getUndo()) {
             verdicts.add(deliver.getVerdict(), verdict);
             if (!verdict.equals(deliver.getVerdict())) {
-                String subject = parseSubject(header);
-                subjects.put(emailId.value(), subject);
-                subjectBytes += SUBJECT_OVERHEAD_BYTES + subject.length();
+                keepSubject(emailId, parseSubject(header));
             }
         }
         return verdict;
+    }
+
+    private String keepSubject(EmailId emailId, String subject) {
+        subjects.put(emailId.value(), subject);
+        subjectBytes += SUBJECT_OVERHEAD_BYTES + subject.length();
+        return subject;
     }
 
     private static String parseSubject(byte[] header) {
