@@ -1,6 +1,7 @@
 package org.mailrewind.admin;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.mailrewind.admin.http.Authenticator;
 import org.mailrewind.admin.http.HttpConnection;
@@ -20,14 +21,14 @@ import org.mailrewind.security.Connection;
 import org.mailrewind.security.Listener;
 import org.mailrewind.security.Protocol;
 
-/** The admin API and the console's files, for a {@link Listener} on a storage node. */
+/** The HTTP port of a node, for a {@link Listener}. On a storage node it has the admin API and the console's files. */
 public final class AdminServer implements Protocol {
     private final Router router;
 
     /** {@code scrapeMetrics} returns this node's metrics in the Prometheus text format. */
     public AdminServer(
             List<AdminToken> tokens, StorageAgent agent, ShardClient shardClient, Supplier<String> scrapeMetrics) {
-        router = new Router(new Authenticator(tokens));
+        this(tokens);
         Backend backend = new Backend(agent, shardClient);
         new NodeRoutes(agent::isReady, scrapeMetrics).register(router);
         new ClusterRoutes(backend, agent).register(router);
@@ -37,6 +38,18 @@ public final class AdminServer implements Protocol {
         new FilterRoutes(backend).register(router);
         new DeliveryRoutes(backend).register(router);
         new UndoRoutes(backend).register(router);
+    }
+
+    private AdminServer(List<AdminToken> tokens) {
+        router = new Router(new Authenticator(tokens));
+    }
+
+    /** Serves only health, readiness and metrics. */
+    public static AdminServer forFrontend(
+            List<AdminToken> tokens, BooleanSupplier ready, Supplier<String> scrapeMetrics) {
+        AdminServer server = new AdminServer(tokens);
+        new NodeRoutes(ready, scrapeMetrics).registerMonitoring(server.router);
+        return server;
     }
 
     List<String> listRoutes() {

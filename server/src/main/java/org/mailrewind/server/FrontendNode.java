@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.mailrewind.admin.AdminServer;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.coordinator.node.FrontendAgent;
 import org.mailrewind.coordinator.proto.NodeDescription;
@@ -76,7 +77,7 @@ final class FrontendNode {
                 describeFrontend(context), seeds, transport.getClient(), shardClient, context.registry));
 
         AtomicBoolean draining = new AtomicBoolean();
-        context.bindAdminPort(new StatusServer(
+        context.bindAdminPort(AdminServer.forFrontend(
                 context.credentials.tokens(),
                 () -> !draining.get() && shardClient.hasShardMap(),
                 context.registry::scrape));

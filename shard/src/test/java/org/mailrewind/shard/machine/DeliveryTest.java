@@ -11,12 +11,8 @@ import static org.mailrewind.shard.machine.TestShard.INBOX;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.CompleteDelivery;
 import org.mailrewind.client.proto.ControlRequest;
@@ -32,18 +28,7 @@ import org.mailrewind.model.Message;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.store.StoredMailbox;
 
-class DeliveryTest {
-    private TestShard shard;
-
-    @BeforeEach
-    void openShard(@TempDir Path directory) throws IOException {
-        shard = new TestShard(directory);
-    }
-
-    @AfterEach
-    void closeShard() {
-        shard.close();
-    }
+class DeliveryTest extends ShardFixture {
 
     @Test
     void retriedRequestAppliesOnceEvenAfterARestart() throws IOException {

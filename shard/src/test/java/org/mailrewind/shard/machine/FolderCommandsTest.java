@@ -9,14 +9,9 @@ import static org.mailrewind.shard.machine.Requests.renameFolder;
 import static org.mailrewind.shard.machine.Requests.select;
 import static org.mailrewind.shard.machine.TestShard.INBOX;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FailureCode;
@@ -26,18 +21,7 @@ import org.mailrewind.store.Folder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 
-class FolderCommandsTest {
-    private TestShard shard;
-
-    @BeforeEach
-    void openShard(@TempDir Path directory) throws IOException {
-        shard = new TestShard(directory);
-    }
-
-    @AfterEach
-    void closeShard() {
-        shard.close();
-    }
+class FolderCommandsTest extends ShardFixture {
 
     @Test
     void renameKeepsIdsAndMovesChildren() {

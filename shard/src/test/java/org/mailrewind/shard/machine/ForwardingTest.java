@@ -12,13 +12,8 @@ import static org.mailrewind.shard.machine.TestShard.MAILBOX;
 import static org.mailrewind.shard.machine.TestShard.describeMove;
 
 import com.google.protobuf.ByteString;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
@@ -33,18 +28,7 @@ import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.DeliverFollowUp;
 import org.mailrewind.store.PendingTask;
 
-class ForwardingTest {
-    private TestShard shard;
-
-    @BeforeEach
-    void openShard(@TempDir Path directory) throws IOException {
-        shard = new TestShard(directory);
-    }
-
-    @AfterEach
-    void closeShard() {
-        shard.close();
-    }
+class ForwardingTest extends ShardFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -8,8 +8,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,18 +19,7 @@ import org.mailrewind.shard.query.ChangeQuery;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.kv.Family;
 
-class RandomTrafficTest {
-    private TestShard shard;
-
-    @BeforeEach
-    void openShard(@TempDir Path directory) throws IOException {
-        shard = new TestShard(directory);
-    }
-
-    @AfterEach
-    void closeShard() {
-        shard.close();
-    }
+class RandomTrafficTest extends ShardFixture {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})

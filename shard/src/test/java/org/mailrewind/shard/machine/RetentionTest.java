@@ -11,17 +11,12 @@ import static org.mailrewind.shard.machine.TestShard.START_TIME_MS;
 import static org.mailrewind.shard.machine.TestShard.TRASH;
 
 import com.google.protobuf.ByteString;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.DeleteMailboxRequest;
@@ -37,19 +32,8 @@ import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.kv.Family;
 
-class RetentionTest {
+class RetentionTest extends ShardFixture {
     private static final long WINDOW_MS = Duration.ofHours(2).toMillis();
-    private TestShard shard;
-
-    @BeforeEach
-    void openShard(@TempDir Path directory) throws IOException {
-        shard = new TestShard(directory);
-    }
-
-    @AfterEach
-    void closeShard() {
-        shard.close();
-    }
 
     @Test
     void timePointsResolveToTheMillisecond() {

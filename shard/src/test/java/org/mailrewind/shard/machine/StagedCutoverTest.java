@@ -20,8 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,19 +46,8 @@ import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.kv.Family;
 
-class StagedCutoverTest {
+class StagedCutoverTest extends ShardFixture {
     private static final long STAGE_ID = 7;
-    private TestShard shard;
-
-    @BeforeEach
-    void openShard(@TempDir Path directory) throws IOException {
-        shard = new TestShard(directory);
-    }
-
-    @AfterEach
-    void closeShard() {
-        shard.close();
-    }
 
     /** The twin gets the same writes and no stage, and then the same diff in one command. */
     @ParameterizedTest
