@@ -56,13 +56,62 @@ declarations, option declarations, accessors and test set-up.
 
 ## Left
 
-- A shard's time never decreases, so a leader whose clock is far ahead stops it until real time catches up. Meanwhile
-  INTERNALDATEs are in the future, `--since` and `--until` cannot tell verbs apart, and their history does not expire.
 - A coordinator leader knows no clock offsets for about its first second, so an undo opened then is not widened.
 - A verification with failed mailboxes holds the horizon, and overlapping undos form one span. Both are documented.
 - A forced recovery reuses the UIDs of lost messages under the same UIDVALIDITY. It is documented.
-- A paged COPY that reaches the quota leaves its earlier pages, against RFC 9051 6.4.7.
 - `purge --older-than 0s` also removes mail that arrives while it runs or is repeated.
 - Inspecting an undo's timelines holds the whole mailbox in a storage node's heap.
 - `LocalRaftGroup`, `InMemoryNetwork` and `EmbeddedShard` serve only tests but ship in the main jars. `LiveMailbox` and
   `Stage` are slightly above 400 lines.
+
+# Second review: the protocols, the admin API and migration
+
+Another model that wrote none of the code read all production source of `imap`, `smtp`, `security` and `mime`, the HTTP
+layer and the mailbox, delivery and migration routes of `admin`, and the import and export of `cli`. Of the other admin
+routes it checked only the access rules.
+
+## Fixed, most harmful first
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| Any sender could stop a front-end. Each address field was bounded, but not their number: `ENVELOPE` of a 49 MB email of `To` fields built 24 million addresses. With a 1 GiB heap the process exited; with the default heap it sent 389 MB. | Fields of one name count up to 1 MiB together, and searches iterate lazily. The same email now gives 8 MB in 0.9 s with a 1 GiB heap. | `LargeDataTest` |
+| A password change left an intruder's sessions open. A session that selected no folder could also outlive its mailbox and see the address's next owner. | A session compares its password hash with the mailbox's before a command, at most once a minute. | `ConnectionTest` |
+| A read-only token could read bodies: the counts of `filter test` tell whether a body holds a text. | A script with a `body` test needs an admin token. | `AdminServerTest` |
+| A paged COPY that reached the quota kept its earlier pages and ended with `BYE`, so each retry copied them again. | The front-end checks the total first, and the shard does not check later pages. | `LargeDataTest` |
+| Reading an email by id left no audit entry. | It is recorded as an export. | `AdminServerTest` |
+| One folder name that is too long for a Maildir, or invalid in the cluster, stopped an export or import before the remaining folders. | It is listed, the rest continues, and the exit status is 1. | `MigrationIT` |
+| All missing mailboxes shared one cached login result per password, so they answered faster than existing ones. | The cache key of a missing mailbox includes its address. | `LoginVerifierTest` |
+
+Only the first finding was reproduced on the old build. The first, second and fourth fixes were also tried on a local
+cluster with Python's mail clients.
+
+For the password change, a check by the shard on every request would act at once. It was rejected because the hash is
+not in a row that requests read, so it would add a read to each verb. For the quota, summing the whole selection on the
+shard was rejected because nothing would bound its time on the apply thread.
+
+## A clock that is far ahead
+
+This is [documented](../docs/storage.md#time), not fixed. The state machine cannot tell a jump from an outage, so any
+bound on the step between entries would make the time lag after a real outage. A bound from the leader's monotonic clock
+misses a process that starts with a wrong clock. Letting time decrease would break the time index and the horizon.
+
+## Read and found correct
+
+- Both protocols drop plaintext that is pipelined behind STARTTLS. Only a trusted peer's PROXY header is parsed.
+- Every IMAP request carries the authenticated address, and email and folder ids are resolved within that mailbox.
+- Header text reaches IMAP only as quoted strings or literals, and the terminal only escaped. Tried with CR, LF and ESC.
+- Export encodes dots, so the folders `..` and `../../x` stay inside the Maildir, whose directories have mode 0700. Tried.
+- SMTP gives 550 only on the shard's word, and 451 only if no copy was stored.
+
+These paths rely on Netty's decoder removal, cumulation and `autoRead` behaviour, which this review did not check against
+the source again.
+
+Two duplicates were merged: the front-end's HTTP server into `AdminServer`, and the set-up of six shard tests.
+
+## Left
+
+- A COPY's total omits forwarded UIDs, and concurrent COPYs are checked separately, so a mailbox can exceed its quota.
+- A session that stays in `IDLE` after a password change receives counts and flags until its next command.
+- An email that is all header is copied into the heap once per delivery and per fetch that parses it.
+- Importing a single message through the API, without the folder request that the command line sends first, is in the
+  mailbox's history but not in the audit log.
