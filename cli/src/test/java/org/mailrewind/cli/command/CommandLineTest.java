@@ -103,6 +103,12 @@ class CommandLineTest {
     }
 
     @Test
+    void anOptionValueMayBeTheNameOfACommand() {
+        assertThat(execute("--retry-timeout", "cluster", "snapshot", "list")).isEqualTo(2);
+        assertThat(errorOutput.toString()).contains("Invalid value for option '--retry-timeout'");
+    }
+
+    @Test
     void aFrozenNodeIsSkipped() throws IOException {
         try (ServerSocket frozen = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
             writeClientFile("'http://127.0.0.1:" + frozen.getLocalPort() + "', ");
