@@ -16,11 +16,10 @@ import org.mailrewind.store.StoredMailbox;
  * conflicts is cut over alone while its writes are held, and one that is too large for a command is staged.
  */
 final class CutoverProcessor implements StepProcessor {
-    /** Live requests queue behind cutovers on the apply thread, so few and small commands keep their latency low. */
+    /** One batch is in the log while the others are prepared, which on a new leader includes replaying them. */
     private static final int MAX_CONCURRENT_BATCH_COUNT = 3;
 
-    private static final int BATCH_SIZE_BYTES = 48 * 1024;
-    private static final int BATCH_MAILBOX_COUNT = 64;
+    private static final int BATCH_SIZE_BYTES = 96 * 1024;
 
     /** The longer a batch takes to prepare, the likelier its first mailboxes are to conflict. */
     private static final int BATCH_VERB_COUNT = 4096;
@@ -29,6 +28,8 @@ final class CutoverProcessor implements StepProcessor {
 
     private final StepContext step;
     private final ReplayCache cache;
+    private final CutoverPacer pacer = new CutoverPacer();
+    private CompletableFuture<?> lastProposal = CompletableFuture.completedFuture(null);
 
     CutoverProcessor(StepContext step, ReplayCache cache) {
         this.step = step;
@@ -47,10 +48,11 @@ final class CutoverProcessor implements StepProcessor {
         try (ShardView view = step.shard.openView()) {
             long sizeBytes = 0;
             long verbCount = 0;
+            int remainingCost = pacer.getMaxBatchCost();
             MailboxQueue.Entry entry;
             while (sizeBytes < BATCH_SIZE_BYTES
                     && verbCount < BATCH_VERB_COUNT
-                    && batch.size() < BATCH_MAILBOX_COUNT
+                    && remainingCost > 0
                     && (entry = step.pollMailbox()) != null) {
                 try {
                     StoredMailbox mailbox = step.findUncutMailbox(view, entry.id());
@@ -65,6 +67,7 @@ final class CutoverProcessor implements StepProcessor {
                         break;
                     }
                     batch.add(new Prepared(entry, replayer, cutover));
+                    remainingCost -= CutoverPacer.getCost(cutover);
                     sizeBytes += cutover.getSerializedSize();
                 } catch (RuntimeException e) {
                     step.recordFailure(entry, e);
@@ -86,7 +89,7 @@ final class CutoverProcessor implements StepProcessor {
 
     /** An exception rolls the whole command back, so its mailboxes are retried alone to find the one that fails. */
     private CompletableFuture<Void> proposeBatch(List<Prepared> batch) {
-        return step.proposeCutovers(batch.stream().map(Prepared::cutover).toList())
+        return proposeInTurn(batch.stream().map(Prepared::cutover).toList())
                 .exceptionally(_ -> Collections.nCopies(batch.size(), CutoverOutcome.CONFLICT))
                 .thenCompose(outcomes -> CompletableFuture.allOf(IntStream.range(0, batch.size())
                         .filter(index -> outcomes.get(index) != CutoverOutcome.APPLIED)
@@ -94,6 +97,22 @@ final class CutoverProcessor implements StepProcessor {
                         .map(prepared ->
                                 recordFailure(prepared.entry(), InlineCutover.runHeld(step, prepared.replayer())))
                         .toArray(CompletableFuture[]::new)));
+    }
+
+    /** Live requests queue behind cutovers on the apply thread, so they must find at most one batch there. */
+    private CompletableFuture<List<CutoverOutcome>> proposeInTurn(List<MailboxCutover> cutovers) {
+        CompletableFuture<Void> finished = new CompletableFuture<>();
+        CompletableFuture<?> previous;
+        synchronized (this) {
+            previous = lastProposal;
+            lastProposal = finished;
+        }
+        return previous.thenCompose(_ -> {
+                    long startMs = step.shard.getTimeMs();
+                    return step.proposeCutovers(cutovers)
+                            .whenComplete((_, _) -> pacer.recordLatency(step.shard.getTimeMs() - startMs));
+                })
+                .whenComplete((_, _) -> finished.complete(null));
     }
 
     private CompletableFuture<Void> recordFailure(MailboxQueue.Entry entry, CompletableFuture<Void> cutover) {
