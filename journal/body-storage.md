@@ -102,3 +102,20 @@ leaves 1.8 to 2.9 GB/s. While all workers are busy, a node reads 1.2 to 2.1 GB/s
 | The benchmark wrote each mailbox's history in 4 visits | That put a dozen of a mailbox's bodies side by side, which real arrival order does not. `--passes 50` scatters them, and the published figures use it. |
 | Idle I/O class for the workers (`ionice -c 3`, by hand) | Client p99 was 150 ms in two runs against 252 to 420 ms in the three before. The runs did not alternate, and the latency before the undo fell too, so this shows nothing. Not adopted. |
 | Direct reads | Not tried. RocksDB sets them per database, so history and header scans would lose the kernel's read-ahead. |
+
+## Read-ahead decides what clients feel
+
+On the fast disk, replay is limited by CPU, where the workers' low priority protects clients. With the disk capped at
+420 MB/s, replay saturates it either way, and nothing throttles reads. What then delays the log's fsync is the number of
+bytes queued ahead of it. Three undos each, with a quarter of the usual deliveries:
+
+| `read_ahead_kb` | Mail per node, end to end | Client p99 | Slowest write |
+| --- | --- | --- | --- |
+| 8,192, the VM image's | 332–365 MB/s | 885–2,753 ms | 3,425 ms |
+| 128, the Linux default | 328–357 MB/s | 79–135 ms | 267 ms |
+
+The operations page therefore asks for the default. The product neither checks nor sets it. On the uncapped disk the small
+read-ahead costs speed: 440 to 533 MB/s end to end against 632 to 667, with a p99 of 90 to 104 ms against 252 to 420.
+Those two series differ in build and time as well. The BlobDB comparison and the roofline above used the large read-ahead,
+so BlobDB's lead in replay is probably smaller with the default. Explicit, bounded prefetch of the next bodies could give
+both the speed and the latency, and is the next thing to try.
