@@ -1,0 +1,79 @@
+# Checking the promises under faults
+
+## Problem
+
+The product's own tests were written by those who wrote it, mostly in one process. The promises are about what real
+clients see while real processes fail. The checker was written from the promises and the manual, and landed before its
+author read any product source.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| How to judge writes without a reply | One writer per mailbox, which abandons an email after such a write. An email's states are then the prefixes of one list. | A general linearizability search: exponential in the open writes, and it cannot name the broken promise. |
+| How to tell timelines apart | Each filter adds its number as a keyword. | Two alternating filters alone: a timeline two undos old looks current. |
+| Partitions | A network namespace per node, with nftables. | A TCP proxy: it acknowledges packets itself, so it hides retransmission backoff. |
+| Power loss on one machine | ext4 on a loop device, shut down without a flush. It also gives the full disk. | SIGKILL keeps the page cache and cannot find a missing sync; tmpfs has no sync at all. |
+| Landing a fault in a short phase | Choose the target and copy its disk first, start the phase, then inject. The state that is counted is the one read just before. | `undo pause`: no cutover is in flight then. It is used only where faults come from outside the runner. |
+
+## Bugs found
+
+None lost data or gave a wrong answer. Each left a replica, a shard or an undo stuck, or slow.
+
+| # | Fault | Symptom | Cause and fix |
+| --- | --- | --- | --- |
+| 1 | Full disk during `committing` | The undo waited for an operator. | A refused hold on a mailbox's writes counted as that mailbox's failure. A code review found it at the same time; 4cfcaf9 retries the hold. |
+| 2 | A 12 s one-way partition, on a busy machine | A replica never caught up. | While a learner is promoted, the library runs two replicators for it. Each checkpoint offer ended the other, which closed the files being copied, three times a second. A leader now makes one offer per node. |
+| 3 | Emptied or old disk, or `add-node`, with a leader change during the download | The same, in three of seven runs. | The library's copier removes from a map that it iterates, once it has kept a file that the next checkpoint lacks, and so threw on every later attempt. After any failure it also spent 2 s on each remaining file. `CheckpointDownload` replaces it. |
+| 4 | A damaged `__raft_snapshot_meta` | The replica failed to start every 10 s. | That file has no checksum. It is now compared with the manifest, and the replica is rebuilt from a peer. |
+| 5 | A full disk that stayed full | The shards that the node led refused all mail, although two replicas had space. | The leader now hands over. It was found by a mistake in the runner (below), and the runner now requires service while one node is still faulty. |
+| 6 | A restart at peak load | Shards paused for up to 14.4 s, seconds after the node was back. | It was handed its leaderships while still applying its log from the last checkpoint. Lag now includes unapplied entries, and such a replica campaigns last. |
+| 7 | A full disk, then a partition of another node | Two shards stopped until the partition ended. | The store's error surfaced late, and the rebuilt replica was fenced again, waiting for the node that was cut off. A replica whose log stayed open and complete now keeps its lifted fence. |
+
+For bug 2, the reader ids in the errors rose by three a second, which showed that the leader kept starting over. Several
+guesses about heartbeats and stale timers were wrong; the library's log at INFO showed the second peer id, `host:port:1`.
+Bug 2 has no unit test: it needs a transfer that outlasts a promotion.
+
+Bug 6, as the longest gap of any shard between a killed node's restart and the next trial:
+
+| | Trials | Median | Worst |
+| --- | --- | --- | --- |
+| Before | 15 | 3.5 s | 14.4 s |
+| After | 20 | 0.9 s | 2.1 s |
+
+What remains is a hand-over to a node whose processors are still busy with its other replicas and with compiling. Waiting
+until all of a node's replicas are current would probably remove it, and was not tried.
+
+## Mistakes in the runner
+
+- A power loss brought back the file that had filled a disk, because its deletion was not synced.
+- With 32 senders that each waited for their delivery, one failed shard soon blocked them all. The suite then missed the
+  seeded stale read in one of two runs. Deliveries now start in an open loop, and the suite has a second such partition.
+  It still finds that bug by only a few reads, since the deposed leader answers for under a second.
+- After a stuck undo the run ended without checking the record, so the missing sync showed only as that.
+- The first run on separate machines was void: the script that restarted nodes took a dead process for a live one.
+- In the first failover trial, the probe ran out of ports and measured itself (2.0 s).
+
+## Counts
+
+Faults in checked rounds, or up to a violation. Rounds that were cut short to move to a newer build are not counted.
+
+| Product | Faults | Undos | Runs that got stuck |
+| --- | --- | --- | --- |
+| 83a014e | 371 | 174 | 5: bugs 1, 3 (three times) and 4 |
+| 78ccb55 | 40, and 37 on separate machines | 20, and 30 | 0 |
+| With fixes 2 and 3 | 197 | 97 | 2: bug 4, and the runner's mistake that showed bug 5 |
+| f26e773, with fix 4; mostly disk faults | 253 | 124 | 0 |
+| With fix 5 | 216 | 109 | 1: bug 7 |
+| With fix 6 | 46 | 24 | 0 |
+
+## Seeded bugs
+
+The patches apply to f283b94. Each run is `fault-tests/run suite`; the counts are messages in listings, not incidents.
+
+| Patch | Violations |
+| --- | --- |
+| [reply-before-fsync](seeded-bugs/reply-before-fsync.patch) | 331 `ACKNOWLEDGED_VERB_SURVIVES`, 280 `DELIVERED_EXACTLY_ONCE`, and eight other checks |
+| [stale-read](seeded-bugs/stale-read.patch) | 2 `READS_ARE_NEVER_STALE` |
+| [verb-applied-twice](seeded-bugs/verb-applied-twice.patch) | 57 `VERB_APPLIES_ONCE`, 55 `IDENTITY_IS_STABLE` |
+| [cutover-lost](seeded-bugs/cutover-lost.patch) | 135,847 `TIMELINE_NEVER_REGRESSES`, 3,558 `ONE_NOTICE_PER_UNDO`, and three other checks |
