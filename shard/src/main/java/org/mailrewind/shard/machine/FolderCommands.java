@@ -20,6 +20,7 @@ import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.machine.Selector.Page;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.FolderTable;
+import org.mailrewind.store.UidIndex;
 
 /** The writes to folders and subscriptions. A refusal may follow verbs, because it rolls the whole command back. */
 final class FolderCommands {
@@ -92,11 +93,21 @@ final class FolderCommands {
     MailboxResponse delete(DeleteFolderRequest request) {
         Folder folder = Refusals.requireFolder(folders.find(FolderNames.normalize(request.getName())));
         checkNotPermanent(folder.getName(), "deleted");
-        Page page = Selector.selectPresent(log.mailbox(), folder.getId(), UidSet.ALL);
+        Page page = Selector.selectPresent(log.mailbox(), folder.getId(), UidSet.ALL.startingAt(findFirstUid(folder)));
         DeleteFolder.Builder delete =
                 DeleteFolder.newBuilder().setName(folder.getName()).setPartial(page.resumeUid() != 0);
         log.apply(Verb.newBuilder().setDeleteFolder(delete), page.messages());
         return MailboxResponse.newBuilder().setResumeUid((int) page.resumeUid()).build();
+    }
+
+    /** A scan from UID 1 would step over the tombstones of all earlier pages, which makes a deletion quadratic. */
+    private long findFirstUid(Folder folder) {
+        long[] firstUid = {1};
+        folders.visitUids(folder, UidIndex.PRESENT, 1, (first, _) -> {
+            firstUid[0] = first;
+            return false;
+        });
+        return firstUid[0];
     }
 
     MailboxResponse subscribe(SubscribeRequest request) {
