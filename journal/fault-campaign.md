@@ -67,6 +67,14 @@ Faults in checked rounds, or up to a violation. Rounds that were cut short to mo
 | With fix 5 | 216 | 109 | 1: bug 7 |
 | With fix 6 | 46 | 24 | 0 |
 
+docs/reliability.md has the counts with all seven fixes, at f283b94 and d2390c1.
+
+One run at d2390c1 still got stuck. A table file of one shard, shared with its checkpoint, was damaged on one node. The
+node restarted twice and was reported healthy, and noticed the damage 42 s later, 160 ms after a second node lost power.
+The damaged replica must not vote without its data, so the shard rightly waited for the second node, which the runner
+keeps off until service resumes. That round's record was not checked. The check was left as it is and the seed was not
+run again. Verifying a replica's files soon after a start would shorten the window; it was not built.
+
 ## Seeded bugs
 
 The patches apply to f283b94. Each run is `fault-tests/run suite`; the counts are messages in listings, not incidents.
