@@ -53,5 +53,6 @@ On a 32-core machine that other work kept at a load of 35 to 220, so the times a
 | Run | Result |
 | --- | --- |
 | `UndoPropertyTest`, seeds 1 to 400, 8 threads | 10,000 histories, 317,692 verbs, 26,744 cutovers, 6,575 forwarded UIDs, 648 follow-up notices. No violation; 83 s. |
-| The same scenarios, seeds 1 to 25,000, on the store shortly before `3b795c4` | 625,000 histories. No violation; seed 4,933 stopped as described above. |
+| The same scenarios, seeds 1 to 26,000, on the store shortly before `3b795c4` | 650,000 histories. No violation; seed 4,933 stopped as described above. |
+| Seeds 26,001 to 40,000, on `0ce7080`, 24 threads | The other 350,000 of the million: 11,143,544 verbs, 924,441 cutovers, 232,014 forwarded UIDs. No violation; 841 s. |
 | `UndoCyclesIT` | 20 undos over 12 mailboxes, with 2,680 changes and 302 writes to forwarded UIDs. Every mailbox equalled the model after each; 92 s. |
