@@ -16,7 +16,7 @@ without TLS). Jackson creates a record after it has read the whole object, so it
 section. The reader binds SnakeYAML's node tree, which has a line for every key, to annotated records. The same
 annotations generate docs/configuration.md.
 
-**Collector.** Nodes use G1 with a 20 ms pause goal. It has not been compared with ZGC;
+**Collector.** Nodes use G1 with a 20 ms pause goal. [undo-throttle.md](undo-throttle.md) compares it with ZGC;
 `MAILREWIND_NODE_JAVA_OPTIONS=-XX:+UseZGC` selects that.
 
 **Start time of a command.** `undo status` against a running cluster, three alternating runs on a 32-core VM with a load

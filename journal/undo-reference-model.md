@@ -41,7 +41,7 @@ writes in order.
 No history ended with different contents because of a replay rule.
 
 Trying the runbook showed that a password change does not end a hijacker's open IMAP session. Checking the password on
-every request would add a row read to each, so the runbook says to restart the front-ends instead.
+every request would add a row read to each, so sessions now check it once a minute ([review](review.md)).
 
 When an unrelated change broke the comparison, all 19 tests with a disabled rule still passed, because any violation
 satisfied them. Each now also requires its failing seed to pass with every rule enabled.

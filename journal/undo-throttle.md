@@ -48,6 +48,16 @@ because one shard on a slow VM committed only 47 mailboxes per second. Its worke
 batch only after the previous one had applied, and the profile showed it reading headers for notices and newer
 deliveries. Three batches are now prepared at once, while still only one is in the log.
 
+The final series ([figures](../docs/performance.md)) had no allocation stall and half the p99, and a killed node cost 8%.
+But its first undo took 76 s, longer than the 69 s above. It differed in several ways at once: 12 load machines instead of
+16, the soft heap limit, less JIT inlining, and 53 more of our own VMs busy on the same provider. Which of them cost the
+time is not known. Next steps, by expected gain:
+
+1. Let followers replay mailboxes for a slow leader, or move its leaderships. About 25 s of the 76 are tails.
+2. Make a cutover cheaper to apply. It is half of the CPU time, and each change costs two point reads and about five writes
+   on three replicas.
+3. Pace staged cutovers like batches. A window ten times longer stages many mailboxes, and its p99 was 350 ms.
+
 ## Keeping replays for the commit
 
 With the cache disabled, on a cluster like those above, `undo run` took 23.9, 35.0 and 35.5 s against 20.2, 15.1 and 13.3 s
