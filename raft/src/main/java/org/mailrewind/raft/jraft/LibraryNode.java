@@ -40,6 +40,9 @@ final class LibraryNode extends NodeImpl {
 
     private volatile @Nullable CachedMembership cachedMembership;
 
+    /** The library releases its lock during a campaign, and throws if a second one has stepped down meanwhile. */
+    private final Object campaignLock = new Object();
+
     LibraryNode(String groupId, NodeAddress address) {
         super(groupId, Membership.toPeerId(address));
     }
@@ -130,6 +133,12 @@ final class LibraryNode extends NodeImpl {
 
     /** Campaigns in the term after {@code term}, unless this replica leads or has seen a higher term. */
     void campaignAfter(long term) {
+        synchronized (campaignLock) {
+            startCampaign(term);
+        }
+    }
+
+    private void startCampaign(long term) {
         writeLock.lock();
         try {
             if (getLeaderTerm() != 0 || getTerm() > term || !getNodeState().isActive()) {
