@@ -560,7 +560,6 @@ components:
         finished_at: {type: [string, "null"]}
         elapsed_seconds: {type: number}
         verbs_replayed: {type: integer}
-        verbs_skipped: {type: integer}
         verbs_total: {type: integer}
         verbs_per_second: {type: number}
         seconds_left: {type: [number, "null"], description: Of the current phase}

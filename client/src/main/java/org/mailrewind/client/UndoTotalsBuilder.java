@@ -31,7 +31,6 @@ public final class UndoTotalsBuilder {
 
     public UndoTotalsBuilder add(UndoTotals totals) {
         sums.setVerbsReplayed(sums.getVerbsReplayed() + totals.getVerbsReplayed())
-                .setVerbsSkipped(sums.getVerbsSkipped() + totals.getVerbsSkipped())
                 .setMailboxesChanged(sums.getMailboxesChanged() + totals.getMailboxesChanged())
                 .setChanges(sums.getChanges() + totals.getChanges())
                 .setCompensations(sums.getCompensations() + totals.getCompensations())

@@ -88,7 +88,6 @@ final class UndoJson {
         UndoTotals totals = summary.getTotals();
         StepSummary currentStep = undo.hasVerification() ? undo.getVerification() : summary;
         json.put("verbs_replayed", totals.getVerbsReplayed())
-                .put("verbs_skipped", totals.getVerbsSkipped())
                 .put("verbs_total", summary.getVerbsTotal())
                 .put("verbs_per_second", totals.getVerbsReplayed() * 1_000 / Math.max(1, summary.getElapsedMs()))
                 .put("seconds_left", UndoDirectives.isRunning(undo) ? estimateSecondsLeft(currentStep) : null)
@@ -112,7 +111,7 @@ final class UndoJson {
 
     /** Replay starts with the longest histories, so verbs predict the time better than mailboxes do. */
     private static @Nullable Double estimateSecondsLeft(StepSummary step) {
-        long verbsDone = step.getTotals().getVerbsReplayed() + step.getTotals().getVerbsSkipped();
+        long verbsDone = step.getTotals().getVerbsReplayed();
         if (verbsDone == 0) {
             return null;
         }
