@@ -1,5 +1,7 @@
 package org.mailrewind.cli;
 
+import org.mailrewind.cli.api.AdminClient;
+import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.command.RootCommand;
 
 /** The entry point of {@code bin/mailrewind}. */
@@ -7,6 +9,16 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(RootCommand.createCommandLine().execute(arguments));
+        System.exit(runCommand(arguments));
+    }
+
+    /** Returns the exit status. */
+    static int runCommand(String[] arguments) {
+        // The launcher sets this for short commands, where initializing classes takes most of the time.
+        if (Boolean.getBoolean("mailrewind.preload")) {
+            Thread.ofPlatform().daemon().start(AdminClient::preloadClasses);
+            Thread.ofPlatform().daemon().start(Json::preloadClasses);
+        }
+        return RootCommand.createCommandLine(arguments).execute(arguments);
     }
 }

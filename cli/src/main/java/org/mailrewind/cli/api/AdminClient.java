@@ -56,19 +56,26 @@ public final class AdminClient {
         this.retryTimeout = retryTimeout;
         endpoints = configuration.adminUrls().stream().map(URI::create).toList();
         authorization = "Bearer " + SecretFiles.readToken(configuration.tokenFile());
-        HttpClient.Builder builder = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .connectTimeout(PROBE_TIMEOUT);
+        HttpClient.Builder builder = createHttpBuilder();
         if (configuration.authorityFile() != null) {
             builder.sslContext(createTlsContext(configuration.authorityFile()));
         } else if (endpoints.stream().noneMatch(endpoint -> endpoint.getScheme().equals("https"))) {
-            // The default context would load the JDK's trust store, which takes longer than the request.
+            // Initializing a TLS provider and the JDK's trust store takes longer than the request.
             builder.sslContext(createUnusedTlsContext()).sslParameters(new SSLParameters());
         }
         http = builder.build();
         // The JVM's exit waits 300 ms for a selector thread that is still running.
         Runtime.getRuntime().addShutdownHook(new Thread(http::shutdownNow));
+    }
+
+    /** Initializes the classes that a first request needs. It opens no connection and reads no configuration. */
+    public static void preloadClasses() {
+        createHttpBuilder()
+                .sslContext(createUnusedTlsContext())
+                .sslParameters(new SSLParameters())
+                .build()
+                .shutdownNow();
+        createIdempotencyKey();
     }
 
     public ObjectNode get(Resource resource) throws IOException, InterruptedException {
@@ -119,7 +126,7 @@ public final class AdminClient {
         HttpRequest.Builder request = HttpRequest.newBuilder()
                 .method(method, body)
                 .header("Authorization", authorization)
-                .header("Idempotency-Key", UUID.randomUUID().toString());
+                .header("Idempotency-Key", createIdempotencyKey());
         if (contentType != null) {
             request.header("Content-Type", contentType);
         }
@@ -208,12 +215,19 @@ public final class AdminClient {
         }
     }
 
+    private static HttpClient.Builder createHttpBuilder() {
+        return HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(PROBE_TIMEOUT);
+    }
+
+    private static String createIdempotencyKey() {
+        return UUID.randomUUID().toString();
+    }
+
     private static SSLContext createUnusedTlsContext() {
-        try {
-            return SSLContext.getInstance("TLS");
-        } catch (GeneralSecurityException e) {
-            throw new AssertionError("every JDK provides TLS", e);
-        }
+        return new SSLContext(null, null, "none") {};
     }
 
     private static SSLContext createTlsContext(Path authorityFile) throws IOException {

@@ -25,6 +25,8 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
@@ -34,8 +36,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "mailrewind",
         description = "A clustered IMAP and SMTP mail store that operators can undo.",
-        versionProvider = RootCommand.VersionProvider.class,
-        subcommands = {
+        versionProvider = RootCommand.VersionProvider.class)
+public final class RootCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommands.class,
             ServerCommand.class,
@@ -50,9 +53,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             CertificateCommands.class,
             TokenCommands.class,
             BenchCommand.class,
-            CompletionCommand.class
-        })
-public final class RootCommand {
+            CompletionCommand.class);
+
     @Option(
             names = "--cluster",
             scope = ScopeType.INHERIT,
@@ -85,9 +87,14 @@ public final class RootCommand {
     @Option(names = "--version", versionHelp = true, description = "Show the version.")
     boolean versionRequested;
 
-    public static CommandLine createCommandLine() {
-        return new CommandLine(new RootCommand())
-                .registerConverter(Duration.class, text -> convertValue(Durations::parseDuration, text))
+    /**
+     * Creates the parser for {@code arguments}. If they name a subcommand, the parser has only that one, because
+     * reflection over all of them takes longer than most commands run.
+     */
+    public static CommandLine createCommandLine(String... arguments) {
+        CommandLine root = new CommandLine(new RootCommand());
+        selectSubcommands(root.getCommandSpec(), arguments).forEach(root::addSubcommand);
+        return root.registerConverter(Duration.class, text -> convertValue(Durations::parseDuration, text))
                 .registerConverter(ByteSize.class, text -> convertValue(ByteSize::parse, text))
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
@@ -104,6 +111,26 @@ public final class RootCommand {
     Path getClusterPath() {
         String variable = System.getenv().getOrDefault("MAILREWIND_CLUSTER", "");
         return cluster != null ? cluster : Path.of(variable.isEmpty() ? ".mailrewind" : variable);
+    }
+
+    private static List<Class<?>> selectSubcommands(CommandSpec root, String[] arguments) {
+        int index = 0;
+        while (index < arguments.length) {
+            OptionSpec option = root.optionsMap().get(arguments[index]);
+            if (option == null || option.usageHelp()) {
+                break;
+            }
+            index += 1 + option.arity().min();
+        }
+        String name = index < arguments.length ? arguments[index] : "";
+        for (Class<?> type : SUBCOMMANDS) {
+            // The completion script describes every subcommand.
+            if (type != CompletionCommand.class
+                    && type.getAnnotation(Command.class).name().equals(name)) {
+                return List.of(type);
+            }
+        }
+        return SUBCOMMANDS;
     }
 
     private static <T> T convertValue(Function<String, T> parser, String text) {
@@ -123,7 +150,8 @@ public final class RootCommand {
                     .getErr()
                     .println("Run `" + commandLine.getCommandSpec().qualifiedName() + " --help` for its options.");
         } else {
-            commandLine.usage(commandLine.getErr());
+            // The failed parser may lack the subcommands that were not named.
+            (commandLine.getParent() == null ? createCommandLine() : commandLine).usage(commandLine.getErr());
         }
         return ExitCode.USAGE;
     }

@@ -165,7 +165,7 @@ class CommandLineTest {
         List<String> command = new ArrayList<>(
                 List.of("--cluster", directory.resolve("client.yaml").toString()));
         command.addAll(List.of(arguments));
-        return RootCommand.createCommandLine()
+        return RootCommand.createCommandLine(command.toArray(String[]::new))
                 .setOut(new PrintWriter(output, true))
                 .setErr(new PrintWriter(errorOutput, true))
                 .execute(command.toArray(String[]::new));
