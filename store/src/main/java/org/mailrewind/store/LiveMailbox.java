@@ -48,7 +48,7 @@ public final class LiveMailbox extends StoredMailbox {
     private long publishedStageId;
 
     LiveMailbox(ShardWriter shard, MailboxId id, MailboxHead head) {
-        super(shard.rows, id, head);
+        super(shard, shard.rows, id, head);
         this.shard = shard;
     }
 

@@ -147,7 +147,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** Finds a mailbox, even if it is deleted, until its deletion can no longer be undone. An alias is no mailbox. */
     public @Nullable StoredMailbox findMailbox(MailboxId id) {
         MailboxHead head = findHead(id);
-        return head == null || head.reclaimed ? null : new StoredMailbox(rows, id, head);
+        return head == null || head.reclaimed ? null : new StoredMailbox(this, rows, id, head);
     }
 
     @Nullable

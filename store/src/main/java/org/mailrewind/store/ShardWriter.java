@@ -4,21 +4,29 @@ import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.kv.ReadSet;
 import org.mailrewind.store.kv.WriteBuffer;
 
 /** The latest state of a shard, for its apply thread. Changes become visible to views at {@link #commit}. */
 public final class ShardWriter extends ShardReader implements AutoCloseable {
     private static final byte[] COUNTERS_KEY = Keys.start(Keys.COUNTERS).build();
 
+    /** A power of 2, far above the number of mailboxes written between preparing a cutover and applying it. */
+    private static final int WRITE_INDEX_SLOT_COUNT = 16_384;
+
     final ChangeListener listener;
     ShardCounters counters;
     private final WriteBuffer buffer;
+    /** By the low bits of a mailbox id: an applied index after which no commit has changed the mailbox's STATE rows. */
+    private final long[] lastWriteIndexes = new long[WRITE_INDEX_SLOT_COUNT];
+
     private byte[] savedCounters;
 
     /** Takes ownership of {@code buffer}. */
@@ -28,6 +36,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         this.listener = listener;
         counters = ShardCounters.decode(buffer.get(META, COUNTERS_KEY));
         savedCounters = counters.encode();
+        Arrays.fill(lastWriteIndexes, counters.appliedIndex);
     }
 
     @Override
@@ -63,7 +72,29 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     public void commit(long appliedIndex) {
         counters.appliedIndex = appliedIndex;
         buffer.put(META, COUNTERS_KEY, counters.encode());
+        buffer.forEachWrittenMailbox(mailboxId -> lastWriteIndexes[getWriteIndexSlot(mailboxId)] = appliedIndex);
         buffer.commit();
+    }
+
+    /**
+     * Spares the following reads of a mailbox their search of RocksDB, unless it may have changed since the rows were
+     * read. Replicas can decide that differently, but a read returns the same value either way.
+     *
+     * @param encodedReadSet from {@link StoredMailbox#prefetchCutover} or {@link StoredMailbox#prefetchStagePart} on
+     *     any replica of this shard, or empty
+     */
+    public void offerReadSet(ByteString encodedReadSet) {
+        if (encodedReadSet.isEmpty()) {
+            return;
+        }
+        ReadSet readSet = new ReadSet(encodedReadSet.toByteArray());
+        if (lastWriteIndexes[getWriteIndexSlot(readSet.getMailboxId())] <= readSet.getAppliedIndex()) {
+            buffer.setReadSet(readSet);
+        }
+    }
+
+    private static int getWriteIndexSlot(long mailboxId) {
+        return (int) mailboxId & (WRITE_INDEX_SLOT_COUNT - 1);
     }
 
     long allocatePosition() {

@@ -10,6 +10,7 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Rows;
 
@@ -18,6 +19,7 @@ public sealed class StoredMailbox permits LiveMailbox {
     /** The record that makes a repeated delivery or import recognizable. */
     public record Duplicate(long timeMs, EmailId emailId) {}
 
+    private final ShardReader reader;
     final Rows rows;
     final MailboxId id;
     final MailboxHead head;
@@ -26,7 +28,8 @@ public sealed class StoredMailbox permits LiveMailbox {
     final EmailTable emails;
     final HistoryTable history;
 
-    StoredMailbox(Rows baseRows, MailboxId id, MailboxHead head) {
+    StoredMailbox(ShardReader reader, Rows baseRows, MailboxId id, MailboxHead head) {
+        this.reader = reader;
         this.rows = head.stageState == MailboxHead.STAGE_PUBLISHED ? new OverlayRows(baseRows, true) : baseRows;
         this.id = id;
         this.head = head;
@@ -122,6 +125,16 @@ public sealed class StoredMailbox permits LiveMailbox {
         }
         Decoder in = new Decoder(value);
         return new Duplicate(in.readVarint(), new EmailId(in.readVarint()));
+    }
+
+    /** Reads the rows that an inline cutover with {@code diff} will read, for {@link ShardWriter#offerReadSet}. */
+    public ByteString prefetchCutover(MailboxDiff diff) {
+        return new CutoverPrefetch(reader, id).readCutoverRows(diff);
+    }
+
+    /** Reads the rows that staging {@code part} will read, for {@link ShardWriter#offerReadSet}. */
+    public ByteString prefetchStagePart(long stageId, MailboxDiff part) {
+        return new CutoverPrefetch(reader, id).readStageRows(stageId, part);
     }
 
     /** 128 bits of a fingerprint suffice within one mailbox, and random bytes do not compress. */

@@ -10,6 +10,7 @@ import org.mailrewind.client.proto.Point;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.ShardWriter;
 
 /** What an extension's command can do. It is valid during {@link ShardExtension#apply} only. */
 public interface ShardTransaction {
@@ -39,6 +40,9 @@ public interface ShardTransaction {
     void pinHistory(long undo, long from, long to);
 
     void unpinHistory(long undo);
+
+    /** Passes a command's prefetched rows to {@link ShardWriter#offerReadSet}. It changes no result. */
+    void offerReadSet(ByteString encodedReadSet);
 
     /**
      * Logs a Cutover verb: applies the diff with new UIDs, MODSEQs and forwarding, and files the notice. The caller has

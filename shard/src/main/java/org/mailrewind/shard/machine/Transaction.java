@@ -59,9 +59,13 @@ final class Transaction implements ShardTransaction {
     }
 
     @Override
+    public void offerReadSet(ByteString encodedReadSet) {
+        shard.offerReadSet(encodedReadSet);
+    }
+
+    @Override
     public long cutOver(MailboxId id, long undo, MailboxDiff diff, @Nullable EmailContent notice) {
         LiveMailbox mailbox = getMailbox(id);
-
         mailbox.discardStage();
         return VerbLog.ofSystem(shard, mailbox)
                 .apply(prepareCutover(mailbox, undo, diff, notice))

@@ -9,5 +9,7 @@ public enum CutoverOutcome {
     /** The rows of an earlier stage are being cleaned up: send the same command again shortly. */
     BUSY,
     /** The stage can no longer be published: start a new one. */
-    STAGE_LOST
+    STAGE_LOST,
+    /** The cutover no longer fits one command, and nothing was proposed: stage it. */
+    TOO_LARGE
 }

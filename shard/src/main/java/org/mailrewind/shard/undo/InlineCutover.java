@@ -30,6 +30,7 @@ final class InlineCutover {
                 .setMailbox(mailbox.getId().value())
                 .setVersion(replayer.getVersion())
                 .setDiff(diff)
+                .setReadSet(mailbox.prefetchCutover(diff))
                 .setTotals(replayer.getTotals(diff));
         if (Diffs.needsNotice(diff)) {
             byte[] notice = new Notice(
@@ -58,13 +59,12 @@ final class InlineCutover {
                 .thenComposeAsync(
                         outcome -> switch (outcome) {
                             case APPLIED -> CompletableFuture.completedFuture(null);
-                            case CONFLICT, BUSY -> runHeld(step, replayer);
-                            case STAGE_LOST -> new StagedCutover(step, replayer).run();
+                            case CONFLICT, BUSY, STAGE_LOST -> runHeld(step, replayer);
+                            case TOO_LARGE -> new StagedCutover(step, replayer).run();
                         },
                         step.resources.background());
     }
 
-    /** Returns {@code STAGE_LOST} if the cutover has become too large, since it then needs a new stage. */
     private static CompletableFuture<CutoverOutcome> runAttempt(StepContext step, MailboxReplayer replayer) {
         try (ShardView view = step.shard.openView()) {
             StoredMailbox mailbox = step.findUncutMailbox(view, replayer.getId());
@@ -74,7 +74,7 @@ final class InlineCutover {
             step.catchUp(replayer, mailbox);
             MailboxCutover cutover = prepare(step, replayer, mailbox);
             return cutover == null
-                    ? CompletableFuture.completedFuture(CutoverOutcome.STAGE_LOST)
+                    ? CompletableFuture.completedFuture(CutoverOutcome.TOO_LARGE)
                     : step.proposeCutovers(List.of(cutover)).thenApply(List::getFirst);
         }
     }

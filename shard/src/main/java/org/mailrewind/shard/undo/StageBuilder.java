@@ -96,7 +96,9 @@ final class StageBuilder {
     List<StageCutover> takeCommands(StoredMailbox mailbox, int maxCount) {
         List<StageCutover> commands = new ArrayList<>();
         if (!unsentParts.isEmpty()) {
-            commands.add(unsentParts.removeFirst().build());
+            StageCutover.Builder command = unsentParts.removeFirst();
+            commands.add(command.setReadSet(mailbox.prefetchStagePart(stageId, command.getPart()))
+                    .build());
         }
         while (commands.size() < maxCount && !unsentPages.isEmpty()) {
             commands.add(createPageCommand(unsentPages.removeFirst(), mailbox));

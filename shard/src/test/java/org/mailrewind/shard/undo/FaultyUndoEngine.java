@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -21,6 +22,8 @@ import org.mailrewind.store.ShardView;
 final class FaultyUndoEngine implements ShardExtension.Factory<List<CutoverOutcome>> {
     /** Each fails one hold. */
     final Queue<RuntimeException> holdFailures = new ConcurrentLinkedQueue<>();
+
+    final AtomicLong appliedBytes = new AtomicLong();
 
     /** If set, it fails every command that would cut a mailbox over. */
     volatile RuntimeException cutoverFailure;
@@ -43,6 +46,7 @@ final class FaultyUndoEngine implements ShardExtension.Factory<List<CutoverOutco
         return new ShardExtension<>() {
             @Override
             public List<CutoverOutcome> apply(ByteString command, ShardTransaction transaction) {
+                appliedBytes.addAndGet(command.size());
                 List<CutoverOutcome> outcomes = engine.apply(command, transaction);
                 observer.accept(transaction);
                 return outcomes;

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -31,6 +32,7 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     private final List<NavigableMap<byte[], Write>> writesByFamily = new ArrayList<>();
     private final List<Rollback> sinceSavepoint = new ArrayList<>();
     private long sizeBytes;
+    private @Nullable ReadSet readSet;
 
     WriteBuffer(Generation generation) {
         generation.acquire();
@@ -51,6 +53,10 @@ public final class WriteBuffer implements Rows, AutoCloseable {
 
     private byte @Nullable [] readState(byte[] key) {
         generation.checkInService();
+        int index = readSet == null ? -1 : readSet.findIndex(key);
+        if (readSet != null && index >= 0) {
+            return readSet.getValue(index);
+        }
         byte[] value = generation.stateCache.findLatest(key);
         if (value == null) {
             value = generation.get(readOptions, Family.STATE, key);
@@ -85,6 +91,21 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     private void add(Family family, Write write) {
         sinceSavepoint.add(new Rollback(family, write, getWrites(family).put(write.key(), write)));
         sizeBytes += write.key().length;
+    }
+
+    /**
+     * Answers point reads from {@code readSet} instead of RocksDB, until the next call or commit. Uncommitted writes
+     * still take precedence. No commit after the set's applied index may have changed its mailbox.
+     */
+    public void setReadSet(ReadSet readSet) {
+        this.readSet = readSet;
+    }
+
+    /** Visits the mailbox id of each {@link Family#STATE} row that awaits {@link #commit}. */
+    public void forEachWrittenMailbox(LongConsumer visitor) {
+        for (byte[] key : getWrites(Family.STATE).keySet()) {
+            visitor.accept(ReadSet.readMailboxId(key));
+        }
     }
 
     /** Marks the state that {@link #rollBack} returns to. */
@@ -135,6 +156,7 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         writesByFamily.forEach(Map::clear);
         sinceSavepoint.clear();
         sizeBytes = 0;
+        readSet = null;
     }
 
     @SuppressWarnings("EnumOrdinal") // An array lookup on the hottest path; the ordinal is never stored.
