@@ -8,8 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.rocksdb.Checkpoint;
-import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,16 +75,7 @@ public final class Database implements AutoCloseable {
 
     /** Flushes, and hard-links the files into {@code target}, which must not exist. Writes may continue meanwhile. */
     public void writeCheckpoint(Path target) {
-        Generation current = generation;
-        current.acquire();
-        try (Checkpoint checkpoint = Checkpoint.create(current.rocks)) {
-            checkpoint.createCheckpoint(target.toString());
-            current.updateBlobCollection();
-        } catch (RocksDBException e) {
-            throw StorageException.of(e);
-        } finally {
-            current.release();
-        }
+        generation.writeCheckpoint(target);
     }
 
     /** Replaces all rows with those of a checkpoint, whose files stay unchanged. Open snapshots start to fail. */
@@ -125,16 +114,7 @@ public final class Database implements AutoCloseable {
 
     /** Returns the size of the family's table and blob files. */
     public long getFileSizeBytes(Family family) {
-        Generation current = generation;
-        current.acquire();
-        try {
-            return current.rocks.getLongProperty(current.getHandle(family), "rocksdb.live-sst-files-size")
-                    + current.rocks.getLongProperty(current.getHandle(family), "rocksdb.live-blob-file-size");
-        } catch (RocksDBException e) {
-            throw StorageException.of(e);
-        } finally {
-            current.release();
-        }
+        return generation.getFileSizeBytes(family);
     }
 
     /** Flushes and closes the files once every snapshot and the write buffer are closed. */

@@ -12,7 +12,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.MutableDBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -32,15 +34,19 @@ final class Generation {
     /** Caches {@link Family#STATE}. */
     final RowCache stateCache = new RowCache();
 
+    final SpaceReclaimer spaceReclaimer;
+
+    private final StorageEngine engine;
     private final Path directory;
     private final List<ColumnFamilyHandle> handles = new ArrayList<>();
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean retired;
     private volatile boolean deleteOnClose;
-    private volatile double blobAgeCutoff;
+    private volatile int openFileLimit = StorageEngine.MAX_OPEN_FILES_PER_DATABASE;
 
     Generation(StorageEngine engine, Path directory) {
+        this.engine = engine;
         this.directory = directory;
         List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Family.values())
                 .map(family -> new ColumnFamilyDescriptor(
@@ -51,6 +57,8 @@ final class Generation {
         } catch (RocksDBException e) {
             throw StorageException.of(e);
         }
+        spaceReclaimer = new SpaceReclaimer(this, directory.toFile());
+        engine.flushScheduler.add(this);
     }
 
     @SuppressWarnings("EnumOrdinal") // The handles are in declaration order; the ordinal is never stored.
@@ -85,6 +93,7 @@ final class Generation {
     synchronized CompletableFuture<Void> retire(boolean deleteFiles) {
         if (!retired) {
             deleteOnClose = deleteFiles;
+            engine.flushScheduler.remove(this);
             retired = true;
             release();
         }
@@ -119,20 +128,69 @@ final class Generation {
         }
     }
 
-    /** Applies {@link BlobCollectionPolicy} to the later compactions. The caller holds a reference. */
-    void updateBlobCollection() throws RocksDBException {
-        ColumnFamilyHandle bodies = getHandle(Family.BODIES);
-        double ageCutoff = BlobCollectionPolicy.computeAgeCutoff(
-                rocks.getLongProperty(bodies, "rocksdb.live-blob-file-size"),
-                rocks.getLongProperty(bodies, "rocksdb.live-blob-file-garbage-size"));
-        if (ageCutoff != blobAgeCutoff) {
-            rocks.setOptions(
-                    bodies,
-                    MutableColumnFamilyOptions.builder()
-                            .setBlobGarbageCollectionAgeCutoff(ageCutoff)
-                            .build());
-            blobAgeCutoff = ageCutoff;
+    /** Returns the size of the family's table and blob files. */
+    long getFileSizeBytes(Family family) {
+        return callWithReference(() -> rocks.getLongProperty(getHandle(family), "rocksdb.live-sst-files-size")
+                + rocks.getLongProperty(getHandle(family), "rocksdb.live-blob-file-size"));
+    }
+
+    /** Returns the size of the memtables that no flush has taken yet. */
+    long getActiveMemtableBytes() {
+        return callWithReference(() -> rocks.getAggregatedLongProperty("rocksdb.cur-size-active-mem-table"));
+    }
+
+    /** Schedules a flush of all families together. */
+    void startFlush() {
+        runWithReference(() -> {
+            try (FlushOptions options = new FlushOptions()) {
+                rocks.flush(options.setWaitForFlush(false).setAllowWriteStall(true), handles);
+            }
+        });
+    }
+
+    /** Reclaims space first, because the checkpoint's hard links keep every file until the next checkpoint. */
+    void writeCheckpoint(Path target) {
+        runWithReference(() -> {
+            spaceReclaimer.reclaimSpace();
+            updateOpenFileLimit();
+            try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+                checkpoint.createCheckpoint(target.toString());
+            }
+        });
+    }
+
+    private void updateOpenFileLimit() throws RocksDBException {
+        int limit = engine.getOpenFileLimit();
+        if (limit != openFileLimit) {
+            rocks.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(limit).build());
+            openFileLimit = limit;
         }
+    }
+
+    private interface NativeCall<T> {
+        T call() throws RocksDBException;
+    }
+
+    private interface NativeAction {
+        void run() throws RocksDBException;
+    }
+
+    private <T> T callWithReference(NativeCall<T> call) {
+        acquire();
+        try {
+            return call.call();
+        } catch (RocksDBException e) {
+            throw StorageException.of(e);
+        } finally {
+            release();
+        }
+    }
+
+    private void runWithReference(NativeAction action) {
+        callWithReference(() -> {
+            action.run();
+            return true;
+        });
     }
 
     Cursor scan(ReadOptions options, Family family, byte[] from, byte[] to) {

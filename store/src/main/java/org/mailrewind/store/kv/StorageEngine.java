@@ -26,6 +26,11 @@ public final class StorageEngine implements AutoCloseable {
     private static final long KIB = 1024;
     private static final long MIB = 1024 * KIB;
 
+    static final int MAX_OPEN_FILES_PER_DATABASE = 2048;
+    private static final int MAX_OPEN_FILES_PER_NODE = 24 * MAX_OPEN_FILES_PER_DATABASE;
+
+    final FlushScheduler flushScheduler;
+
     private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
     private final Map<Family, ColumnFamilyOptions> familyOptions = new EnumMap<>(Family.class);
     private final Cache blockCache;
@@ -56,7 +61,7 @@ public final class StorageEngine implements AutoCloseable {
                 .setBytesPerSync(MIB)
                 .setAllowFAllocate(false)
                 .setAvoidUnnecessaryBlockingIO(true)
-                .setMaxOpenFiles(2048)
+                .setMaxOpenFiles(MAX_OPEN_FILES_PER_DATABASE)
                 .setMaxManifestFileSize(16 * MIB)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)
@@ -66,6 +71,8 @@ public final class StorageEngine implements AutoCloseable {
         for (Family family : Family.values()) {
             familyOptions.put(family, createFamilyOptions(family));
         }
+        // The write buffer manager starts its own flushes at seven eighths.
+        flushScheduler = new FlushScheduler(writeBufferBytes * 3 / 4);
     }
 
     private ColumnFamilyOptions createFamilyOptions(Family family) {
@@ -114,22 +121,27 @@ public final class StorageEngine implements AutoCloseable {
         return options;
     }
 
-    /**
-     * Makes a memtable remember where it last inserted for each mailbox, which saves most of the skip-list search
-     * (journal/store-layout.md). The Java binding has no setter for this option.
-     */
+    /** Sets the options for which the Java binding has no setter. */
     private static ColumnFamilyOptions createBaseOptions(Family family) {
-        if (family == Family.META) {
-            return new ColumnFamilyOptions();
-        }
         Properties properties = new Properties();
-        properties.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:" + Long.BYTES);
+        // Otherwise the blocks of files that a compaction has replaced stay cached until the cache is full.
+        properties.setProperty("uncache_aggressiveness", "300");
+        if (family != Family.META) {
+            // A memtable remembers where it last inserted for each mailbox, which saves most of the skip-list search
+            // (journal/store-layout.md).
+            properties.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:" + Long.BYTES);
+        }
         return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties);
     }
 
     private <T extends AbstractNativeReference> T registerNativeObject(T nativeObject) {
         nativeObjects.add(nativeObject);
         return nativeObject;
+    }
+
+    /** Returns each database's share of the node's open table and blob files. */
+    int getOpenFileLimit() {
+        return Math.min(MAX_OPEN_FILES_PER_DATABASE, MAX_OPEN_FILES_PER_NODE / Math.max(1, flushScheduler.getDatabaseCount()));
     }
 
     DBOptions getDatabaseOptions() {
@@ -147,6 +159,7 @@ public final class StorageEngine implements AutoCloseable {
 
     @Override
     public synchronized void close() {
+        flushScheduler.close();
         nativeObjects.reversed().forEach(AbstractNativeReference::close);
         nativeObjects.clear();
     }

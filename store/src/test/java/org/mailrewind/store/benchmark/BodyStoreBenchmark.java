@@ -38,7 +38,7 @@ final class BodyStoreBenchmark {
     private static final double BODY_SIZE_SIGMA = 0.8;
     private static final int POOL_BYTES = 8 << 20;
 
-    /** The default of {@code storage.checkpoint_log_size}. */
+    /** One shard's share of a {@code storage.log_size} of about 4 GiB. */
     private static final long CHECKPOINT_INTERVAL_BYTES = 128 << 20;
 
     /** The share of the old bodies that the churn phase deletes, in random order. */

@@ -177,7 +177,7 @@ class DatabaseTest {
             options.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
             generation.rocks.compactRange(generation.getHandle(Family.BODIES), null, null, options);
         }
-        generation.updateBlobCollection();
+        generation.spaceReclaimer.updateBlobCollection();
     }
 
     private static List<String> listBlobFiles(Generation generation) throws RocksDBException {

@@ -1,0 +1,113 @@
+package org.mailrewind.store.kv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Random;
+import java.io.File;
+import java.util.Arrays;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ResourceLimitTest {
+    private static final int VALUE_BYTES = 4096;
+
+    @AutoClose
+    private final StorageEngine engine = new StorageEngine(256 << 20, 2);
+
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @EnumSource(Family.class)
+    void checkpointExcludesDeletedRows(Family family) throws IOException {
+        try (Database database = new Database(engine, directory.resolve("database"));
+                WriteBuffer buffer = database.openWriteBuffer()) {
+            putRows(buffer, family, 1000);
+            database.writeCheckpoint(directory.resolve("before"));
+            for (int index = 0; index < 1000; index += 2) {
+                buffer.delete(family, getKey(index));
+            }
+            buffer.commit();
+            database.writeCheckpoint(directory.resolve("after"));
+
+            assertThat(sumFileSizes(directory.resolve("before"))).isGreaterThan(1000 * VALUE_BYTES);
+            assertThat(sumFileSizes(directory.resolve("after"))).isLessThan(600 * VALUE_BYTES);
+            database.install(directory.resolve("after"));
+            try (Snapshot snapshot = database.openSnapshot()) {
+                for (int index = 0; index < 1000; index++) {
+                    assertThat(snapshot.get(family, getKey(index))).isEqualTo(index % 2 == 0 ? null : getValue(index));
+                }
+            }
+        }
+    }
+
+    @Test
+    void checkpointRewritesNothingAfterFewDeletions() throws IOException {
+        try (Database database = new Database(engine, directory.resolve("database"));
+                WriteBuffer buffer = database.openWriteBuffer()) {
+            putRows(buffer, Family.BODIES, 1000);
+            database.writeCheckpoint(directory.resolve("before"));
+            for (int index = 0; index < 1000; index += 10) {
+                buffer.delete(Family.BODIES, getKey(index));
+            }
+            buffer.commit();
+            database.writeCheckpoint(directory.resolve("after"));
+
+            assertThat(listBlobFiles("after")).hasSize(1).isEqualTo(listBlobFiles("before"));
+        }
+    }
+
+    @Test
+    void onlyTheLargestMemtablesAreFlushedAboveTheLimit() {
+        Generation small = new Generation(engine, directory.resolve("small"));
+        Generation large = new Generation(engine, directory.resolve("large"));
+        try (FlushScheduler scheduler = new FlushScheduler(1000 * VALUE_BYTES);
+                WriteBuffer smallBuffer = new WriteBuffer(small);
+                WriteBuffer largeBuffer = new WriteBuffer(large)) {
+            putRows(smallBuffer, Family.HISTORY, 300);
+            putRows(largeBuffer, Family.HISTORY, 800);
+            scheduler.add(large);
+            scheduler.flushIfOverLimit();
+            assertThat(large.getActiveMemtableBytes()).isGreaterThan(800 * VALUE_BYTES);
+
+            scheduler.add(small);
+            scheduler.flushIfOverLimit();
+            assertThat(large.getActiveMemtableBytes()).isLessThan(100 * VALUE_BYTES);
+            assertThat(small.getActiveMemtableBytes()).isGreaterThan(300 * VALUE_BYTES);
+        } finally {
+            small.retire(false).join();
+            large.retire(false).join();
+        }
+    }
+
+    private String[] listBlobFiles(String checkpointName) {
+        return directory.resolve(checkpointName).toFile().list((_, name) -> name.endsWith(".blob"));
+    }
+
+    private static long sumFileSizes(Path checkpoint) {
+        return Arrays.stream(checkpoint.toFile().listFiles()).mapToLong(File::length).sum();
+    }
+
+    private static void putRows(WriteBuffer buffer, Family family, int rowCount) {
+        for (int index = 0; index < rowCount; index++) {
+            buffer.put(family, getKey(index), getValue(index));
+        }
+        buffer.commit();
+    }
+
+    private static byte[] getKey(int index) {
+        return ("mailbox1-" + index).getBytes(UTF_8);
+    }
+
+    private static byte[] getValue(int index) {
+        byte[] value = new byte[VALUE_BYTES];
+        new Random(index).nextBytes(value);
+        return value;
+    }
+}
