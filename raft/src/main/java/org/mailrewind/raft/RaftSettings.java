@@ -10,8 +10,7 @@ import java.time.Duration;
  * @param electionTimeout how long a follower waits for a silent leader before it campaigns; a leader whose port is
  *     closed is replaced sooner
  * @param demotionTimeout how long a voter may be silent before the leader demotes it to a learner
- * @param checkpointLogBytes the growth of one group's log that triggers a checkpoint
- * @param segmentBytes the size of one file of the write-ahead log
+ * @param logBytes the size of the write-ahead log that all groups share; checkpoints keep it there
  * @param diskReserveBytes the free space below which proposals fail with {@code DISK_FULL}
  * @param transferBytesPerSecond the limit on this node's checkpoint transfers, all groups together
  */
@@ -19,14 +18,21 @@ public record RaftSettings(
         Path directory,
         Duration electionTimeout,
         Duration demotionTimeout,
-        long checkpointLogBytes,
-        int segmentBytes,
+        long logBytes,
         long diskReserveBytes,
         long transferBytesPerSecond) {
+
+    /** The multiple of {@code logBytes} that a leader keeps for a follower that is behind its checkpoint. */
+    public static final int LAGGING_LOG_FACTOR = 4;
+
+    /** Returns the size of one file of the write-ahead log, which is the unit in which its space is reused. */
+    public int getSegmentBytes() {
+        return Math.clamp(logBytes / 32, 64 << 10, 32 << 20);
+    }
 
     /** Returns the production defaults. */
     public static RaftSettings defaults(Path directory) {
         return new RaftSettings(
-                directory, Duration.ofMillis(800), Duration.ofSeconds(10), 64L << 20, 32 << 20, 512L << 20, 200L << 20);
+                directory, Duration.ofMillis(800), Duration.ofSeconds(10), 1L << 30, 512L << 20, 200L << 20);
     }
 }

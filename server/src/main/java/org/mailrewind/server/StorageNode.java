@@ -70,8 +70,7 @@ final class StorageNode {
                 defaults.directory(),
                 configuration.cluster().electionTimeout(),
                 defaults.demotionTimeout(),
-                storage.checkpointLogSize().bytes(),
-                defaults.segmentBytes(),
+                storage.logSize().bytes(),
                 storage.diskReserve().bytes(),
                 storage.transferRate().bytes());
     }

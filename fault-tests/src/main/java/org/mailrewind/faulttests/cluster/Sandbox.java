@@ -90,7 +90,7 @@ public final class Sandbox {
         Node node = startNode("storage" + number, NETWORK + number, """
                 role: storage
                 rpc: {listen: "HOST:7100"}
-                storage: {memory: 256MiB, checkpoint_log_size: 2MiB}
+                storage: {memory: 256MiB, log_size: 6MiB}
                 """);
         storageNodes.add(node);
         return node;

@@ -1,19 +1,34 @@
 package org.mailrewind.raft.jraft;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.RaftException;
+import org.mailrewind.raft.RaftSettings;
 import org.mailrewind.raft.wal.GroupLog;
 
-/** Decides when a replica writes a checkpoint, which lets the library cut the log up to the checkpoint before it. */
+/**
+ * Keeps one replica's entries within the node's log limit. An entry's <i>age</i> is how much all groups have logged
+ * since. The replica writes a checkpoint shortly before an entry that no checkpoint includes reaches the limit, and
+ * removes the entry only when it does, so that followers can still read it (journal/resource-bounds.md).
+ */
 final class CheckpointScheduler {
-    private static final int RETRY_TICKS = 50;
+    private static final int RETRY_TICKS = NodeContext.toTicks(Duration.ofSeconds(5));
+    /** A checkpoint's hard links keep deleted rows on disk, so a replica with little traffic replaces it too. */
+    private static final int MAX_INTERVAL_TICKS = NodeContext.toTicks(Duration.ofHours(1));
+
+    private static final int LOW_DISK_INTERVAL_TICKS = NodeContext.toTicks(Duration.ofSeconds(30));
 
     private final NodeContext context;
     private final LibraryNode node;
     private final GroupLog log;
-    /** Randomized, so that equally loaded groups and the replicas of one group do not flush together. */
-    private final long thresholdBytes;
+
+    private final double firstAgeFraction = ThreadLocalRandom.current().nextDouble(0.1, 0.9);
+    private double ageFraction = drawAgeFraction();
+    private long ticksSinceCheckpoint;
+    /** How long the log stays whole for a follower that needs the entries after the checkpoint that it downloads. */
+    private long transferHoldTicks;
 
     private volatile boolean inProgress;
     private volatile int delayTicks;
@@ -22,33 +37,62 @@ final class CheckpointScheduler {
         this.context = context;
         this.node = node;
         this.log = log;
-        this.thresholdBytes = (long) (context.settings().checkpointLogBytes()
-                * ThreadLocalRandom.current().nextDouble(0.75, 1));
     }
 
-    /**
-     * A follower that downloads a checkpoint needs the log from there on, so the log stays whole meanwhile, unless the
-     * disk is low. In that case the log is cut as far as possible.
-     */
-    void onTick(long bytesSinceCheckpoint, boolean transferInProgress) {
+    /** Random, so that replicas do not flush together. The wider range of the first checkpoint sets them apart. */
+    private static double drawAgeFraction() {
+        return ThreadLocalRandom.current().nextDouble(0.75, 0.95);
+    }
+
+    /** Runs on the tick thread. {@code leadership} is null on a follower. */
+    void onTick(@Nullable Leadership leadership, boolean transferInProgress) {
+        ticksSinceCheckpoint++;
+        // The follower's backlog is proportional to the duration of the transfer, and so is its time to catch up.
+        transferHoldTicks = Math.max(0, transferHoldTicks + (transferInProgress ? 1 : -1));
         if (inProgress) {
             return;
         }
+        long checkpointIndex = node.getCheckpointIndex();
+        boolean followerLags = leadership != null && leadership.getLowestFollowerIndex() < checkpointIndex;
+        long limitBytes = context.settings().logBytes();
+        if (context.disk().isLow()) {
+            enforceLimits(checkpointIndex, 1, LOW_DISK_INTERVAL_TICKS);
+        } else if (!followerLags && !transferInProgress) {
+            enforceLimits(checkpointIndex, limitBytes, MAX_INTERVAL_TICKS);
+        } else if (transferHoldTicks == 0) {
+            enforceLimits(checkpointIndex, RaftSettings.LAGGING_LOG_FACTOR * limitBytes, Long.MAX_VALUE);
+        }
+    }
+
+    private void enforceLimits(long checkpointIndex, long maxAgeBytes, long maxIntervalTicks) {
         int remainingTicks = delayTicks;
         if (remainingTicks > 0) {
             delayTicks = remainingTicks - 1;
             return;
         }
-        boolean freeingSpace = context.disk().isLow() && log.getLiveBytes() > thresholdBytes / 16;
-        if (freeingSpace || (bytesSinceCheckpoint >= thresholdBytes && !transferInProgress)) {
-            inProgress = true;
-            writeCheckpoint().whenComplete((_, failure) -> {
-                delayTicks = failure != null || freeingSpace ? RETRY_TICKS : 0;
-                inProgress = false;
-            });
+        long firstIndexKept = log.findFirstIndexYoungerThan(maxAgeBytes, checkpointIndex + 1);
+        if (firstIndexKept > log.getFirstIndex()) {
+            start(CompletableFuture.runAsync(() -> node.truncateLogPrefix(firstIndexKept), Workers::runBlocking));
+        } else if (node.getFsmCaller().getLastAppliedIndex() > checkpointIndex) {
+            double dueAgeBytes = (checkpointIndex == 0 ? firstAgeFraction : ageFraction) * (double) maxAgeBytes;
+            if ((double) log.getAgeBytes(checkpointIndex + 1) >= dueAgeBytes
+                    || ticksSinceCheckpoint >= ageFraction * (double) maxIntervalTicks) {
+                ticksSinceCheckpoint = 0;
+                ageFraction = drawAgeFraction();
+                start(writeCheckpoint());
+            }
         }
     }
 
+    private void start(CompletableFuture<Void> operation) {
+        inProgress = true;
+        operation.whenComplete((_, failure) -> {
+            delayTicks = failure != null ? RETRY_TICKS : 0;
+            inProgress = false;
+        });
+    }
+
+    /** The library then removes the entries that the previous checkpoint included. */
     CompletableFuture<Void> writeCheckpoint() {
         CompletableFuture<Void> result = new CompletableFuture<>();
         Workers.runBlocking(() -> node.snapshot(status -> {

@@ -160,7 +160,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
         } else if (current == null) {
             membershipChanges.onTickWithoutLeadership();
         }
-        checkpoints.onTick(driver.getBytesSinceCheckpoint(), outbound.isTransferringCheckpoint());
+        checkpoints.onTick(current, outbound.isTransferringCheckpoint());
         if (rolledBack && !isFenced()) {
             Workers.runBlocking(this::clearRollbackMarker);
         }

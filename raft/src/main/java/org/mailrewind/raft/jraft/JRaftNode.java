@@ -72,7 +72,7 @@ public final class JRaftNode implements RaftNode {
         DurableFiles.createDirectories(groupsDirectory);
         WriteAheadLog log = WriteAheadLog.open(
                 settings.directory().resolve("log"),
-                settings.segmentBytes(),
+                settings.getSegmentBytes(),
                 description -> markAllRolledBack(groupsDirectory, description),
                 registry);
         NodeContext context = new NodeContext(
@@ -124,7 +124,10 @@ public final class JRaftNode implements RaftNode {
     private void maintainLog() {
         try {
             context.disk().refresh();
-            log.reclaimSegments();
+            // Only a stopped replica, or one whose checkpoint is being copied, still has older entries than this.
+            long maxAgeBytes =
+                    (RaftSettings.LAGGING_LOG_FACTOR + 1) * context.settings().logBytes();
+            log.reclaimSegments(context.disk().isLow() ? 0 : maxAgeBytes);
             maintenanceFailing = false;
         } catch (IOException | RuntimeException e) {
             if (e instanceof DamagedLogException damage) {

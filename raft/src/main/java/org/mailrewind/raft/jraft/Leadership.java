@@ -30,11 +30,12 @@ final class Leadership {
     record FollowerState(
             long acknowledgedRound,
             long silentTicks,
+            long lastLogIndex,
             long lagEntries,
             long unappliedEntries,
             boolean fenced,
             boolean diskLow) {
-        static final FollowerState UNKNOWN = new FollowerState(0, 0, Long.MAX_VALUE, 0, true, false);
+        static final FollowerState UNKNOWN = new FollowerState(0, 0, 0, Long.MAX_VALUE, 0, true, false);
 
         /** Returns how many entries the follower would have to receive or apply before it could serve as the leader. */
         long getBacklogEntries() {
@@ -95,6 +96,14 @@ final class Leadership {
         return followers.getOrDefault(peer, FollowerState.UNKNOWN);
     }
 
+    /** Returns the last index that every follower is known to store. */
+    long getLowestFollowerIndex() {
+        return followers.values().stream()
+                .mapToLong(FollowerState::lastLogIndex)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     boolean hasSpaceOnQuorum() {
         return quorumHasSpace;
     }
@@ -109,6 +118,7 @@ final class Leadership {
                 return new FollowerState(
                         old.acknowledgedRound(),
                         old.silentTicks() + 1,
+                        old.lastLogIndex(),
                         old.lagEntries(),
                         old.unappliedEntries(),
                         old.fenced(),
@@ -176,6 +186,7 @@ final class Leadership {
                 return new FollowerState(
                         acknowledgedRound,
                         0,
+                        response.getLastLogIndex(),
                         lagEntries,
                         response.getUnappliedEntries(),
                         response.getFenced(),

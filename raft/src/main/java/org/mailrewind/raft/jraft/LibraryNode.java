@@ -11,10 +11,12 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.rpc.NodeAddress;
@@ -34,7 +36,12 @@ final class LibraryNode extends NodeImpl {
     private static final VarHandle CONFIGURATION = findField("conf", ConfigurationEntry.class);
     private static final VarHandle BALLOT_BOX = findField("ballotBox", BallotBox.class);
     private static final VarHandle FSM_CALLER = findField("fsmCaller", FSMCaller.class);
-    private static final MethodHandle INCREASE_TERM = findIncreaseTerm();
+    private static final MethodHandle INCREASE_TERM =
+            findMethod(NodeImpl.class, "increaseTermTo", MethodType.methodType(void.class, long.class, Status.class));
+    private static final VarHandle CHECKPOINT_ID = findField(LogManagerImpl.class, "lastSnapshotId", LogId.class);
+    private static final VarHandle LOG_LOCK = findField(LogManagerImpl.class, "writeLock", Lock.class);
+    private static final MethodHandle TRUNCATE_PREFIX = findMethod(
+            LogManagerImpl.class, "truncatePrefix", MethodType.methodType(boolean.class, long.class, Lock.class));
 
     private record CachedMembership(ConfigurationEntry source, Membership membership) {}
 
@@ -48,21 +55,20 @@ final class LibraryNode extends NodeImpl {
     }
 
     private static VarHandle findField(String name, Class<?> type) {
+        return findField(NodeImpl.class, name, type);
+    }
+
+    private static VarHandle findField(Class<?> owner, String name, Class<?> type) {
         try {
-            return MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup())
-                    .findVarHandle(NodeImpl.class, name, type);
+            return MethodHandles.privateLookupIn(owner, MethodHandles.lookup()).findVarHandle(owner, name, type);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("unsupported SOFAJRaft version", e);
         }
     }
 
-    private static MethodHandle findIncreaseTerm() {
+    private static MethodHandle findMethod(Class<?> owner, String name, MethodType type) {
         try {
-            return MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup())
-                    .findVirtual(
-                            NodeImpl.class,
-                            "increaseTermTo",
-                            MethodType.methodType(void.class, long.class, Status.class));
+            return MethodHandles.privateLookupIn(owner, MethodHandles.lookup()).findVirtual(owner, name, type);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("unsupported SOFAJRaft version", e);
         }
@@ -86,6 +92,27 @@ final class LibraryNode extends NodeImpl {
 
     long getLastIndex() {
         return getLogManager().getLastLogIndex();
+    }
+
+    /** Returns the last index that the latest durable checkpoint includes, or 0. */
+    long getCheckpointIndex() {
+        return ((LogId) CHECKPOINT_ID.getVolatile(getLogManager())).getIndex();
+    }
+
+    /** Removes the entries before {@code firstIndexKept}, if the latest checkpoint includes them. */
+    void truncateLogPrefix(long firstIndexKept) {
+        LogManager manager = getLogManager();
+        Lock lock = (Lock) LOG_LOCK.get(manager);
+        lock.lock();
+        if (firstIndexKept <= manager.getFirstLogIndex() || firstIndexKept > getCheckpointIndex() + 1) {
+            lock.unlock();
+            return;
+        }
+        try {
+            TRUNCATE_PREFIX.invoke(manager, firstIndexKept, lock); // Releases the lock.
+        } catch (Throwable e) {
+            throw new IllegalStateException("group " + getGroupId() + " failed to truncate its log", e);
+        }
     }
 
     long countUnappliedEntries() {

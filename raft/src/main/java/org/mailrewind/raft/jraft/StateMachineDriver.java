@@ -14,7 +14,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.proto.CheckpointManifest;
@@ -27,8 +26,6 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
     private static final int MAX_BATCH_ENTRIES = 256;
     private static final int MAX_BATCH_BYTES = 4 << 20;
-    /** Counting small entries as this large bounds the number of entries between checkpoints, and so the log index. */
-    private static final int MIN_ENTRY_COST_BYTES = 1024;
 
     /** The rest of the replica. */
     interface Listener extends Repair.Trigger {
@@ -47,7 +44,6 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
     private final GroupDirectory directory;
     private final Listener listener;
     private final List<Proposals<A, R>.Proposal> appliedProposals = new ArrayList<>();
-    private final AtomicLong bytesSinceCheckpoint = new AtomicLong();
     private volatile long commandIndex;
     private boolean leading;
 
@@ -62,10 +58,6 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
     /** Returns the index of the last command that the state machine contains. */
     long getCommandIndex() {
         return commandIndex;
-    }
-
-    long getBytesSinceCheckpoint() {
-        return bytesSinceCheckpoint.get();
     }
 
     @Override
@@ -86,7 +78,7 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
         long lastIndex = commandIndex;
         long batchBytes = 0;
         for (int count = 0; count < MAX_BATCH_ENTRIES && batchBytes < MAX_BATCH_BYTES && entries.hasNext(); count++) {
-            batchBytes += Math.max(entries.getData().remaining(), MIN_ENTRY_COST_BYTES);
+            batchBytes += entries.getData().remaining();
             if (entries.getIndex() > lastIndex) {
                 lastIndex = entries.getIndex();
                 applyEntry(entries);
@@ -97,7 +89,6 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
             stateMachine.endBatch(lastIndex);
             commandIndex = lastIndex;
         }
-        bytesSinceCheckpoint.addAndGet(batchBytes);
         appliedProposals.forEach(Proposals.Proposal::complete);
         appliedProposals.clear();
     }
@@ -116,7 +107,6 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
         long includedIndex = commandIndex;
-        long includedBytes = bytesSinceCheckpoint.get();
         try {
             if (!listener.isInService()) {
                 throw new IOException("the replica is out of service");
@@ -125,7 +115,6 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
             stateMachine
                     .writeCheckpoint(staging)
                     .thenRunAsync(() -> assembleCheckpoint(staging, writer, includedIndex), Workers::runBlocking)
-                    .thenRun(() -> bytesSinceCheckpoint.addAndGet(-includedBytes))
                     .whenComplete((_, failure) -> finishCheckpoint(done, failure));
         } catch (IOException | RuntimeException e) {
             finishCheckpoint(done, e);
@@ -168,7 +157,6 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
                 directory.clearStagingDirectory();
                 commandIndex = Math.max(manifest.getCommandIndex(), stateMachine.getAppliedIndex());
             }
-            bytesSinceCheckpoint.set(0);
             return true;
         } catch (Checkpoint.DamagedException e) {
             listener.onDamagedCheckpoint();

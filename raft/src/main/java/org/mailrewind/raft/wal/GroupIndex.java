@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the records of one group add up to: its term, its vote and the location of each entry. Writing and recovery
- * both go through {@link #apply}. It takes about 36 bytes per entry, and checkpoints bound the number of entries.
+ * both go through {@link #apply}. It takes about 36 bytes per entry, and the log's limit bounds the number of entries.
  */
 final class GroupIndex {
     record Location(Segment segment, int offset, int size, boolean control) {
@@ -58,6 +58,7 @@ final class GroupIndex {
         }
         addLiveBytes(locations.set(position, location), -1);
         addLiveBytes(location, 1);
+        location.segment().entryCount++;
     }
 
     private void remove(long fromPosition, long toPosition) {

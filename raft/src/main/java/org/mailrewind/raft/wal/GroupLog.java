@@ -39,8 +39,19 @@ public final class GroupLog {
         return index.getVote();
     }
 
-    public long getLiveBytes() {
-        return index.getLiveBytes();
+    /** Returns by how much all groups have grown the log since an entry was written, or 0 if there is no such entry. */
+    public long getAgeBytes(long entryIndex) {
+        Location location = index.find(entryIndex);
+        return location == null ? 0 : log.getAgeBytes(location.segment());
+    }
+
+    /** Returns the first index whose age is below {@code ageBytes}, which is positive. It stops at {@code maxIndex}. */
+    public long findFirstIndexYoungerThan(long ageBytes, long maxIndex) {
+        long entryIndex = getFirstIndex();
+        while (entryIndex < maxIndex && getAgeBytes(entryIndex) >= ageBytes) {
+            entryIndex++;
+        }
+        return entryIndex;
     }
 
     /** Returns the indexes of the entries that are not commands, in order. */

@@ -23,6 +23,11 @@ final class Segment implements Closeable {
     /** The total size of the records that some group's index points to. */
     final AtomicLong liveBytes = new AtomicLong();
 
+    /** The number of entries ever added. Guarded by the log's lock. */
+    int entryCount;
+    /** The cost of all earlier segments since the log was opened; see {@link WriteAheadLog#getAgeBytes}. */
+    volatile long startBytes;
+
     private final FileChannel channel;
 
     private Segment(long sequence, int salt, FileChannel channel) {

@@ -31,6 +31,8 @@ public final class WriteAheadLog implements Closeable {
     private static final int BUFFER_BYTES = 1 << 20;
     /** Entries are copied out of the oldest segment once the log exceeds twice its live size plus this many. */
     private static final int SLACK_SEGMENTS = 4;
+    /** Counting small entries as this large makes a limit on the age bound the index in memory too. */
+    private static final long MIN_ENTRY_COST_BYTES = 1024;
 
     /** Told that synced records are lost, before the log is cut. */
     @FunctionalInterface
@@ -63,6 +65,11 @@ public final class WriteAheadLog implements Closeable {
         this.groups = new ConcurrentHashMap<>(recovery.groups);
         this.segments = new ConcurrentLinkedDeque<>(recovery.segments);
         this.syncTimer = registry.timer("mailrewind.raft.log.sync");
+        long startBytes = 0;
+        for (Segment segment : segments) {
+            segment.startBytes = startBytes;
+            startBytes = computeEndBytes(segment);
+        }
     }
 
     /** Recovers the log in {@code directory}, or creates it. */
@@ -112,6 +119,15 @@ public final class WriteAheadLog implements Closeable {
         return (long) segments.size() * segmentBytes;
     }
 
+    /** Returns by how much the log has grown since {@code segment} was started, in whole segments. */
+    long getAgeBytes(Segment segment) {
+        return segments.getLast().startBytes - segment.startBytes;
+    }
+
+    private long computeEndBytes(Segment segment) {
+        return segment.startBytes + Math.max(segmentBytes, MIN_ENTRY_COST_BYTES * segment.entryCount);
+    }
+
     void write(GroupIndex index, List<LogRecord> records) throws IOException {
         lock.lock();
         try {
@@ -149,7 +165,10 @@ public final class WriteAheadLog implements Closeable {
 
     /** Each segment begins with every group's state, so earlier segments are needed only for their entries. */
     private void startSegment() throws IOException {
-        segments.add(files.activateSpare(segments.isEmpty() ? 1 : segments.getLast().sequence + 1));
+        Segment previous = segments.peekLast();
+        Segment segment = files.activateSpare(previous == null ? 1 : previous.sequence + 1);
+        segment.startBytes = previous == null ? 0 : computeEndBytes(previous);
+        segments.add(segment);
         writtenOffset = Segment.HEADER_BYTES;
         syncedOffset = Segment.HEADER_BYTES;
         for (GroupIndex index : groups.values()) {
@@ -256,15 +275,15 @@ public final class WriteAheadLog implements Closeable {
     }
 
     /**
-     * Recycles the segments that hold no live entry and prepares the next one. If an idle or stopped group keeps too
-     * many segments alive, its entries are copied to the end of the log first. Call periodically, from one thread.
+     * Recycles the segments that hold no live entry and prepares the next one. If a group keeps too many segments
+     * alive, its entries of at least {@code minCopiedAgeBytes} are copied to the end of the log first. Call periodically, from one thread.
      *
      * @throws DamagedLogException if an entry to copy is damaged; its segment stays until the entry is truncated
      */
-    public void reclaimSegments() throws IOException {
+    public void reclaimSegments(long minCopiedAgeBytes) throws IOException {
         for (int remaining = segments.size() - 1; remaining > 0; remaining--) {
             Segment oldest = segments.getFirst();
-            if (oldest.liveBytes.get() > 0 && isMostlyGarbage()) {
+            if (oldest.liveBytes.get() > 0 && getAgeBytes(oldest) >= minCopiedAgeBytes && isMostlyGarbage()) {
                 relocateEntries(oldest);
             }
             if (oldest.liveBytes.get() > 0) {

@@ -30,6 +30,8 @@ final class TestCluster implements AutoCloseable {
     static final String GROUP = "group";
     static final Duration NO_DEMOTION = Duration.ofHours(1);
 
+    static final int LOG_BYTES = 256 << 10;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final long DISK_RESERVE_BYTES = 1 << 20;
     /** The library keeps a process-wide registry by address, and tests run in parallel. */
@@ -145,13 +147,7 @@ final class TestCluster implements AutoCloseable {
 
         void startWith(ListStateMachine initialState) throws IOException {
             RaftSettings settings = new RaftSettings(
-                    directory,
-                    Duration.ofMillis(500),
-                    demotionTimeout,
-                    256 << 10,
-                    64 << 10,
-                    DISK_RESERVE_BYTES,
-                    100 << 20);
+                    directory, Duration.ofMillis(500), demotionTimeout, LOG_BYTES, DISK_RESERVE_BYTES, 100 << 20);
             state = initialState;
             server = network.newServer(address);
             client = network.newClient(address);

@@ -136,7 +136,7 @@ class WriteAheadLogTest {
         for (int i = 1; i <= 100; i++) {
             append("busy", "x".repeat(2000));
             log.openGroup("busy").truncatePrefix(i);
-            log.reclaimSegments();
+            log.reclaimSegments(0);
             assertThat(listFiles(".wal")).hasSizeLessThanOrEqualTo(6);
         }
         reopenLog();
@@ -203,7 +203,7 @@ class WriteAheadLogTest {
                     values.clear();
                 }
                 case 7 -> reopenLog();
-                case 8, 9, 10 -> log.reclaimSegments();
+                case 8, 9, 10 -> log.reclaimSegments(0);
                 default -> {
                     values.add(step + "x".repeat(random.nextInt(2000)));
                     append(groupId, values.getLast());

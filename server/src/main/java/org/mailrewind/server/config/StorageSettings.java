@@ -30,9 +30,13 @@ public record StorageSettings(
         @Setting(value = "The bytes per second that the node spends on copying replicas.", defaultValue = "200MiB")
         ByteSize transferRate,
 
-        @Setting(value = "The growth of one shard's Raft log that triggers a checkpoint.", defaultValue = "128MiB")
-        ByteSize checkpointLogSize) {
+        @Setting(
+                value =
+                        "The size of the Raft log that the node's replicas share. It grows to four times this while a follower is down.",
+                defaultValue = "1GiB")
+        ByteSize logSize) {
     private static final long MIN_MEMORY_BYTES = 32L << 20;
+    private static final long MIN_LOG_BYTES = 2L << 20;
 
     public StorageSettings {
         if (memory.bytes() < MIN_MEMORY_BYTES) {
@@ -41,6 +45,8 @@ public record StorageSettings(
         retentionBudget.requirePositive("retention_budget");
         scrubRate.requirePositive("scrub_rate");
         transferRate.requirePositive("transfer_rate");
-        checkpointLogSize.requirePositive("checkpoint_log_size");
+        if (logSize.bytes() < MIN_LOG_BYTES) {
+            throw new InvalidSettingException("log_size", "the minimum is " + new ByteSize(MIN_LOG_BYTES));
+        }
     }
 }

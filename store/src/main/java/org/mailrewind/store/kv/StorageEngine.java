@@ -141,7 +141,8 @@ public final class StorageEngine implements AutoCloseable {
 
     /** Returns each database's share of the node's open table and blob files. */
     int getOpenFileLimit() {
-        return Math.min(MAX_OPEN_FILES_PER_DATABASE, MAX_OPEN_FILES_PER_NODE / Math.max(1, flushScheduler.getDatabaseCount()));
+        return Math.min(
+                MAX_OPEN_FILES_PER_DATABASE, MAX_OPEN_FILES_PER_NODE / Math.max(1, flushScheduler.getDatabaseCount()));
     }
 
     DBOptions getDatabaseOptions() {

@@ -3,11 +3,11 @@ package org.mailrewind.store.kv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Random;
-import java.io.File;
 import java.util.Arrays;
+import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,7 +91,9 @@ class ResourceLimitTest {
     }
 
     private static long sumFileSizes(Path checkpoint) {
-        return Arrays.stream(checkpoint.toFile().listFiles()).mapToLong(File::length).sum();
+        return Arrays.stream(checkpoint.toFile().listFiles())
+                .mapToLong(File::length)
+                .sum();
     }
 
     private static void putRows(WriteBuffer buffer, Family family, int rowCount) {

@@ -1,0 +1,114 @@
+package org.mailrewind.raft.jraft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.mailrewind.raft.jraft.TestCluster.LOG_BYTES;
+import static org.mailrewind.raft.jraft.TestCluster.NO_DEMOTION;
+import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.RaftSettings;
+import org.mailrewind.raft.jraft.TestCluster.Node;
+
+class LogLimitTest {
+    private static final int SEGMENT_BYTES = 64 << 10;
+    private static final int VALUE_BYTES = 15 << 10;
+
+    @TempDir
+    Path root;
+
+    @Test
+    void idleGroupsDoNotKeepTheLogAboveItsLimit() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1, NO_DEMOTION)) {
+            Node node = cluster.waitForLeader();
+            String[] groupValues = createValues(LOG_BYTES / 2);
+            for (int index = 0; index < 6; index++) {
+                RaftGroup<String, Integer> group = startGroup(node, "idle" + index, new ListStateMachine());
+                for (String value : groupValues) {
+                    group.propose(ByteString.copyFromUtf8(value), value).join();
+                }
+            }
+            waitForLogBytesAtMost(node, LOG_BYTES);
+
+            node.stop();
+            node.start();
+            for (int index = 0; index < 6; index++) {
+                ListStateMachine state = new ListStateMachine();
+                startGroup(node, "idle" + index, state);
+                assertThat(state.copyValues()).containsExactly(groupValues);
+            }
+        }
+    }
+
+    @Test
+    void leaderKeepsALongerLogForALaggingFollower() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3, NO_DEMOTION)) {
+            cluster.append("a");
+            cluster.waitForValues("a");
+            Node leader = cluster.waitForLeader();
+            long term = leader.group.getStatus().term();
+            Node lagging = cluster.listOthers(leader).getFirst();
+            cluster.network.isolate(lagging.address);
+            String[] values = createValues(2 * LOG_BYTES);
+            cluster.append(values);
+            assumeThat(cluster.waitForLeader().group.getStatus().term()).isEqualTo(term);
+            waitForLogBytesAtMost(cluster.listOthers(leader).getLast(), LOG_BYTES);
+
+            cluster.network.heal();
+            waitUntil("the last value", () -> lagging.state.values.contains(values[values.length - 1]));
+            assumeThat(cluster.waitForLeader().group.getStatus().term()).isEqualTo(term);
+            assertThat(lagging.state.installCount).hasValue(0);
+            waitForLogBytesAtMost(leader, LOG_BYTES);
+        }
+    }
+
+    @Test
+    void followerBeyondTheLongerLogDownloadsACheckpoint() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3, NO_DEMOTION)) {
+            cluster.waitForValues();
+            Node lagging = cluster.listOthers(cluster.waitForLeader()).getFirst();
+            lagging.kill();
+            String[] values = createValues(2 * RaftSettings.LAGGING_LOG_FACTOR * LOG_BYTES);
+            cluster.append(values);
+            for (Node node : cluster.listOthers(lagging)) {
+                waitForLogBytesAtMost(node, RaftSettings.LAGGING_LOG_FACTOR * LOG_BYTES);
+            }
+
+            lagging.start();
+            cluster.waitForValues(values);
+            assertThat(lagging.state.installCount).hasPositiveValue();
+        }
+    }
+
+    private static RaftGroup<String, Integer> startGroup(Node node, String groupId, ListStateMachine state)
+            throws IOException {
+        RaftGroup<String, Integer> group = node.raft.startGroup(groupId, List.of(node.address), state);
+        waitUntil(
+                "a leader of " + groupId,
+                () -> group.readBarrier()
+                        .handle((_, failure) -> failure == null)
+                        .join());
+        return group;
+    }
+
+    private static String[] createValues(int totalBytes) {
+        return IntStream.range(0, totalBytes / VALUE_BYTES)
+                .mapToObj(index -> index + "x".repeat(VALUE_BYTES))
+                .toArray(String[]::new);
+    }
+
+    private static void waitForLogBytesAtMost(Node node, int limitBytes) {
+        Path logDirectory = node.directory.resolve("log");
+        waitUntil(
+                "a log of at most " + limitBytes + " bytes on " + node.address,
+                () -> logDirectory.toFile().list((_, name) -> name.endsWith(".wal")).length
+                        <= limitBytes / SEGMENT_BYTES);
+    }
+}
