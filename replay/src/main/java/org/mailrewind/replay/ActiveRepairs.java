@@ -28,6 +28,16 @@ final class ActiveRepairs {
         }
     }
 
+    /** Returns false if {@link #findCancelling} would return null. */
+    boolean mayCancel(RecordOutline outline) {
+        for (int index = 0; index < latestFirst.size(); index++) {
+            if (latestFirst.get(index).repair().cancelsOrigin(outline)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the latest repair that cancels the verb, or null. */
     @Nullable
     Repair findCancelling(HistoryRecord record) {
@@ -43,7 +53,8 @@ final class ActiveRepairs {
     /** Rule 1: returns the latest repair whose filter covers the delivery, or null. */
     @Nullable
     Repair findFiltering(long position) {
-        for (BoundedRepair bounded : latestFirst) {
+        for (int index = 0; index < latestFirst.size(); index++) {
+            BoundedRepair bounded = latestFirst.get(index);
             if (position < bounded.cutoverPosition() && bounded.repair().filtersDelivery(position)) {
                 return bounded.repair();
             }

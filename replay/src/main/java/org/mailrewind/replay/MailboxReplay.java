@@ -16,8 +16,6 @@ import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.MessageImages;
-import org.mailrewind.model.proto.NamedMessage;
-import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 
@@ -73,20 +71,23 @@ public final class MailboxReplay {
     }
 
     /** Replays the mailbox's next record. Pass every record after the plan's start position, in order. */
-    public void accept(HistoryRecord record) {
-        long position = record.getPosition();
+    public void accept(RecordOutline outline) {
+        long position = outline.getPosition();
         if (position <= lastPosition) {
             throw new IllegalArgumentException("record " + position + " does not follow position " + lastPosition);
         }
         lastPosition = position;
-        if (record.getVerb().hasDeliver()) {
-            replayDelivery(record);
-            return;
+        if (outline.getActionNumber() == Verb.DELIVER_FIELD_NUMBER) {
+            replayDelivery(outline);
+        } else if (repairs.mayCancel(outline) || !hasLiveEffect(outline)) {
+            replayVerb(outline.parseRecord());
         }
-        Repair cancelling = repairs.findCancelling(record);
-        if (cancelling != null || !hasLiveEffect(record)) {
-            replayVerb(record, cancelling);
-        }
+    }
+
+    /** Like {@link #accept(RecordOutline)}, for a record that is not in its serialized form. */
+    public void accept(HistoryRecord record) {
+        byte[] bytes = record.toByteArray();
+        accept(new RecordOutline().read(bytes, 0, bytes.length));
     }
 
     /**
@@ -122,29 +123,35 @@ public final class MailboxReplay {
         return diffBuilder.build(candidates, true);
     }
 
-    private void replayDelivery(HistoryRecord record) {
-        Deliver deliver = record.getVerb().getDeliver();
-        EmailId emailId = Verbs.getEmailId(record.getPosition(), deliver);
+    private void replayDelivery(RecordOutline outline) {
+        Deliver deliver = outline.parseDeliver();
+        EmailId emailId = Verbs.getEmailId(outline.getPosition(), deliver);
         DiscardTracker discards = divergence.discards;
         boolean isRepeat = deliver.getRepeatOf() != 0;
         if (isRepeat && !deliver.getDuplicate()) {
             discards.loadDiscarded(emailId.value());
         }
         Verdict verdict = deliver.getVerdict();
-        Repair filtering = repairs.findFiltering(record.getPosition());
+        Repair filtering = repairs.findFiltering(outline.getPosition());
         if (filtering != null && (!isRepeat || discards.isRepairedDiscarded(emailId.value()))) {
             verdict = filter.evaluate(filtering.undo(), emailId, deliver, folderExists);
         }
-        if (!isRepeat && hasLiveEffect(record, verdict)) {
-            return;
+        if (isRepeat || !verdict.equals(deliver.getVerdict()) || !hasLiveEffect(outline, verdict)) {
+            applyDelivery(outline.parseRecord(), emailId, verdict);
         }
+    }
+
+    private void applyDelivery(HistoryRecord record, EmailId emailId, Verdict verdict) {
+        Deliver deliver = record.getVerb().getDeliver();
         List<MessageImages> images = loadBeforeImages(record);
         applier.deliver(record.getPosition(), deliver, verdict);
-        discards.setLiveDiscarded(emailId.value(), !deliver.getDuplicate() && deliver.getFoldersCount() == 0);
+        divergence.discards.setLiveDiscarded(
+                emailId.value(), !deliver.getDuplicate() && deliver.getFoldersCount() == 0);
         advanceLiveTimeline(record, images);
     }
 
-    private void replayVerb(HistoryRecord record, @Nullable Repair cancelling) {
+    private void replayVerb(HistoryRecord record) {
+        Repair cancelling = repairs.findCancelling(record);
         Verb verb = record.getVerb();
         boolean isCancelledNow = cancelling != null && cancelling.undo() == open.undo();
         if (isCancelledNow) {
@@ -199,53 +206,46 @@ public final class MailboxReplay {
      * Returns whether the verb must do exactly what it did live, because all that it reads is the same on both
      * timelines. That holds for most verbs, and leaves nothing to compute.
      */
-    private boolean hasLiveEffect(HistoryRecord record) {
-        return switch (record.getVerb().getActionCase()) {
-            case APPEND, FETCH, SET_FLAGS, COPY, MOVE, EXPUNGE, PURGE ->
-                touchesOnlyAgreedState(record) && !hasSkippedMessage(record.getVerb());
+    private boolean hasLiveEffect(RecordOutline outline) {
+        return switch (outline.getActionNumber()) {
+            case Verb.APPEND_FIELD_NUMBER,
+                    Verb.FETCH_FIELD_NUMBER,
+                    Verb.SET_FLAGS_FIELD_NUMBER,
+                    Verb.COPY_FIELD_NUMBER,
+                    Verb.MOVE_FIELD_NUMBER,
+                    Verb.EXPUNGE_FIELD_NUMBER,
+                    Verb.PURGE_FIELD_NUMBER ->
+                // A skip changes no state, but it is a reason.
+                touchesOnlyAgreedState(outline) && !outline.hasSkippedMessage();
             default -> false;
         };
     }
 
-    private boolean hasLiveEffect(HistoryRecord record, Verdict verdict) {
-        if (!verdict.equals(record.getVerb().getDeliver().getVerdict())) {
-            return false;
-        }
-        for (Target target : verdict.getTargetsList()) {
-            String folder = FolderNames.normalize(target.getFolder());
+    /** The same for a first delivery whose verdict is the live one. */
+    private boolean hasLiveEffect(RecordOutline outline, Verdict verdict) {
+        for (int index = 0; index < verdict.getTargetsCount(); index++) {
+            String folder = FolderNames.normalize(verdict.getTargets(index).getFolder());
             if (layout.liveFolders.containsKey(folder) != layout.repairedFolders.containsKey(folder)) {
                 return false;
             }
         }
-        return touchesOnlyAgreedState(record);
+        return touchesOnlyAgreedState(outline);
     }
 
-    private boolean touchesOnlyAgreedState(HistoryRecord record) {
-        if (record.getLayoutEventsCount() != 0) {
+    private boolean touchesOnlyAgreedState(RecordOutline outline) {
+        if (outline.hasLayoutEvents()) {
             return false;
         }
-        for (int index = 0; index < record.getImagesCount(); index++) {
-            MessageImages images = record.getImages(index);
-            if (divergence.findTracked(images.getMessageId()) != null
-                    || (images.hasBefore()
-                            && !layout.getLiveFolder(images.getBefore().getFolder())
-                                    .isAligned())
-                    || (images.hasAfter()
-                            && !layout.getLiveFolder(images.getAfter().getFolder())
-                                    .isAligned())) {
+        for (int index = 0; index < outline.getMessageCount(); index++) {
+            if (divergence.findTracked(outline.getMessageId(index)) != null) {
+                return false;
+            }
+        }
+        for (int index = 0; index < outline.getFolderCount(); index++) {
+            if (!layout.getLiveFolder(outline.getFolder(index)).isAligned()) {
                 return false;
             }
         }
         return true;
-    }
-
-    /** A skip changes no state, but it is a reason. */
-    private static boolean hasSkippedMessage(Verb verb) {
-        for (NamedMessage named : verb.getMessagesList()) {
-            if (named.getSkipped()) {
-                return true;
-            }
-        }
-        return false;
     }
 }

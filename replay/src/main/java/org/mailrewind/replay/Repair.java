@@ -49,6 +49,13 @@ public record Repair(
         return filterRange != null && position > rewindPosition && filterRange.contains(position);
     }
 
+    /** Returns whether the repair names the verb's operation or client, which {@link #cancelsVerb} requires. */
+    boolean cancelsOrigin(RecordOutline outline) {
+        return outline.getOperationId() != 0
+                ? cancelledOperations.contains(outline.getOperationId())
+                : !cancelledClients.isEmpty() && cancelledClients.contains(outline.getClientAddress());
+    }
+
     boolean cancelsVerb(HistoryRecord record) {
         if (record.getPosition() <= rewindPosition) {
             return false;

@@ -61,8 +61,9 @@ final class ReplayBenchmark {
         List<MailboxDiff> diffs = new ArrayList<>();
         for (Input input : inputs) {
             MailboxReplay replay = new MailboxReplay(input.plan(), (_, _, _, _) -> INBOX, input.mailbox(), List.of());
+            RecordOutline outline = new RecordOutline();
             for (byte[] bytes : input.records()) {
-                replay.accept(HistoryRecord.parseFrom(bytes));
+                replay.accept(outline.read(bytes, 0, bytes.length));
             }
             diffs.add(replay.computeDiff(input.mailbox()));
         }

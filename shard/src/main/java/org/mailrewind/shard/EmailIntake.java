@@ -1,5 +1,6 @@
 package org.mailrewind.shard;
 
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -119,7 +120,7 @@ final class EmailIntake {
                             filter.getScript(),
                             deliver.getEnvelope(),
                             IncomingEmail.getSizeBytes(content),
-                            email.getHeader(),
+                            ByteBuffer.wrap(email.getHeader()),
                             email::readWhole,
                             name -> mailbox.get().getFolders().find(FolderNames.normalize(name)) != null));
         }

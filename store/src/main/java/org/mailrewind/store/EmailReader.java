@@ -15,9 +15,9 @@ public final class EmailReader {
     /**
      * Returns the email's bytes, which are valid until the next call.
      *
-     * @param header the result of {@link EmailTable#readHeader}, which the caller already has
+     * @param header the result of {@link HeaderCursor#read}, which the caller already has
      */
-    public ByteBuffer read(EmailId id, byte[] header) {
+    public ByteBuffer read(EmailId id, ByteBuffer header) {
         StoredEmail email = emails.get(id);
         if (buffer.length < email.sizeBytes()) {
             buffer = new byte[email.sizeBytes()];

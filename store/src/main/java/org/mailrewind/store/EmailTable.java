@@ -6,6 +6,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
@@ -83,7 +84,7 @@ public final class EmailTable {
     }
 
     /** Copies an email to the start of {@code target}, given its stored {@code header}. */
-    void readInto(EmailId id, StoredEmail email, byte[] header, byte[] target) {
+    void readInto(EmailId id, StoredEmail email, ByteBuffer header, byte[] target) {
         if (email.chunkSizeBytes() != 0) {
             for (int offset = 0; offset < email.sizeBytes(); offset += email.chunkSizeBytes()) {
                 byte[] key = getChunkKey(email.uploadId(), offset / email.chunkSizeBytes());
@@ -91,10 +92,11 @@ public final class EmailTable {
             }
             return;
         }
-        System.arraycopy(header, 0, target, 0, header.length);
-        if (email.sizeBytes() > header.length) {
+        int headerSizeBytes = header.remaining();
+        header.get(header.position(), target, 0, headerSizeBytes);
+        if (email.sizeBytes() > headerSizeBytes) {
             byte[] key = Keys.of(mailbox, Keys.BODY, id.value());
-            readBodyRow(key, target, header.length, email.sizeBytes() - header.length);
+            readBodyRow(key, target, headerSizeBytes, email.sizeBytes() - headerSizeBytes);
         }
     }
 

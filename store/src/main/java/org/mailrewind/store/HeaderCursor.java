@@ -1,12 +1,16 @@
 package org.mailrewind.store;
 
+import java.nio.ByteBuffer;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.store.kv.Cursor;
 
 /** Reads header blocks with one sequential scan, as long as the requested ids ascend. It never reads a body. */
 public final class HeaderCursor implements AutoCloseable {
+    private static final int INITIAL_BUFFER_BYTES = 4096;
+
     private final EmailTable emails;
     private final Cursor cursor;
+    private final ValueBuffer buffer = new ValueBuffer(INITIAL_BUFFER_BYTES);
     private long currentId;
 
     HeaderCursor(EmailTable emails, Cursor cursor) {
@@ -14,12 +18,19 @@ public final class HeaderCursor implements AutoCloseable {
         this.cursor = cursor;
     }
 
-    /** Returns {@link EmailTable#readHeader}. An id that the scan has passed costs a point read. */
-    public byte[] read(EmailId id) {
+    /**
+     * Returns the bytes of {@link EmailTable#readHeader}, which are valid until the next call. An id that the scan has
+     * passed costs a point read.
+     */
+    public ByteBuffer read(EmailId id) {
         while (currentId < id.value()) {
             currentId = cursor.next() ? Keys.readPosition(cursor.getKey()) : Long.MAX_VALUE;
         }
-        return currentId == id.value() ? cursor.getValue() : emails.readHeader(id);
+        if (currentId != id.value()) {
+            return ByteBuffer.wrap(emails.readHeader(id));
+        }
+        int sizeBytes = buffer.read(cursor);
+        return ByteBuffer.wrap(buffer.getArray(), 0, sizeBytes);
     }
 
     @Override

@@ -26,6 +26,14 @@ public final class HistoryTable {
 
     private static final int MAX_CHANGED_UID_COUNT = 65_536;
 
+    private static final int INITIAL_ROW_BUFFER_BYTES = 512;
+
+    /** Receives a serialized {@link HistoryRecord}, which is valid during the call only. */
+    @FunctionalInterface
+    public interface SerializedRecordVisitor {
+        void visit(byte[] bytes, int start, int end);
+    }
+
     private final Rows rows;
     private final MailboxId mailbox;
 
@@ -36,8 +44,32 @@ public final class HistoryTable {
 
     /** Opens the records after {@code position}. */
     public HistoryCursor open(long position) {
-        return new HistoryCursor(
-                this, rows.scan(HISTORY, Keys.ofPosition(mailbox, position + 1), Keys.ofPosition(mailbox, -1)));
+        return new HistoryCursor(this, scanRows(position));
+    }
+
+    /** Visits the records after {@code position} without parsing them. */
+    public void visitSerialized(long position, SerializedRecordVisitor visitor) {
+        ValueBuffer buffer = new ValueBuffer(INITIAL_ROW_BUFFER_BYTES);
+        try (Cursor cursor = scanRows(position)) {
+            while (cursor.next()) {
+                visitRow(cursor, buffer, visitor);
+            }
+        }
+    }
+
+    private void visitRow(Cursor cursor, ValueBuffer buffer, SerializedRecordVisitor visitor) {
+        int end = buffer.read(cursor);
+        Decoder in = new Decoder(buffer.getArray());
+        if (readPreamble(in) == 0) {
+            visitor.visit(buffer.getArray(), in.getOffset(), end);
+        } else {
+            byte[] completed = decodeRecord(cursor.getValue()).toByteArray();
+            visitor.visit(completed, 0, completed.length);
+        }
+    }
+
+    private Cursor scanRows(long position) {
+        return rows.scan(HISTORY, Keys.ofPosition(mailbox, position + 1), Keys.ofPosition(mailbox, -1));
     }
 
     public @Nullable HistoryRecord find(long position) {
@@ -130,10 +162,16 @@ public final class HistoryTable {
         return value.length;
     }
 
-    HistoryRecord decodeRecord(byte[] value) {
-        Decoder in = new Decoder(value);
+    /** Moves to a row's record, and returns the stage id of {@link #append}. */
+    private static long readPreamble(Decoder in) {
         long stageId = in.readVarint();
         in.skip(in.readInt());
+        return stageId;
+    }
+
+    HistoryRecord decodeRecord(byte[] value) {
+        Decoder in = new Decoder(value);
+        long stageId = readPreamble(in);
         HistoryRecord record = in.readMessage(HistoryRecord.parser());
         return stageId == 0 ? record : new StagedRecords(rows, mailbox, stageId).addTo(record);
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -94,7 +95,7 @@ final class SimulatedShard implements AutoCloseable {
                         script,
                         deliver.getEnvelope(),
                         deliver.getContent().getSizeBytes(),
-                        email.getHeader(),
+                        ByteBuffer.wrap(email.getHeader()),
                         email::readWhole,
                         _ -> true));
         return term.log(Command.newBuilder().setMailbox(command))

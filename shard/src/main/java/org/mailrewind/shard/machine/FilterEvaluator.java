@@ -37,16 +37,11 @@ public final class FilterEvaluator {
             SieveScript script,
             Envelope envelope,
             int sizeBytes,
-            byte[] header,
+            ByteBuffer header,
             Supplier<ByteBuffer> wholeEmail,
             Predicate<String> folderExists) {
         SieveInput input = new SieveInput(
-                envelope.getSender(),
-                envelope.getRecipient(),
-                sizeBytes,
-                ByteBuffer.wrap(header),
-                wholeEmail,
-                folderExists);
+                envelope.getSender(), envelope.getRecipient(), sizeBytes, header, wholeEmail, folderExists);
         Verdict.Builder verdict = Verdict.newBuilder();
         for (SieveTarget sieveTarget : script.evaluate(input)) {
             Target.Builder target =

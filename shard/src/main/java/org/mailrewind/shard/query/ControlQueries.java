@@ -1,6 +1,7 @@
 package org.mailrewind.shard.query;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -140,7 +141,7 @@ public final class ControlQueries {
                     Deliver deliver = record.getVerb().getDeliver();
                     if (record.getVerb().hasDeliver() && !deliver.getDuplicate()) {
                         EmailId id = Verbs.getEmailId(record.getPosition(), deliver);
-                        byte[] header = headers.read(id);
+                        ByteBuffer header = headers.read(id);
                         Verdict verdict = FilterEvaluator.evaluate(
                                 script,
                                 deliver.getEnvelope(),

@@ -2,6 +2,7 @@ package org.mailrewind.shard.undo;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
@@ -21,11 +22,11 @@ import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DiffUpdate;
 import org.mailrewind.replay.MailboxReplay;
+import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.store.EmailReader;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.HeaderCursor;
-import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.StoredMailbox;
 
 /**
@@ -72,25 +73,37 @@ final class MailboxReplayer {
     /**
      * Replays the verbs that {@code mailbox} has beyond those replayed so far, and returns their number.
      *
-     * @param observer sees each of those verbs
      * @throws CancellationException once {@code isCancelled} returns true
      */
-    long catchUp(StoredMailbox mailbox, BooleanSupplier isCancelled, Consumer<HistoryRecord> observer) {
+    long catchUp(StoredMailbox mailbox, BooleanSupplier isCancelled) {
+        return replayNewRecords(mailbox, isCancelled, null);
+    }
+
+    /** Like {@link #catchUp}, and shows each verb to {@code observer}. It is slower, because it parses every record. */
+    long catchUpObserved(StoredMailbox mailbox, BooleanSupplier isCancelled, Consumer<HistoryRecord> observer) {
+        return replayNewRecords(mailbox, isCancelled, observer);
+    }
+
+    private long replayNewRecords(
+            StoredMailbox mailbox, BooleanSupplier isCancelled, @Nullable Consumer<HistoryRecord> observer) {
         version = mailbox.getVersion();
         if (version <= replay.getLastPosition()) {
             return 0;
         }
         long previousVerbCount = verbCount;
         emails = mailbox.getEmails();
-        try (HistoryCursor history = mailbox.getHistory().open(replay.getLastPosition())) {
-            while (history.hasNext()) {
+        RecordOutline outline = new RecordOutline();
+        try {
+            mailbox.getHistory().visitSerialized(replay.getLastPosition(), (bytes, start, end) -> {
                 if (++verbCount % VERBS_PER_CANCELLATION_CHECK == 0 && isCancelled.getAsBoolean()) {
                     throw new CancellationException("the step has stopped");
                 }
-                HistoryRecord record = history.next();
-                observer.accept(record);
-                replay.accept(record);
-            }
+                outline.read(bytes, start, end);
+                if (observer != null) {
+                    observer.accept(outline.parseRecord());
+                }
+                replay.accept(outline);
+            });
         } finally {
             if (headers != null) {
                 headers.close();
@@ -160,7 +173,7 @@ final class MailboxReplayer {
     }
 
     static String readSubject(StoredMailbox mailbox, EmailId emailId) {
-        return parseSubject(mailbox.getEmails().readHeader(emailId));
+        return parseSubject(ByteBuffer.wrap(mailbox.getEmails().readHeader(emailId)));
     }
 
     private Verdict evaluateFilter(long undo, EmailId emailId, Deliver deliver, Predicate<String> folderExists) {
@@ -173,7 +186,7 @@ final class MailboxReplayer {
             headers = table.openHeaders(replay.getLastPosition() - 1);
             bodies = table.createReader();
         }
-        byte[] header = headers.read(emailId);
+        ByteBuffer header = headers.read(emailId);
         Verdict verdict = FilterEvaluator.evaluate(
                 plan.getFilter(undo),
                 deliver.getEnvelope(),
@@ -196,7 +209,7 @@ final class MailboxReplayer {
         return subject;
     }
 
-    private static String parseSubject(byte[] header) {
+    private static String parseSubject(ByteBuffer header) {
         return Objects.requireNonNullElse(HeaderBlock.of(header).findText("Subject"), "");
     }
 }

@@ -64,11 +64,14 @@ final class StepContext {
 
     /** Replays the mailbox's newer verbs, and returns their number. */
     long catchUp(MailboxReplayer replayer, StoredMailbox mailbox) {
-        return catchUp(replayer, mailbox, _ -> {});
+        return countVerbs(replayer.catchUp(mailbox, isStopped));
     }
 
     long catchUp(MailboxReplayer replayer, StoredMailbox mailbox, Consumer<HistoryRecord> observer) {
-        long verbCount = replayer.catchUp(mailbox, isStopped, observer);
+        return countVerbs(replayer.catchUpObserved(mailbox, isStopped, observer));
+    }
+
+    private long countVerbs(long verbCount) {
         resources.replayedVerbs().increment((double) verbCount);
         return verbCount;
     }

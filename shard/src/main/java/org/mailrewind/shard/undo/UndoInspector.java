@@ -89,7 +89,7 @@ final class UndoInspector {
                 && !state.getSkippedAddressesList().contains(request.getAddress())) {
             MailboxReplayer replayer =
                     new MailboxReplayer(ShardPlan.create(view, state), new Address(request.getAddress()), mailbox);
-            replayer.catchUp(mailbox, () -> false, _ -> {});
+            replayer.catchUp(mailbox, () -> false);
             diff = replayer.computeDiff(mailbox);
         }
 

@@ -7,6 +7,7 @@ import static org.mailrewind.shard.machine.TestShard.MAILBOX;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +41,7 @@ class EmailReaderTest {
                 List<ByteString> contents = new ArrayList<>();
                 for (int position = 1; position <= emails.size(); position++) {
                     EmailId id = new EmailId(position);
-                    contents.add(ByteString.copyFrom(reader.read(id, table.readHeader(id))));
+                    contents.add(ByteString.copyFrom(reader.read(id, ByteBuffer.wrap(table.readHeader(id)))));
                 }
                 return contents;
             });

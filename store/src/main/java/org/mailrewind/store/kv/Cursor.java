@@ -9,6 +9,13 @@ public interface Cursor extends AutoCloseable {
 
     byte[] getValue();
 
+    /** Copies as much of the value as fits to the start of {@code target}, and returns the value's size. */
+    default int readValue(byte[] target) {
+        byte[] value = getValue();
+        System.arraycopy(value, 0, target, 0, Math.min(value.length, target.length));
+        return value.length;
+    }
+
     @Override
     void close();
 }

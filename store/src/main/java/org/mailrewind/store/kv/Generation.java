@@ -18,7 +18,6 @@ import org.rocksdb.MutableDBOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -195,77 +194,7 @@ final class Generation {
 
     Cursor scan(ReadOptions options, Family family, byte[] from, byte[] to) {
         acquire();
-        return new RocksCursor(options, family, from, to);
-    }
-
-    private final class RocksCursor implements Cursor {
-        private final Slice upperBound;
-        private final ReadOptions options;
-        private final RocksIterator iterator;
-        private final byte[] from;
-        private boolean started;
-        private boolean valid;
-        private boolean released;
-
-        RocksCursor(ReadOptions baseOptions, Family family, byte[] from, byte[] to) {
-            this.from = from;
-            // The bound stops the iterator from stepping over the tombstones beyond the range.
-            upperBound = new Slice(to);
-            options = new ReadOptions(baseOptions).setIterateUpperBound(upperBound);
-            iterator = rocks.newIterator(getHandle(family), options);
-        }
-
-        @Override
-        public boolean next() {
-            checkInService();
-            if (!started) {
-                started = true;
-                iterator.seek(from);
-            } else if (valid) {
-                iterator.next();
-            } else {
-                return false;
-            }
-            valid = iterator.isValid();
-            if (!valid) {
-                try {
-                    iterator.status();
-                } catch (RocksDBException e) {
-                    throw StorageException.of(e);
-                }
-            }
-            return valid;
-        }
-
-        @Override
-        public byte[] getKey() {
-            checkValid();
-            return iterator.key();
-        }
-
-        @Override
-        public byte[] getValue() {
-            checkValid();
-            return iterator.value();
-        }
-
-        private void checkValid() {
-            if (!valid) {
-                throw new IllegalStateException("the cursor is not on a row");
-            }
-        }
-
-        @Override
-        public void close() {
-            if (!released) {
-                released = true;
-                started = true;
-                valid = false;
-                iterator.close();
-                options.close();
-                upperBound.close();
-                release();
-            }
-        }
+        BoundedIterator iterator = new BoundedIterator(this, options, family, new Slice(to));
+        return new RocksCursor(this, iterator, from, BoundedIterator::close);
     }
 }

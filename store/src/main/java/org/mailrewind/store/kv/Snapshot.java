@@ -12,6 +12,7 @@ public final class Snapshot implements RowReader, AutoCloseable {
     private final org.rocksdb.Snapshot rocksSnapshot;
     private final ReadOptions cachedOptions;
     private final ReadOptions scanOptions;
+    private final @Nullable IteratorPool iterators;
     private final long cacheStamp;
     private volatile boolean closed;
 
@@ -22,6 +23,7 @@ public final class Snapshot implements RowReader, AutoCloseable {
         rocksSnapshot = generation.rocks.getSnapshot();
         cachedOptions = new ReadOptions().setSnapshot(rocksSnapshot);
         scanOptions = bulk ? new ReadOptions(cachedOptions).setFillCache(false) : cachedOptions;
+        iterators = bulk ? new IteratorPool(generation) : null;
     }
 
     @Override
@@ -48,7 +50,10 @@ public final class Snapshot implements RowReader, AutoCloseable {
     @Override
     public Cursor scan(Family family, byte[] from, byte[] to) {
         checkOpen();
-        return generation.scan(family == Family.STATE ? cachedOptions : scanOptions, family, from, to);
+        ReadOptions options = family == Family.STATE ? cachedOptions : scanOptions;
+        return iterators == null
+                ? generation.scan(options, family, from, to)
+                : iterators.scan(options, family, from, to);
     }
 
     /** Scans without adding any block to the cache, if this snapshot was opened for bulk reads. */
@@ -67,6 +72,9 @@ public final class Snapshot implements RowReader, AutoCloseable {
     public void close() {
         if (!closed) {
             closed = true;
+            if (iterators != null) {
+                iterators.close();
+            }
             scanOptions.close();
             cachedOptions.close();
             generation.rocks.releaseSnapshot(rocksSnapshot);

@@ -44,6 +44,39 @@ class DatabaseTest {
     }
 
     @Test
+    void bulkScansThatShareAnIteratorKeepTheirOwnBounds() throws IOException {
+        try (Database database = open()) {
+            commit(database, "a", "ab", "b", "c");
+            database.writeCheckpoint(directory.resolve("checkpoint"));
+            commit(database, "bb", "d");
+            try (Snapshot snapshot = database.openBulkSnapshot()) {
+                commit(database, "ac");
+                assertThat(listRange(snapshot, "a", "ab")).containsExactly("a");
+                assertThat(listRange(snapshot, "a", "c")).containsExactly("a", "ab", "b", "bb");
+                assertThat(listRange(snapshot, "c", "e")).containsExactly("c", "d");
+                assertThat(listRange(snapshot, "a", "b".repeat(100))).containsExactly("a", "ab", "b", "bb");
+                try (Cursor outer = snapshot.scan(Family.STATE, toBytes("a"), toBytes("b"))) {
+                    assertThat(outer.next()).isTrue();
+                    assertThat(listRange(snapshot, "b", "d")).containsExactly("b", "bb", "c");
+                    assertThat(outer.next()).isTrue();
+                    assertThat(outer.getKey()).isEqualTo(toBytes("ab"));
+                    assertThat(outer.next()).isFalse();
+                }
+            }
+        }
+    }
+
+    private static List<String> listRange(RowReader rows, String from, String to) {
+        List<String> keys = new ArrayList<>();
+        try (Cursor cursor = rows.scan(Family.STATE, toBytes(from), toBytes(to))) {
+            while (cursor.next()) {
+                keys.add(new String(cursor.getKey(), UTF_8));
+            }
+        }
+        return keys;
+    }
+
+    @Test
     void rollbackRestoresTheSavepoint() throws IOException {
         try (Database database = open();
                 WriteBuffer buffer = database.openWriteBuffer()) {
@@ -191,9 +224,9 @@ class DatabaseTest {
         return new Database(engine, directory.resolve("database"));
     }
 
-    private static void commit(Database database, String key) {
+    private static void commit(Database database, String... keys) {
         try (WriteBuffer buffer = database.openWriteBuffer()) {
-            put(buffer, key);
+            put(buffer, keys);
             buffer.commit();
         }
     }
