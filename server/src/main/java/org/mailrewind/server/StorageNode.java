@@ -41,8 +41,8 @@ final class StorageNode {
         RaftNode raft = context.register(
                 JRaftNode.open(createRaftSettings(configuration), rpcServer, transport.getClient(), context.registry));
         UndoService undo = context.register(new UndoService(UndoOptions.defaults(), context.registry));
-        ShardHost shards = context.register(
-                new ShardHost(createShardOptions(configuration), raft, rpcServer, undo, context.registry));
+        ShardHost shards = context.register(new ShardHost(
+                createShardOptions(configuration), raft, rpcServer, transport.getClient(), undo, context.registry));
 
         StorageAgentOptions agentOptions = createAgentOptions(configuration);
         NodeDescription.Builder description = context.describeNode().setHost(address.host());

@@ -42,9 +42,9 @@ public final class EmbeddedShard implements MailboxClient, ControlClient, AutoCl
 
     public EmbeddedShard(ShardOptions options, ShardExtension.Factory<?> extensionFactory) throws IOException {
         InMemoryNetwork network = new InMemoryNetwork();
-        host = new ShardHost(
-                options, raftNode, network.newServer(ADDRESS), extensionFactory, new SimpleMeterRegistry());
         rpc = network.newClient(ADDRESS);
+        host = new ShardHost(
+                options, raftNode, network.newServer(ADDRESS), rpc, extensionFactory, new SimpleMeterRegistry());
         host.startReplica(0, List.of(ADDRESS)).forceRecover().join();
     }
 

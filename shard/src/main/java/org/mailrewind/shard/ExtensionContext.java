@@ -2,20 +2,29 @@ package org.mailrewind.shard;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcMethod;
 import org.mailrewind.shard.extension.ShardContext;
 import org.mailrewind.shard.machine.ExtensionResult;
 import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.ExtensionMessage;
 import org.mailrewind.store.ShardView;
 
 /** Gives an extension access to its replica. */
 final class ExtensionContext<R> implements ShardContext<R> {
+    static final RpcMethod<ExtensionMessage, ExtensionMessage> CALL_FOLLOWER =
+            RpcMethod.of("shard.CallFollower", ExtensionMessage.parser(), ExtensionMessage.parser());
+
+    private final RpcClient rpcClient;
     private final ShardReplica replica;
     private final NodeAddress nodeAddress;
 
-    ExtensionContext(ShardReplica replica, NodeAddress nodeAddress) {
+    ExtensionContext(ShardReplica replica, NodeAddress nodeAddress, RpcClient rpcClient) {
+        this.rpcClient = rpcClient;
         this.replica = replica;
         this.nodeAddress = nodeAddress;
     }
@@ -61,6 +70,22 @@ final class ExtensionContext<R> implements ShardContext<R> {
     @Override
     public void releaseWrites(MailboxId mailbox) {
         replica.getProposer().releaseWrites(mailbox);
+    }
+
+    @Override
+    public List<NodeAddress> listFollowers() {
+        return replica.getGroup().getStatus().voters().stream()
+                .filter(voter -> !voter.equals(nodeAddress))
+                .toList();
+    }
+
+    @Override
+    public CompletableFuture<ByteString> callFollower(NodeAddress follower, ByteString request, Duration timeout) {
+        ExtensionMessage message = ExtensionMessage.newBuilder()
+                .setShard(getShard())
+                .setPayload(request)
+                .build();
+        return rpcClient.call(follower, CALL_FOLLOWER, message, timeout).thenApply(ExtensionMessage::getPayload);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.store.kv.StorageEngine;
 
 /** The memory, threads and meters that the replicas of a node share. */
@@ -14,6 +15,7 @@ final class NodeResources implements AutoCloseable {
     private static final int MAX_QUEUED_SCAN_COUNT = 1024;
 
     final ShardOptions options;
+    final RpcClient rpcClient;
     final StorageEngine engine;
     /** Serves reads and runs the filter. */
     final WorkerPool requestPool;
@@ -30,7 +32,8 @@ final class NodeResources implements AutoCloseable {
     final Counter corruptions;
     final VerdictMetrics verdicts;
 
-    NodeResources(ShardOptions options, MeterRegistry registry) {
+    NodeResources(ShardOptions options, RpcClient rpcClient, MeterRegistry registry) {
+        this.rpcClient = rpcClient;
         this.options = options;
         this.registry = registry;
         int coreCount = Runtime.getRuntime().availableProcessors();

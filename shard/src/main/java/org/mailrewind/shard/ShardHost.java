@@ -29,8 +29,10 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.shard.extension.ShardExtension;
+import org.mailrewind.shard.proto.ExtensionMessage;
 import org.mailrewind.store.kv.Database;
 
 /**
@@ -53,13 +55,15 @@ public final class ShardHost implements AutoCloseable {
             ShardOptions options,
             RaftNode raftNode,
             RpcServer rpcServer,
+            RpcClient rpcClient,
             ShardExtension.Factory<?> extensionFactory,
             MeterRegistry registry) {
         this.raftNode = raftNode;
         this.extensionFactory = extensionFactory;
-        resources = new NodeResources(options, registry);
+        resources = new NodeResources(options, rpcClient, registry);
         rpcServer.register(ShardMethods.MAILBOX, this::handle);
         rpcServer.register(ShardMethods.CONTROL, this::handle);
+        rpcServer.register(ExtensionContext.CALL_FOLLOWER, this::handle);
         Gauge.builder("mailrewind.shard.over.budget", replicas, ShardHost::countShardsOverBudget)
                 .description("Led shards whose byte budget has shortened the retention window")
                 .register(registry);
@@ -158,6 +162,18 @@ public final class ShardHost implements AutoCloseable {
                 request.getShard(),
                 replica -> replica.getControlService().handle(request),
                 failure -> ControlResponse.newBuilder().setFailure(failure).build());
+    }
+
+    /** A node without the replica gives an empty payload. */
+    private CompletableFuture<ExtensionMessage> handle(ExtensionMessage request) {
+        ShardReplica replica = replicas.get(request.getShard());
+        return replica == null
+                ? CompletableFuture.completedFuture(ExtensionMessage.getDefaultInstance())
+                : replica.getExtension()
+                        .handleLeaderCall(request.getPayload())
+                        .thenApply(payload -> ExtensionMessage.newBuilder()
+                                .setPayload(payload)
+                                .build());
     }
 
     private <R> CompletableFuture<R> serve(

@@ -31,6 +31,7 @@ final class ShardReplica implements AutoCloseable {
     private final Proposer proposer;
     private final Watches watches = new Watches();
     private final CompletableFuture<RaftGroup<Entry, List<Object>>> group = new CompletableFuture<>();
+    private final ShardExtension<?> extension;
     private final ShardStateMachine stateMachine;
     private final MailboxService mailboxService;
     private final ControlService controlService;
@@ -47,7 +48,7 @@ final class ShardReplica implements AutoCloseable {
         this.raftNode = raftNode;
         database = new Database(resources.engine, directory);
         proposer = new Proposer(this::getGroup, resources.options.clock(), resources.availableWriteBytes);
-        ShardExtension<?> extension = createExtension(factory);
+        extension = createExtension(factory);
         stateMachine = openStateMachine(extension);
         mailboxService = new MailboxService(this, resources);
         controlService = new ControlService(this, extension, resources.scanPool);
@@ -55,7 +56,7 @@ final class ShardReplica implements AutoCloseable {
     }
 
     private <R> ShardExtension<R> createExtension(ShardExtension.Factory<R> factory) {
-        return factory.create(new ExtensionContext<>(this, raftNode.getAddress()));
+        return factory.create(new ExtensionContext<>(this, raftNode.getAddress(), resources.rpcClient));
     }
 
     private ShardStateMachine openStateMachine(ShardExtension<?> extension) throws IOException {
@@ -164,6 +165,10 @@ final class ShardReplica implements AutoCloseable {
         return controlService;
     }
 
+    ShardExtension<?> getExtension() {
+        return extension;
+    }
+
     Maintenance getMaintenance() {
         return maintenance;
     }
@@ -176,6 +181,7 @@ final class ShardReplica implements AutoCloseable {
         if (leading) {
             stateMachine.onLeaderStop();
         }
+        extension.close();
         stateMachine.close();
         database.close();
     }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -117,6 +118,9 @@ final class SimulatedShard implements AutoCloseable {
     private final class Term implements ShardContext<List<CutoverOutcome>>, ShardStateMachine.Listener {
         final Map<MailboxId, Long> holdEndsMs = new HashMap<>();
         final ShardExtension<List<CutoverOutcome>> extension;
+        /** Reads the leader's own store. */
+        final ShardExtension<List<CutoverOutcome>> follower;
+
         final ShardStateMachine machine;
         final CrashingLeader<Entry, List<Object>> leader;
         private boolean stopped;
@@ -126,6 +130,7 @@ final class SimulatedShard implements AutoCloseable {
             Executor workers = events.createUnorderedExecutor(MAX_WORKER_DELAY_MS);
             UndoOptions options = new UndoOptions(2, random.nextBoolean() ? CACHE_BYTES : 0);
             extension = new UndoService(options, workers, new SimpleMeterRegistry()).create(this);
+            follower = new UndoService(options, workers, new SimpleMeterRegistry()).create(this);
             machine = new ShardStateMachine(database, extension, this, Runnable::run);
             leader = new CrashingLeader<>(
                     events,
@@ -199,6 +204,19 @@ final class SimulatedShard implements AutoCloseable {
         @Override
         public void releaseWrites(MailboxId mailbox) {
             holdEndsMs.remove(mailbox);
+        }
+
+        @Override
+        public List<NodeAddress> listFollowers() {
+            return List.of(new NodeAddress("follower", 1));
+        }
+
+        @Override
+        public CompletableFuture<ByteString> callFollower(NodeAddress address, ByteString request, Duration timeout) {
+            boolean losesResponse = events.getRandom().nextInt(4) == 0;
+            return follower.handleLeaderCall(request)
+                    .thenCompose(response ->
+                            losesResponse ? failedFuture(new TimeoutException()) : completedFuture(response));
         }
 
         @Override

@@ -2,6 +2,7 @@ package org.mailrewind.shard.extension;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
@@ -39,6 +40,12 @@ public interface ShardContext<R> {
     CompletableFuture<Void> holdWrites(MailboxId mailbox, Duration timeout);
 
     void releaseWrites(MailboxId mailbox);
+
+    /** Returns the shard's other voters. */
+    List<NodeAddress> listFollowers();
+
+    /** Calls {@link ShardExtension#handleLeaderCall} on another replica, at most once. */
+    CompletableFuture<ByteString> callFollower(NodeAddress follower, ByteString request, Duration timeout);
 
     /** Takes the replica out of service if {@code failure} was caused by corrupt data. */
     void reportIfCorrupt(Throwable failure);

@@ -12,7 +12,7 @@ import org.mailrewind.client.proto.ControlResponse;
  * @param <R> the result of applying one of its commands
  */
 public interface ShardExtension<R> {
-    /** Creates the extension of one replica. It must not call {@code context} before {@link #onLeaderStart}. */
+    /** Creates the extension of one replica. It must not call {@code context} before it has been called itself. */
     @FunctionalInterface
     interface Factory<R> {
         ShardExtension<R> create(ShardContext<R> context);
@@ -30,9 +30,15 @@ public interface ShardExtension<R> {
      */
     CompletableFuture<ControlResponse> handle(ControlRequest request);
 
+    /** Answers {@link ShardContext#callFollower}. Runs on an I/O thread and must not block. */
+    CompletableFuture<ByteString> handleLeaderCall(ByteString request);
+
     /** Runs on the apply thread. A view opened from now on holds every entry of earlier terms. */
     void onLeaderStart(long term);
 
     /** Runs on the apply thread. Workers must stop and close their views; this call must not wait for them. */
     void onLeaderStop();
+
+    /** Frees what the extension keeps in memory. The replica has stopped. */
+    void close();
 }

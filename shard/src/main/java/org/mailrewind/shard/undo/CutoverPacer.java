@@ -1,47 +1,38 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.shard.proto.MailboxCutover;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Sizes one shard's cutover commands by how long the previous ones took.
+ * Sizes one shard's cutover commands by how long the previous ones took to apply.
  *
- * <p>A command passes through the same log and apply thread as live writes, so its latency is also theirs. The size
- * grows while commands stay close to the fastest one seen, and shrinks when they do not, whatever the cause: a cold
- * cache, a slow disk or busy cores. Thread-safe.
+ * <p>A live request waits for the command that is being applied, but not for that command's round trip. So only the
+ * apply time is limited. The limit grows with the round trip, because a shard has one round in flight and would
+ * otherwise commit slowly over a slow network. Thread-safe.
  */
 final class CutoverPacer {
-    /** What a cutover may add to the latency of a live write. */
-    private static final long ALLOWED_DELAY_MS = 12;
+    private static final long MIN_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("x.minApply", 3));
+    private static final long MAX_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("x.maxApply", 8));
+    private static final int ROUND_TRIP_DIVISOR = 4;
 
     /** The floor keeps the commit going on a shard that is slow for other reasons. */
-    private static final int MIN_COST = 24;
+    private static final int MIN_SIZE_BYTES = 16 * 1024;
 
-    private static final int MAX_COST = 1024;
-    private static final int COST_INCREMENT = 4;
+    private static final int MAX_SIZE_BYTES = 160 * 1024;
 
-    /** Applying a cutover without changes, and filing a notice, each cost about as much as one change. */
-    private static final int MAILBOX_COST = 2;
+    /** One round moves the size by this fraction of its error, so that a single stall does not reset it. */
+    private static final double GAIN = 0.25;
 
-    private int maxBatchCost = MIN_COST;
-    private long minLatencyMs = Long.MAX_VALUE;
+    private int maxSizeBytes = MIN_SIZE_BYTES;
 
-    /** Returns the work of applying a cutover, in changed messages. */
-    static int getCost(MailboxCutover cutover) {
-        return MAILBOX_COST + cutover.getDiff().getChangesCount();
+    synchronized int getMaxRoundSizeBytes() {
+        return maxSizeBytes;
     }
 
-    synchronized int getMaxBatchCost() {
-        return maxBatchCost;
-    }
-
-    /** Records the time from proposing a command until it had applied. */
-    synchronized void recordLatency(long latencyMs) {
-        if (latencyMs < 0) {
-            // The wall clock was set back.
-            return;
-        }
-        minLatencyMs = Math.min(minLatencyMs, latencyMs);
-        int cost = latencyMs > minLatencyMs + ALLOWED_DELAY_MS ? maxBatchCost * 4 / 5 : maxBatchCost + COST_INCREMENT;
-        maxBatchCost = Math.clamp(cost, MIN_COST, MAX_COST);
+    /** @param latencyNanos the time from proposing the round until it had applied */
+    synchronized void recordRound(int sizeBytes, long applyNanos, long latencyNanos) {
+        long targetNanos =
+                Math.clamp((latencyNanos - applyNanos) / ROUND_TRIP_DIVISOR, MIN_APPLY_NANOS, MAX_APPLY_NANOS);
+        double idealSizeBytes = Math.min(MAX_SIZE_BYTES, (double) sizeBytes * targetNanos / Math.max(1, applyNanos));
+        maxSizeBytes = (int) Math.max(MIN_SIZE_BYTES, maxSizeBytes + GAIN * (idealSizeBytes - maxSizeBytes));
     }
 }

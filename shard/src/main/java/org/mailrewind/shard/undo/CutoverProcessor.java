@@ -1,11 +1,18 @@
 package org.mailrewind.shard.undo;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.shard.proto.FollowerResult;
 import org.mailrewind.shard.proto.MailboxCutover;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.store.ShardView;
@@ -13,23 +20,24 @@ import org.mailrewind.store.StoredMailbox;
 
 /**
  * The COMMIT step. Most mailboxes are idle, so their cutovers are proposed optimistically, many to a command. One that
- * conflicts is cut over alone while its writes are held, and one that is too large for a command is staged.
+ * conflicts is cut over alone while its writes are held, and one that is too large for a command is staged. A follower
+ * prepares the cutovers of the mailboxes that it has replayed; those that do not apply return to the queue as the
+ * leader's own.
  */
 final class CutoverProcessor implements StepProcessor {
-    /** One batch is in the log while the others are prepared, which on a new leader includes replaying them. */
-    private static final int MAX_CONCURRENT_BATCH_COUNT = 3;
+    /** Enough to prepare the next round while one is in the log. More would only make conflicts likelier. */
+    private static final int MAX_CONCURRENT_BATCH_COUNT = 8;
 
-    private static final int BATCH_SIZE_BYTES = 96 * 1024;
+    private static final int BATCH_MAILBOX_COUNT = 16;
 
     /** The longer a batch takes to prepare, the likelier its first mailboxes are to conflict. */
     private static final int BATCH_VERB_COUNT = 4096;
 
-    private record Prepared(MailboxQueue.Entry entry, MailboxReplayer replayer, MailboxCutover cutover) {}
+    /** @param retry runs if the cutover does not apply */
+    private record Prepared(MailboxCutover cutover, Supplier<CompletableFuture<Void>> retry) {}
 
     private final StepContext step;
     private final ReplayCache cache;
-    private final CutoverPacer pacer = new CutoverPacer();
-    private CompletableFuture<?> lastProposal = CompletableFuture.completedFuture(null);
 
     CutoverProcessor(StepContext step, ReplayCache cache) {
         this.step = step;
@@ -42,39 +50,8 @@ final class CutoverProcessor implements StepProcessor {
     }
 
     @Override
-    public CompletableFuture<Void> processBatch() {
-        List<Prepared> batch = new ArrayList<>();
-        CompletableFuture<Void> staged = CompletableFuture.completedFuture(null);
-        try (ShardView view = step.shard.openView()) {
-            long sizeBytes = 0;
-            long verbCount = 0;
-            int remainingCost = pacer.getMaxBatchCost();
-            MailboxQueue.Entry entry;
-            while (sizeBytes < BATCH_SIZE_BYTES
-                    && verbCount < BATCH_VERB_COUNT
-                    && remainingCost > 0
-                    && (entry = step.pollMailbox()) != null) {
-                try {
-                    StoredMailbox mailbox = step.findUncutMailbox(view, entry.id());
-                    if (mailbox == null) {
-                        continue;
-                    }
-                    MailboxReplayer replayer = takeReplayer(entry, mailbox);
-                    verbCount += step.catchUp(replayer, mailbox);
-                    MailboxCutover cutover = InlineCutover.prepare(step, replayer, mailbox);
-                    if (cutover == null) {
-                        staged = recordFailure(entry, new StagedCutover(step, replayer).run());
-                        break;
-                    }
-                    batch.add(new Prepared(entry, replayer, cutover));
-                    remainingCost -= CutoverPacer.getCost(cutover);
-                    sizeBytes += cutover.getSerializedSize();
-                } catch (RuntimeException e) {
-                    step.recordFailure(entry, e);
-                }
-            }
-        }
-        return batch.isEmpty() ? staged : CompletableFuture.allOf(proposeBatch(batch), staged);
+    public CompletableFuture<Void> startBatch() {
+        return completedFuture(null).thenComposeAsync(_ -> prepareBatch(), step.resources.background());
     }
 
     @Override
@@ -82,37 +59,83 @@ final class CutoverProcessor implements StepProcessor {
         return null;
     }
 
-    private MailboxReplayer takeReplayer(MailboxQueue.Entry entry, StoredMailbox mailbox) {
-        MailboxReplayer cached = cache.take(entry.id());
-        return cached != null ? cached : step.createReplayer(entry, mailbox);
-    }
-
-    /** An exception rolls the whole command back, so its mailboxes are retried alone to find the one that fails. */
-    private CompletableFuture<Void> proposeBatch(List<Prepared> batch) {
-        return proposeInTurn(batch.stream().map(Prepared::cutover).toList())
-                .exceptionally(_ -> Collections.nCopies(batch.size(), CutoverOutcome.CONFLICT))
-                .thenCompose(outcomes -> CompletableFuture.allOf(IntStream.range(0, batch.size())
-                        .filter(index -> outcomes.get(index) != CutoverOutcome.APPLIED)
-                        .mapToObj(batch::get)
-                        .map(prepared ->
-                                recordFailure(prepared.entry(), InlineCutover.runHeld(step, prepared.replayer())))
-                        .toArray(CompletableFuture[]::new)));
-    }
-
-    /** Live requests queue behind cutovers on the apply thread, so they must find at most one batch there. */
-    private CompletableFuture<List<CutoverOutcome>> proposeInTurn(List<MailboxCutover> cutovers) {
-        CompletableFuture<Void> finished = new CompletableFuture<>();
-        CompletableFuture<?> previous;
-        synchronized (this) {
-            previous = lastProposal;
-            lastProposal = finished;
+    private CompletableFuture<Void> prepareBatch() {
+        MailboxQueue.Entry first = step.pollMailbox();
+        if (first == null) {
+            return completedFuture(null);
         }
-        return previous.thenCompose(_ -> {
-                    long startMs = step.shard.getTimeMs();
-                    return step.proposeCutovers(cutovers)
-                            .whenComplete((_, _) -> pacer.recordLatency(step.shard.getTimeMs() - startMs));
-                })
-                .whenComplete((_, _) -> finished.complete(null));
+        NodeAddress holder = cache.findHolder(first.id());
+        List<MailboxQueue.Entry> entries = new ArrayList<>(List.of(first));
+        entries.addAll(step.queue.pollWhile(
+                entry -> Objects.equals(holder, cache.findHolder(entry.id())), BATCH_MAILBOX_COUNT - 1));
+        if (holder == null) {
+            return prepareLocally(entries);
+        }
+        cache.clearHolder(entries);
+        return step.callFollower(holder, entries).thenCompose(result -> {
+            if (!result.getCompleted()) {
+                cache.clearHolder(holder);
+            }
+            return proposeFollowerCutovers(entries, result);
+        });
+    }
+
+    private CompletableFuture<Void> prepareLocally(List<MailboxQueue.Entry> entries) {
+        List<Prepared> batch = new ArrayList<>();
+        CompletableFuture<Void> staged = completedFuture(null);
+        int index = 0;
+        try (ShardView view = step.shard.openView()) {
+            long verbCount = 0;
+            while (index < entries.size() && verbCount < BATCH_VERB_COUNT) {
+                MailboxQueue.Entry entry = entries.get(index++);
+                try {
+                    StoredMailbox mailbox = step.findUncutMailbox(view, entry.id());
+                    if (mailbox == null) {
+                        continue;
+                    }
+                    MailboxReplayer replayer = step.takeReplayer(cache, entry, mailbox);
+                    verbCount += step.catchUp(replayer, mailbox);
+                    MailboxCutover cutover = InlineCutover.prepare(step, replayer, mailbox);
+                    if (cutover == null) {
+                        staged = recordFailure(entry, new StagedCutover(step, replayer).run());
+                        break;
+                    }
+                    batch.add(new Prepared(cutover, () -> recordFailure(entry, InlineCutover.runHeld(step, replayer))));
+                } catch (RuntimeException e) {
+                    step.recordFailure(entry, e);
+                }
+            }
+        }
+        step.queue.putBack(entries.subList(index, entries.size()));
+        return CompletableFuture.allOf(propose(batch), staged);
+    }
+
+    private CompletableFuture<Void> proposeFollowerCutovers(List<MailboxQueue.Entry> entries, FollowerResult result) {
+        Map<Long, MailboxQueue.Entry> unprepared = new LinkedHashMap<>();
+        entries.forEach(entry -> unprepared.put(entry.id().value(), entry));
+        List<Prepared> batch = new ArrayList<>();
+        for (MailboxCutover cutover : result.getCutoversList()) {
+            MailboxQueue.Entry entry = Objects.requireNonNull(unprepared.remove(cutover.getMailbox()));
+            batch.add(new Prepared(cutover, () -> {
+                step.queue.putBack(List.of(entry));
+                return completedFuture(null);
+            }));
+        }
+        step.queue.putBack(List.copyOf(unprepared.values()));
+        return propose(batch);
+    }
+
+    /** An exception rolls a whole command back, so its mailboxes are retried alone to find the one that fails. */
+    private CompletableFuture<Void> propose(List<Prepared> batch) {
+        List<CompletableFuture<CutoverOutcome>> outcomes =
+                step.sequencer.submit(batch.stream().map(Prepared::cutover).toList());
+        return CompletableFuture.allOf(IntStream.range(0, batch.size())
+                .mapToObj(index -> outcomes.get(index)
+                        .exceptionally(_ -> CutoverOutcome.CONFLICT)
+                        .thenCompose(outcome -> outcome == CutoverOutcome.APPLIED
+                                ? completedFuture(null)
+                                : batch.get(index).retry().get()))
+                .toArray(CompletableFuture[]::new));
     }
 
     private CompletableFuture<Void> recordFailure(MailboxQueue.Entry entry, CompletableFuture<Void> cutover) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.UndoScope;
@@ -25,6 +26,9 @@ final class MailboxQueue {
     /** Replaying this many verbs takes about 50 ms. Longer histories go first, so that none becomes the tail. */
     private static final long LONG_HISTORY_VERB_COUNT = 10_000;
 
+    /** What opening a mailbox costs, in verbs. */
+    static final long MAILBOX_OVERHEAD_VERB_COUNT = 16;
+
     private static final int ACCOUNT_PAGE_SIZE = 4096;
     private static final int MAX_REPORTED_ERROR_COUNT = 100;
 
@@ -36,7 +40,7 @@ final class MailboxQueue {
     private Set<String> skippedAddresses = Set.of();
     private boolean paused;
 
-    private MailboxQueue(List<Entry> entries) {
+    MailboxQueue(List<Entry> entries) {
         waiting = new ArrayDeque<>(entries);
         totalCount = entries.size();
     }
@@ -65,22 +69,45 @@ final class MailboxQueue {
         paused = state.getPaused();
         skippedAddresses = Set.copyOf(state.getSkippedAddressesList());
         waiting.addAll(errors.keySet());
+        waiting.removeIf(this::isSkipped);
         errors.clear();
     }
 
     /** Returns the next mailbox, or null if there is none or the step is paused. */
     synchronized @Nullable Entry poll() {
-        while (!paused && !waiting.isEmpty()) {
-            Entry entry = waiting.removeFirst();
-            if (!skippedAddresses.contains(entry.address())) {
-                return entry;
-            }
+        return hasRunnableEntries() ? waiting.removeFirst() : null;
+    }
+
+    /** Returns the next mailboxes, up to the first that fails {@code condition}. */
+    synchronized List<Entry> pollWhile(Predicate<Entry> condition, int maxCount) {
+        List<Entry> entries = new ArrayList<>();
+        while (entries.size() < maxCount && hasRunnableEntries() && condition.test(waiting.getFirst())) {
+            entries.add(waiting.removeFirst());
         }
-        return null;
+        return entries;
+    }
+
+    /** Returns about {@code verbCount} verbs' worth of the last mailboxes, in order, and none with a long history. */
+    synchronized List<Entry> pollLast(long verbCount) {
+        List<Entry> entries = new ArrayList<>();
+        long remainingVerbCount = verbCount;
+        while (remainingVerbCount > 0
+                && hasRunnableEntries()
+                && waiting.getLast().verbCount() <= LONG_HISTORY_VERB_COUNT) {
+            entries.add(waiting.removeLast());
+            remainingVerbCount -=
+                    MAILBOX_OVERHEAD_VERB_COUNT + entries.getLast().verbCount();
+        }
+        return entries.reversed();
+    }
+
+    /** Makes polled mailboxes the next ones. */
+    synchronized void putBack(List<Entry> entries) {
+        entries.reversed().stream().filter(entry -> !isSkipped(entry)).forEach(waiting::addFirst);
     }
 
     synchronized void markFailed(Entry entry, String message) {
-        if (!skippedAddresses.contains(entry.address())) {
+        if (!isSkipped(entry)) {
             errors.put(entry, message);
         }
     }
@@ -105,6 +132,10 @@ final class MailboxQueue {
 
     int getTotalCount() {
         return totalCount;
+    }
+
+    private boolean isSkipped(Entry entry) {
+        return skippedAddresses.contains(entry.address());
     }
 
     private static void visitAccounts(ShardReader reader, UndoScope scope, Consumer<StoredAccount> visitor) {

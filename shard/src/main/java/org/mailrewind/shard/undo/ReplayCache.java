@@ -3,9 +3,13 @@ package org.mailrewind.shard.undo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.proto.UndoState;
 
 /**
  * Keeps one shard's finished replays of one repair, so that the commit replays only the newer verbs. It admits entries
@@ -15,6 +19,7 @@ final class ReplayCache {
     private final ResolvedRepair repair;
     private final UndoResources resources;
     private final Map<MailboxId, MailboxReplayer> replayers = new HashMap<>();
+    private final Map<MailboxId, NodeAddress> holders = new ConcurrentHashMap<>();
     private boolean closed;
 
     ReplayCache(ResolvedRepair repair, UndoResources resources) {
@@ -22,8 +27,27 @@ final class ReplayCache {
         this.resources = resources;
     }
 
-    boolean isFor(ResolvedRepair other) {
-        return repair.equals(other);
+    /** Returns whether a step is running on this cache's repair, or its commit can still follow. */
+    boolean isNeededIn(UndoState state) {
+        return repair.equals(state.getRepair()) && (!state.getDone() || state.getStep() == UndoStep.UNDO_STEP_REPLAY);
+    }
+
+    /** Records that a follower keeps these mailboxes' replays. */
+    void setHolder(List<MailboxQueue.Entry> entries, NodeAddress follower) {
+        entries.forEach(entry -> holders.put(entry.id(), follower));
+    }
+
+    @Nullable
+    NodeAddress findHolder(MailboxId id) {
+        return holders.get(id);
+    }
+
+    void clearHolder(List<MailboxQueue.Entry> entries) {
+        entries.forEach(entry -> holders.remove(entry.id()));
+    }
+
+    void clearHolder(NodeAddress follower) {
+        holders.values().removeIf(follower::equals);
     }
 
     /** The caller must not use {@code replayer} afterwards. */

@@ -1,6 +1,8 @@
 package org.mailrewind.shard.undo;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UndoTotalsBuilder;
 import org.mailrewind.client.proto.UndoTotals;
@@ -9,7 +11,7 @@ import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 
 /**
- * The REPLAY and VERIFY steps: replays each mailbox and totals its diff, changing nothing.
+ * The REPLAY and VERIFY steps: replays each mailbox, here or on a follower, and totals its diff, changing nothing.
  *
  * <p>Only the final totals are logged. A new leader starts again, which costs nothing extra: it needs those replays
  * for its commit anyway.
@@ -17,17 +19,39 @@ import org.mailrewind.store.StoredMailbox;
 final class ReplayProcessor implements StepProcessor {
     private static final long BATCH_VERB_COUNT = 4096;
 
-    /** What opening a mailbox costs, in verbs. */
-    private static final long MAILBOX_OVERHEAD_VERB_COUNT = 16;
+    /** Thread-safe. */
+    static final class Totals {
+        private final UndoTotalsBuilder totals = new UndoTotalsBuilder();
+        private long mailboxCount;
+
+        synchronized void add(long addedMailboxCount, UndoTotals added) {
+            totals.add(added);
+            mailboxCount += addedMailboxCount;
+        }
+
+        synchronized StepResults build() {
+            return StepResults.newBuilder()
+                    .setMailboxCount(mailboxCount)
+                    .setTotals(totals.build())
+                    .build();
+        }
+    }
 
     private final StepContext step;
     private final @Nullable ReplayCache cache;
-    private final UndoTotalsBuilder totals = new UndoTotalsBuilder();
-    private long mailboxCount;
+    private final Totals totals = new Totals();
+    private final FollowerPool followers;
 
     ReplayProcessor(StepContext step, @Nullable ReplayCache cache) {
         this.step = step;
         this.cache = cache;
+        followers = new FollowerPool(step, (follower, entries, result) -> {
+            totals.add(
+                    result.getResults().getMailboxCount(), result.getResults().getTotals());
+            if (cache != null) {
+                cache.setHolder(entries, follower);
+            }
+        });
     }
 
     @Override
@@ -36,46 +60,46 @@ final class ReplayProcessor implements StepProcessor {
     }
 
     @Override
-    public CompletableFuture<Void> processBatch() {
-        try (ShardView view = step.shard.openView()) {
-            long verbCount = 0;
-            MailboxQueue.Entry entry;
-            while (verbCount < BATCH_VERB_COUNT && (entry = step.pollMailbox()) != null) {
-                try {
-                    verbCount += MAILBOX_OVERHEAD_VERB_COUNT + replayMailbox(entry, view);
-                } catch (RuntimeException e) {
-                    step.recordFailure(entry, e);
-                }
+    public CompletableFuture<Void> startBatch() {
+        return step.resources.runOwnReplay(() -> {
+            try (ShardView view = step.shard.openView()) {
+                replayMailboxes(step, cache, view, BATCH_VERB_COUNT, totals);
             }
-        }
-        return CompletableFuture.completedFuture(null);
+        });
     }
 
     @Override
-    public synchronized StepResults getUnloggedResults() {
-        return StepResults.newBuilder()
-                .setMailboxCount(mailboxCount)
-                .setTotals(totals.build())
-                .build();
+    public List<Supplier<CompletableFuture<Void>>> takeFollowerBatches() {
+        return followers.takeTasks();
     }
 
-    private long replayMailbox(MailboxQueue.Entry entry, ShardView view) {
-        StoredMailbox mailbox = view.findMailbox(entry.id());
-        if (mailbox == null || mailbox.getVersion() <= step.plan.getStartPosition()) {
-            addResult(UndoTotals.getDefaultInstance());
-            return 0;
-        }
-        MailboxReplayer replayer = step.createReplayer(entry, mailbox);
-        long verbCount = step.catchUp(replayer, mailbox);
-        addResult(replayer.getTotals(replayer.computeDiff(mailbox)));
-        if (cache != null) {
-            cache.offer(replayer);
-        }
-        return verbCount;
+    @Override
+    public StepResults getUnloggedResults() {
+        return totals.build();
     }
 
-    private synchronized void addResult(UndoTotals mailboxTotals) {
-        totals.add(mailboxTotals);
-        mailboxCount++;
+    /** Replays mailboxes from the step's queue until it is empty or {@code maxVerbCount} is reached. */
+    static void replayMailboxes(
+            StepContext step, @Nullable ReplayCache cache, ShardView view, long maxVerbCount, Totals totals) {
+        long verbCount = 0;
+        MailboxQueue.Entry entry;
+        while (verbCount < maxVerbCount && (entry = step.pollMailbox()) != null) {
+            verbCount += MailboxQueue.MAILBOX_OVERHEAD_VERB_COUNT;
+            try {
+                StoredMailbox mailbox = view.findMailbox(entry.id());
+                if (mailbox == null || mailbox.getVersion() <= step.plan.getStartPosition()) {
+                    totals.add(1, UndoTotals.getDefaultInstance());
+                    continue;
+                }
+                MailboxReplayer replayer = step.createReplayer(entry, mailbox);
+                verbCount += step.catchUp(replayer, mailbox);
+                totals.add(1, replayer.getTotals(replayer.computeDiff(mailbox)));
+                if (cache != null) {
+                    cache.offer(replayer);
+                }
+            } catch (RuntimeException e) {
+                step.recordFailure(entry, e);
+            }
+        }
     }
 }

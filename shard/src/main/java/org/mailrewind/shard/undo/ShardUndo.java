@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -14,6 +15,8 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.shard.extension.ShardContext;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.extension.ShardTransaction;
+import org.mailrewind.shard.proto.FollowerResult;
+import org.mailrewind.shard.proto.FollowerTask;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
@@ -23,9 +26,12 @@ import org.mailrewind.store.ShardView;
 final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
     private final ShardContext<List<CutoverOutcome>> shard;
     private final UndoResources resources;
+    private final FollowerWorker followerWorker;
+    private final AtomicLong applyNanos = new AtomicLong();
 
     // The leader's state, guarded by this.
     private boolean leading;
+    private long term;
     private @Nullable StepJob job;
     private @Nullable ReplayCache cache;
     private CompletableFuture<Void> jobEnd = CompletableFuture.completedFuture(null);
@@ -33,20 +39,29 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
     ShardUndo(ShardContext<List<CutoverOutcome>> shard, UndoResources resources) {
         this.shard = shard;
         this.resources = resources;
+        followerWorker = new FollowerWorker(shard, resources);
     }
 
     @Override
     public List<CutoverOutcome> apply(ByteString bytes, ShardTransaction transaction) {
-        UndoCommand command = UndoRows.parse(UndoCommand.parser(), bytes);
+        long startNanos = resources.nanoClock().getAsLong();
+        List<CutoverOutcome> outcomes = apply(UndoRows.parse(UndoCommand.parser(), bytes), transaction);
+        applyNanos.addAndGet(resources.nanoClock().getAsLong() - startNanos);
+        return outcomes;
+    }
+
+    private List<CutoverOutcome> apply(UndoCommand command, ShardTransaction transaction) {
         return switch (command.getKindCase()) {
             case CUTOVERS -> CutoverApplier.applyBatch(command.getCutovers(), transaction);
             case STAGE -> List.of(CutoverApplier.applyStage(command.getStage(), transaction));
             case DIRECTIVE -> {
                 DirectiveApplier.applyDirective(command.getDirective(), transaction);
+                followerWorker.releaseUnused(UndoRows.readState(transaction.getReader()));
                 yield List.of();
             }
             case FINISH -> {
                 DirectiveApplier.applyFinish(command.getFinish(), transaction);
+                followerWorker.releaseUnused(UndoRows.readState(transaction.getReader()));
                 yield List.of();
             }
             case KIND_NOT_SET -> throw new IllegalArgumentException("the undo command has an unknown kind");
@@ -78,8 +93,22 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
     }
 
     @Override
-    public void onLeaderStart(long term) {
+    public CompletableFuture<ByteString> handleLeaderCall(ByteString request) {
+        return followerWorker
+                .run(UndoRows.parse(FollowerTask.parser(), request))
+                .thenApply(FollowerResult::toByteString);
+    }
+
+    @Override
+    public void close() {
+        followerWorker.close();
+    }
+
+    @Override
+    public void onLeaderStart(long newTerm) {
+        followerWorker.release();
         synchronized (this) {
+            term = newTerm;
             leading = true;
         }
         resources.urgent().execute(this::reconcileJob);
@@ -117,8 +146,7 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
         if (job != null && (!hasWork || job.isStopped() || job.getStepId() != state.getStepId())) {
             stopJob();
         }
-        boolean needsCache = hasWork || state.getStep() == UndoStep.UNDO_STEP_REPLAY;
-        if (cache != null && (!needsCache || !cache.isFor(state.getRepair()))) {
+        if (cache != null && !cache.isNeededIn(state)) {
             closeCache();
         }
         if (job != null) {
@@ -129,7 +157,13 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
             }
             jobEnd = new CompletableFuture<>();
             job = new StepJob(
-                    shard, resources, cache, state, () -> resources.urgent().execute(this::reconcileJob));
+                    shard,
+                    resources,
+                    cache,
+                    state,
+                    term,
+                    applyNanos::get,
+                    () -> resources.urgent().execute(this::reconcileJob));
             job.start();
         }
     }

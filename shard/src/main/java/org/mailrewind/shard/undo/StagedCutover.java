@@ -96,7 +96,7 @@ final class StagedCutover {
             commands = current.takeCommands(mailbox, publish ? MAX_HELD_COMMANDS_IN_FLIGHT : 1);
         }
         return commands.stream()
-                .map(this::sendCommand)
+                .map(command -> sendCommand(command, publish))
                 .reduce((first, second) -> first.thenCombine(
                         second, (outcome, other) -> outcome == CutoverOutcome.APPLIED ? other : outcome))
                 .orElseThrow()
@@ -107,10 +107,12 @@ final class StagedCutover {
                         publish ? step.resources.urgent() : step.resources.background());
     }
 
-    private CompletableFuture<CutoverOutcome> sendCommand(StageCutover command) {
-        return step.propose(UndoCommand.newBuilder().setStage(command))
-                .thenCompose(outcomes -> outcomes.getFirst() == CutoverOutcome.BUSY
-                        ? step.delayRetry().thenCompose(_ -> sendCommand(command))
-                        : completedFuture(outcomes.getFirst()));
+    private CompletableFuture<CutoverOutcome> sendCommand(StageCutover command, boolean held) {
+        CompletableFuture<CutoverOutcome> sent = held
+                ? step.propose(UndoCommand.newBuilder().setStage(command)).thenApply(List::getFirst)
+                : step.sequencer.submit(command);
+        return sent.thenCompose(outcome -> outcome == CutoverOutcome.BUSY
+                ? step.delayRetry().thenCompose(_ -> sendCommand(command, held))
+                : completedFuture(outcome));
     }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
@@ -19,8 +20,11 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.replay.Diffs;
+import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.extension.ShardContext;
 import org.mailrewind.shard.proto.CutoverBatch;
+import org.mailrewind.shard.proto.FollowerResult;
+import org.mailrewind.shard.proto.FollowerTask;
 import org.mailrewind.shard.proto.MailboxCutover;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.store.ShardView;
@@ -28,16 +32,24 @@ import org.mailrewind.store.StoredMailbox;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What the tasks of one step on one leader share. Thread-safe. */
+/** What the tasks of one step on one replica share. Thread-safe. */
 final class StepContext {
     private static final Logger LOG = LoggerFactory.getLogger(StepContext.class);
     private static final long RETRY_DELAY_MS = 50;
     private static final Duration MAX_HOLD_DURATION = Duration.ofMillis(500);
 
+    /** A frozen follower is noticed sooner. This ends the wait for one that is starved of CPU time. */
+    private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(5);
+
+    /** @param applyNanos the total time that this replica has spent on applying undo commands */
+    record Job(long term, long stepId, BooleanSupplier isStopped, LongSupplier applyNanos) {}
+
     final ShardContext<List<CutoverOutcome>> shard;
     final UndoResources resources;
     final ShardPlan plan;
     final MailboxQueue queue;
+    final CutoverSequencer sequencer = new CutoverSequencer(this);
+    private final Job job;
     private final BooleanSupplier isStopped;
 
     StepContext(
@@ -45,12 +57,13 @@ final class StepContext {
             UndoResources resources,
             ShardPlan plan,
             MailboxQueue queue,
-            BooleanSupplier isStopped) {
+            Job job) {
         this.shard = shard;
         this.resources = resources;
         this.plan = plan;
         this.queue = queue;
-        this.isStopped = isStopped;
+        this.job = job;
+        this.isStopped = job.isStopped();
     }
 
     /** Returns the next mailbox, or null if there is none or the step is paused or stopped. */
@@ -60,6 +73,29 @@ final class StepContext {
 
     MailboxReplayer createReplayer(MailboxQueue.Entry entry, StoredMailbox mailbox) {
         return new MailboxReplayer(plan, new Address(entry.address()), mailbox);
+    }
+
+    /** Returns the kept replay, or a new one. A follower that was rebuilt can be behind the replay that it kept. */
+    MailboxReplayer takeReplayer(ReplayCache cache, MailboxQueue.Entry entry, StoredMailbox mailbox) {
+        MailboxReplayer cached = cache.take(entry.id());
+        return cached != null && cached.getVersion() <= mailbox.getVersion() ? cached : createReplayer(entry, mailbox);
+    }
+
+    /** Asks a follower to do this step's reading for {@code entries}. A failed call gives an uncompleted result. */
+    CompletableFuture<FollowerResult> callFollower(NodeAddress follower, List<MailboxQueue.Entry> entries) {
+        FollowerTask.Builder task =
+                FollowerTask.newBuilder().setTerm(job.term()).setStepId(job.stepId());
+        entries.forEach(entry -> task.addAddresses(entry.address()));
+        return shard.callFollower(follower, task.build().toByteString(), FOLLOWER_TIMEOUT)
+                .thenApply(bytes -> UndoRows.parse(FollowerResult.parser(), bytes))
+                .exceptionally(failure -> {
+                    LOG.debug("Follower {} of shard {} did not complete a task", follower, shard.getShard(), failure);
+                    return FollowerResult.getDefaultInstance();
+                });
+    }
+
+    long getApplyNanos() {
+        return job.applyNanos().getAsLong();
     }
 
     /** Replays the mailbox's newer verbs, and returns their number. */

@@ -2,6 +2,8 @@ package org.mailrewind.shard.undo;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.shard.extension.ShardContext;
@@ -23,11 +25,13 @@ final class StepJob {
     private final ShardContext<List<CutoverOutcome>> shard;
     private final UndoResources resources;
     private final ReplayCache cache;
+    private final StepContext.Job identity;
     private final Runnable onFinished;
     private volatile boolean stopped;
     private volatile UndoState state;
     private @Nullable Work work;
     private int runningBatchCount;
+    private int followerBatchCount;
     private boolean finishing;
 
     /** @param onFinished runs after the step's end has been logged */
@@ -36,11 +40,14 @@ final class StepJob {
             UndoResources resources,
             ReplayCache cache,
             UndoState state,
+            long term,
+            LongSupplier applyNanos,
             Runnable onFinished) {
         this.shard = shard;
         this.resources = resources;
         this.cache = cache;
         this.state = state;
+        this.identity = new StepContext.Job(term, state.getStepId(), () -> stopped, applyNanos);
         this.onFinished = onFinished;
     }
 
@@ -87,7 +94,7 @@ final class StepJob {
         }
         MailboxQueue queue = work.step().queue;
         progress.setMailboxesTotal(queue.getTotalCount()).addAllErrors(queue.listErrors());
-        progress.setBlocked(progress.getErrorsCount() > 0 && runningBatchCount == 0 && !queue.hasWaitingEntries());
+        progress.setBlocked(progress.getErrorsCount() > 0 && isIdle(queue));
         StepResults results = work.processor().getUnloggedResults();
         if (results != null) {
             progress.setMailboxesDone(results.getMailboxCount()).setTotals(results.getTotals());
@@ -98,14 +105,13 @@ final class StepJob {
         StepContext step;
         try (ShardView view = shard.openView()) {
             // A view newer than the step could list this undo as committed.
-            if (stopped
-                    || UndoRows.readState(view).getStepId() != getStepId()
-                    || UndoRows.readState(view).getDone()) {
+            UndoState current = UndoRows.readState(view);
+            if (stopped || current.getStepId() != getStepId() || current.getDone()) {
                 stop();
                 return;
             }
             MailboxQueue queue = MailboxQueue.list(view, state.getRepair().getScope());
-            step = new StepContext(shard, resources, ShardPlan.create(view, state), queue, this::isStopped);
+            step = new StepContext(shard, resources, ShardPlan.create(view, state), queue, identity);
         }
         StepProcessor processor = switch (state.getStep()) {
             case UNDO_STEP_REPLAY -> new ReplayProcessor(step, cache);
@@ -125,6 +131,7 @@ final class StepJob {
     private void advance() {
         Work current;
         int newBatchCount = 0;
+        List<Supplier<CompletableFuture<Void>>> followerBatches = List.of();
         boolean finish;
         synchronized (this) {
             current = work;
@@ -135,18 +142,21 @@ final class StepJob {
             if (queue.hasRunnableEntries()) {
                 newBatchCount = current.processor().getMaxConcurrentBatchCount() - runningBatchCount;
                 runningBatchCount += newBatchCount;
+                followerBatches = current.processor().takeFollowerBatches();
+                followerBatchCount += followerBatches.size();
             }
-            finish = runningBatchCount == 0
-                    && !queue.hasWaitingEntries()
-                    && queue.listErrors().isEmpty();
+            finish = isIdle(queue) && queue.listErrors().isEmpty();
             finishing = finish;
         }
         for (int i = 0; i < newBatchCount; i++) {
-            CompletableFuture.supplyAsync(current.processor()::processBatch, resources.background())
-                    .thenCompose(batch -> batch)
-                    .thenRun(this::endBatch)
+            current.processor()
+                    .startBatch()
+                    .thenRunAsync(this::endBatch, resources.urgent())
                     .exceptionally(this::abandon);
         }
+        followerBatches.forEach(batch -> batch.get()
+                .thenRunAsync(this::endFollowerBatch, resources.urgent())
+                .exceptionally(this::abandon));
         if (finish) {
             logFinish(current);
         }
@@ -157,6 +167,17 @@ final class StepJob {
             runningBatchCount--;
         }
         advance();
+    }
+
+    private void endFollowerBatch() {
+        synchronized (this) {
+            followerBatchCount--;
+        }
+        advance();
+    }
+
+    private synchronized boolean isIdle(MailboxQueue queue) {
+        return runningBatchCount == 0 && followerBatchCount == 0 && !queue.hasWaitingEntries();
     }
 
     private void logFinish(Work current) {

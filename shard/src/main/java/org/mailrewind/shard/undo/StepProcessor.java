@@ -1,6 +1,8 @@
 package org.mailrewind.shard.undo;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.shard.proto.StepResults;
 
@@ -10,10 +12,15 @@ interface StepProcessor {
     int getMaxConcurrentBatchCount();
 
     /**
-     * Takes a few milliseconds' worth of mailboxes. Runs on a background thread. The future completes when each of them
-     * is done or recorded as failed.
+     * Queues a background task that takes a few milliseconds' worth of mailboxes. The future completes when each of them
+     * is done, recorded as failed or back in the queue.
      */
-    CompletableFuture<Void> processBatch();
+    CompletableFuture<Void> startBatch();
+
+    /** Returns further batches, which followers can run now. The caller must start each. */
+    default List<Supplier<CompletableFuture<Void>>> takeFollowerBatches() {
+        return List.of();
+    }
 
     /** Returns the results that the log does not hold yet, or null if it holds all of them. */
     @Nullable

@@ -2,32 +2,54 @@ package org.mailrewind.shard.undo;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * What the undo engines of one node share.
  *
  * @param background runs with the CPU time that live traffic leaves
  * @param urgent runs the short tasks during which a mailbox's writes are held
+ * @param ownReplayCount the replay batches of this node's leaders that are queued or running
  */
 record UndoResources(
         UndoOptions options,
         Executor background,
         Executor urgent,
+        LongSupplier nanoClock,
+        ApplyBudget applyBudget,
+        AtomicInteger ownReplayCount,
         AtomicLong cachedBytes,
         Counter replayedVerbs,
         Counter cutoverConflicts) {
 
-    static UndoResources create(UndoOptions options, Executor background, Executor urgent, MeterRegistry registry) {
+    static UndoResources create(
+            UndoOptions options, Executor background, Executor urgent, LongSupplier nanoClock, MeterRegistry registry) {
         AtomicLong cachedBytes = new AtomicLong();
         registry.gauge("mailrewind.undo.cache.bytes", cachedBytes);
         return new UndoResources(
                 options,
                 background,
                 urgent,
+                nanoClock,
+                new ApplyBudget(options.workerCount(), nanoClock.getAsLong()),
+                new AtomicInteger(),
                 cachedBytes,
                 registry.counter("mailrewind.undo.verbs.replayed"),
                 registry.counter("mailrewind.undo.cutover.conflicts"));
+    }
+
+    /** Runs a replay batch of a shard that this node leads. */
+    CompletableFuture<Void> runOwnReplay(Runnable batch) {
+        ownReplayCount.incrementAndGet();
+        return CompletableFuture.runAsync(batch, background).whenComplete((_, _) -> ownReplayCount.decrementAndGet());
+    }
+
+    /** Returns whether the shards that this node leads occupy all of its workers. */
+    boolean hasOwnReplayBacklog() {
+        return ownReplayCount.get() >= options.workerCount();
     }
 }

@@ -22,13 +22,13 @@ public final class UndoService implements ShardExtension.Factory<List<CutoverOut
                 URGENT_THREAD_COUNT,
                 Thread.ofPlatform().name("undo-urgent-", 0).daemon().factory());
         ownedExecutors = List.of(background, urgent);
-        resources = UndoResources.create(options, background, urgent, registry);
+        resources = UndoResources.create(options, background, urgent, System::nanoTime, registry);
     }
 
-    /** Runs all work on {@code executor}, so that a simulation can decide the order. */
+    /** Runs all work on {@code executor} and measures no time, so that a simulation can decide the order. */
     public UndoService(UndoOptions options, Executor executor, MeterRegistry registry) {
         ownedExecutors = List.of();
-        resources = UndoResources.create(options, executor, executor, registry);
+        resources = UndoResources.create(options, executor, executor, () -> 0, registry);
     }
 
     @Override

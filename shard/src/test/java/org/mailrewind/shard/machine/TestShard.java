@@ -253,6 +253,14 @@ final class TestShard implements AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<ByteString> handleLeaderCall(ByteString request) {
+            throw new UnsupportedOperationException("the state machine handles no request");
+        }
+
+        @Override
+        public void close() {}
+
+        @Override
         public void onLeaderStart(long term) {}
 
         @Override

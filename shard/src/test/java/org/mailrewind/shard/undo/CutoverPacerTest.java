@@ -1,42 +1,45 @@
 package org.mailrewind.shard.undo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.data.Percentage.withPercentage;
 
-import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 
 class CutoverPacerTest {
+    private static final long MILLISECOND_NANOS = 1_000_000;
+
     private final CutoverPacer pacer = new CutoverPacer();
 
     @Test
-    void sizesCommandsByTheDelayThatTheyAddToTheRoundTrip() {
-        long roundTripMs = 80;
+    void sizesRoundsByTheirApplyTime() {
+        int sizeBytes = runRounds(50, MILLISECOND_NANOS);
 
-        int cost = settle(batchCost -> roundTripMs + batchCost / 20);
-
-        assertThat(cost).isBetween(100, 400);
+        assertThat(runRounds(100, MILLISECOND_NANOS)).isCloseTo(sizeBytes / 2, withPercentage(1));
     }
 
     @Test
-    void keepsCommittingWhenEveryCommandIsSlow() {
-        int initialCost = pacer.getMaxBatchCost();
-        assertThat(settle(_ -> 1)).isGreaterThan(initialCost);
+    void slowNetworkGetsLargerRoundsUpToALimit() {
+        int localSizeBytes = runRounds(100, MILLISECOND_NANOS);
+        int remoteSizeBytes = runRounds(100, 80 * MILLISECOND_NANOS);
 
-        assertThat(settle(_ -> 1000)).isEqualTo(initialCost).isPositive();
+        assertThat(remoteSizeBytes).isGreaterThan(2 * localSizeBytes);
+        assertThat(runRounds(100, 800 * MILLISECOND_NANOS)).isCloseTo(remoteSizeBytes, withPercentage(1));
     }
 
     @Test
-    void ignoresAClockThatWasSetBack() {
-        int unconstrainedCost = settle(_ -> 5);
-        pacer.recordLatency(-60_000);
+    void keepsCommittingWhenEveryRoundIsSlow() {
+        int initialSizeBytes = pacer.getMaxRoundSizeBytes();
+        assertThat(runRounds(0, 0)).isGreaterThan(initialSizeBytes);
 
-        assertThat(settle(_ -> 5)).isEqualTo(unconstrainedCost);
+        assertThat(runRounds(100_000, 0)).isEqualTo(initialSizeBytes).isPositive();
     }
 
-    private int settle(IntToLongFunction latencyMsOfCost) {
-        for (int i = 0; i < 1000; i++) {
-            pacer.recordLatency(latencyMsOfCost.applyAsLong(pacer.getMaxBatchCost()));
+    private int runRounds(long applyNanosPerByte, long roundTripNanos) {
+        for (int i = 0; i < 100; i++) {
+            int sizeBytes = pacer.getMaxRoundSizeBytes();
+            long applyNanos = sizeBytes * applyNanosPerByte;
+            pacer.recordRound(sizeBytes, applyNanos, applyNanos + roundTripNanos);
         }
-        return pacer.getMaxBatchCost();
+        return pacer.getMaxRoundSizeBytes();
     }
 }

@@ -58,6 +58,16 @@ final class FaultyUndoEngine implements ShardExtension.Factory<List<CutoverOutco
             }
 
             @Override
+            public CompletableFuture<ByteString> handleLeaderCall(ByteString request) {
+                return engine.handleLeaderCall(request);
+            }
+
+            @Override
+            public void close() {
+                engine.close();
+            }
+
+            @Override
             public void onLeaderStart(long term) {
                 engine.onLeaderStart(term);
             }
@@ -120,6 +130,16 @@ final class FaultyUndoEngine implements ShardExtension.Factory<List<CutoverOutco
         @Override
         public ShardView openView() {
             return replica.openView();
+        }
+
+        @Override
+        public List<NodeAddress> listFollowers() {
+            return replica.listFollowers();
+        }
+
+        @Override
+        public CompletableFuture<ByteString> callFollower(NodeAddress address, ByteString request, Duration timeout) {
+            return replica.callFollower(address, request, timeout);
         }
 
         @Override

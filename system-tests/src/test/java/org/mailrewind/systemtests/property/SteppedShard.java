@@ -40,6 +40,7 @@ import org.mailrewind.store.ShardView;
  */
 final class SteppedShard implements AutoCloseable {
     private static final NodeAddress ADDRESS = NodeAddress.parse("shard:1");
+    private static final NodeAddress FOLLOWER_ADDRESS = NodeAddress.parse("follower:1");
 
     /** It only ends a test that has already failed. */
     static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -52,6 +53,12 @@ final class SteppedShard implements AutoCloseable {
     private final RpcClient client;
     private final ShardHost host;
     private final LocalRaftGroup<?, ?> group;
+    /** Reads the leader's own store. */
+    private final ShardExtension<?> follower;
+
+    /** Every second replay has the follower. */
+    private int replayCount;
+
     private ShardContext<?> context;
     private long requestCount;
     private volatile List<MailboxId> proposedMailboxes = List.of();
@@ -64,9 +71,11 @@ final class SteppedShard implements AutoCloseable {
                 ShardOptions.defaults(directory).withMemoryBytes(64 << 20),
                 new SingleReplicaNode(ADDRESS),
                 network.newServer(ADDRESS),
+                client,
                 interceptContext(new UndoService(undoOptions, undoTasks::add, registry)),
                 registry);
         group = (LocalRaftGroup<?, ?>) host.startReplica(0, List.of(ADDRESS));
+        follower = createFollower(new UndoService(undoOptions, undoTasks::add, new SimpleMeterRegistry()));
         group.startLeadership().join();
     }
 
@@ -155,6 +164,11 @@ final class SteppedShard implements AutoCloseable {
         return response;
     }
 
+    @SuppressWarnings("unchecked") // The leader's extension has the same type.
+    private <R> ShardExtension<R> createFollower(ShardExtension.Factory<R> factory) {
+        return factory.create((ShardContext<R>) context);
+    }
+
     private <R> ShardExtension.Factory<R> interceptContext(ShardExtension.Factory<R> factory) {
         return realContext -> {
             context = realContext;
@@ -227,6 +241,16 @@ final class SteppedShard implements AutoCloseable {
         @Override
         public ShardView openView() {
             return delegate.openView();
+        }
+
+        @Override
+        public List<NodeAddress> listFollowers() {
+            return replayCount++ % 2 == 0 ? List.of(FOLLOWER_ADDRESS) : List.of();
+        }
+
+        @Override
+        public CompletableFuture<ByteString> callFollower(NodeAddress address, ByteString request, Duration timeout) {
+            return follower.handleLeaderCall(request);
         }
 
         @Override
