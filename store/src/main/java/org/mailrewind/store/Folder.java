@@ -8,6 +8,9 @@ import org.mailrewind.store.kv.Encoder;
 public final class Folder {
     public static final long MAX_UID = 0xFFFF_FFFEL;
 
+    private static final int HAS_FORWARDS = 1;
+    private static final int KEYWORD_FREE = 2;
+
     final long id;
     String name;
     long uidValidity;
@@ -25,6 +28,8 @@ public final class Folder {
     int recentCount;
     /** A cutover has retired UIDs of this folder. */
     boolean hasForwards;
+    /** No message of this folder has had a keyword, so listing the keywords needs no iterator. */
+    boolean keywordFree = true;
     /** The highest chunk is part of this row: most writes touch it, and most folders have no other. */
     long tailChunkIndex;
 
@@ -112,7 +117,9 @@ public final class Folder {
         folder.sizeBytes = in.readVarint();
         folder.firstRecentUid = in.readVarint();
         folder.recentCount = in.readInt();
-        folder.hasForwards = in.readBoolean();
+        int flags = in.readInt();
+        folder.hasForwards = (flags & HAS_FORWARDS) != 0;
+        folder.keywordFree = (flags & KEYWORD_FREE) != 0;
         folder.tailChunkIndex = in.readVarint();
         folder.tailChunk = UidChunk.decode(in);
         folder.lastStage = in.hasRemaining() ? StageSummary.decode(in) : null;
@@ -132,7 +139,7 @@ public final class Folder {
                 .putVarint(sizeBytes)
                 .putVarint(firstRecentUid)
                 .putVarint(recentCount)
-                .putBoolean(hasForwards)
+                .putVarint((hasForwards ? HAS_FORWARDS : 0) | (keywordFree ? KEYWORD_FREE : 0))
                 .putVarint(tailChunkIndex);
         tailChunk.encode(out);
         if (lastStage != null) {

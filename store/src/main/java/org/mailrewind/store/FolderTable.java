@@ -128,6 +128,9 @@ public final class FolderTable {
 
     /** Returns the keywords that have been used in the folder. */
     public List<String> listKeywords(Folder folder) {
+        if (folder.keywordFree) {
+            return List.of();
+        }
         List<String> keywords = new ArrayList<>();
         try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.KEYWORD, folder.id))) {
             while (keywords.size() < MAX_LISTED_KEYWORD_COUNT && cursor.next()) {
@@ -226,6 +229,7 @@ public final class FolderTable {
         updateChunk(folder, UidChunk.getIndex(uid), chunk -> chunk.set(uid, after.flags()));
         for (String keyword : after.flags().getKeywordsList()) {
             if (before == null || !Flags.hasKeyword(before.flags(), keyword)) {
+                folder.keywordFree = false;
                 putKeyword(rows, mailbox, folder.id, keyword);
             }
         }

@@ -176,6 +176,7 @@ public final class Stage {
         folder.sizeBytes += staged.addedBytes;
         folder.uidNext = staged.uidNext > staged.firstUid ? staged.uidNext : folder.uidNext;
         folder.hasForwards |= staged.hasForwards;
+        folder.keywordFree = false;
         folder.highestModseq = staged.modseq;
         folder.lastStage = new StageSummary(
                 previousModseq, live.getVerbModseq(folder), new UidSpan(staged.firstUid, staged.uidNext), updated);

@@ -92,6 +92,7 @@ final class FetchCommand implements Command {
                         .map(FetchItem::getScope)
                         .max(Comparator.naturalOrder())
                         .orElseThrow())
+                .addAllHeaderFieldNames(listFieldNames())
                 .setChangedSince(changedSince.orElse(0));
         boolean listsFolder = items.contains(Attribute.UID)
                 && (changedSince.isEmpty() || vanished)
@@ -102,6 +103,19 @@ final class FetchCommand implements Command {
             folder.markListed();
         }
         return messages.describeCompletion(session, uids);
+    }
+
+    /** Returns the header fields that suffice for all items, or none if an item needs more. */
+    private Set<String> listFieldNames() {
+        Set<String> names = new LinkedHashSet<>();
+        for (FetchItem item : items) {
+            List<String> itemNames = item.listFieldNames();
+            if (itemNames == null) {
+                return Set.of();
+            }
+            names.addAll(itemNames);
+        }
+        return names;
     }
 
     /**

@@ -1,6 +1,8 @@
 package org.mailrewind.imap.fetch;
 
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.imap.session.SelectedFolder;
@@ -38,6 +40,15 @@ public enum Attribute implements FetchItem {
             case ENVELOPE -> ContentScope.CONTENT_SCOPE_HEADER;
             case BODY, BODYSTRUCTURE -> ContentScope.CONTENT_SCOPE_WHOLE;
             default -> ContentScope.CONTENT_SCOPE_NONE;
+        };
+    }
+
+    @Override
+    public @Nullable List<String> listFieldNames() {
+        return switch (this) {
+            case ENVELOPE -> EnvelopeWriter.FIELD_NAMES;
+            case BODY, BODYSTRUCTURE -> null;
+            default -> List.of();
         };
     }
 

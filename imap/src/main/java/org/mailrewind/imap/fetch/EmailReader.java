@@ -32,9 +32,12 @@ public final class EmailReader implements AutoCloseable {
         return message;
     }
 
+    /** Returns the header block, or only the fields that the request named. */
     public HeaderBlock getHeaders() {
         if (headers == null) {
-            headers = HeaderBlock.of(loadPrefix(message.getHeaderSizeBytes()));
+            headers = message.hasHeaderFields()
+                    ? HeaderBlock.of(message.getHeaderFields().toByteArray())
+                    : HeaderBlock.of(loadPrefix(message.getHeaderSizeBytes()));
         }
         return headers;
     }

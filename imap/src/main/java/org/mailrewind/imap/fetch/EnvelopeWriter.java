@@ -9,6 +9,10 @@ import org.mailrewind.mime.HeaderField;
 
 /** Writes the ENVELOPE of a header block (RFC 9051 section 7.5.2). Encoded words are left to the client. */
 final class EnvelopeWriter {
+    /** Every field that {@link #write} reads. */
+    static final List<String> FIELD_NAMES =
+            List.of("Date", "Subject", "From", "Sender", "Reply-To", "To", "Cc", "Bcc", "In-Reply-To", "Message-ID");
+
     private EnvelopeWriter() {}
 
     static void write(ResponseWriter writer, HeaderBlock headers) {

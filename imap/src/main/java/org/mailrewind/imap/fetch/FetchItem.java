@@ -1,6 +1,7 @@
 package org.mailrewind.imap.fetch;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.imap.syntax.CommandReader;
@@ -11,6 +12,10 @@ import org.mailrewind.imap.syntax.ResponseWriter;
 public sealed interface FetchItem permits Attribute, SectionItem {
     /** Returns how much of the email the item is computed from. */
     ContentScope getScope();
+
+    /** Returns the names of the only header fields that the item reads, or null if it reads other content too. */
+    @Nullable
+    List<String> listFieldNames();
 
     /** Whether the item gives the client any of the body, which the undo rules distinguish from metadata. */
     default boolean showsBody() {

@@ -1,30 +1,23 @@
 package org.mailrewind.imap.fetch;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.ResponseWriter;
+import org.mailrewind.mime.FieldSelector;
 import org.mailrewind.mime.HeaderBlock;
-import org.mailrewind.mime.HeaderCursor;
 import org.mailrewind.mime.MimePart;
 
-/**
- * The part of an email that a BODY or BINARY item names (RFC 9051 section 6.4.5.1).
- *
- * @param path the part numbers, empty for the email itself
- * @param fieldNames in upper case, for the HEADER.FIELDS kinds
- */
-record Section(List<Integer> path, Kind kind, List<String> fieldNames) {
+/** The part of an email that a BODY or BINARY item names (RFC 9051 section 6.4.5.1). Immutable. */
+final class Section {
+    private static final byte[] CRLF = {'\r', '\n'};
+
     enum Kind {
         CONTENT(""),
         HEADER("HEADER"),
@@ -42,6 +35,25 @@ record Section(List<Integer> path, Kind kind, List<String> fieldNames) {
         boolean selectsFields() {
             return this == HEADER_FIELDS || this == HEADER_FIELDS_NOT;
         }
+    }
+
+    private final List<Integer> path;
+    private final Kind kind;
+    private final List<String> fieldNames;
+    private final FieldSelector selector;
+    /** The section as a response names it. A command writes it once per message. */
+    private final byte[] specifier;
+
+    /**
+     * @param path the part numbers, empty for the email itself
+     * @param fieldNames in upper case, for the HEADER.FIELDS kinds
+     */
+    Section(List<Integer> path, Kind kind, List<String> fieldNames) {
+        this.path = path;
+        this.kind = kind;
+        this.fieldNames = fieldNames;
+        selector = new FieldSelector(fieldNames);
+        specifier = ResponseWriter.encode(this::writeSpecifier);
     }
 
     static Section parse(CommandReader reader) {
@@ -65,7 +77,33 @@ record Section(List<Integer> path, Kind kind, List<String> fieldNames) {
         return new Section(path, kind, fieldNames);
     }
 
+    List<Integer> getPath() {
+        return path;
+    }
+
+    Kind getKind() {
+        return kind;
+    }
+
+    List<String> getFieldNames() {
+        return fieldNames;
+    }
+
     void write(ResponseWriter writer) {
+        writer.write(specifier);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Section section && Arrays.equals(specifier, section.specifier);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(specifier);
+    }
+
+    private void writeSpecifier(ResponseWriter writer) {
         writer.write("[").write(path.stream().map(String::valueOf).collect(Collectors.joining(".")));
         writer.write(path.isEmpty() || kind == Kind.CONTENT ? "" : ".").write(kind.wireName);
         for (int i = 0; i < fieldNames.size(); i++) {
@@ -125,22 +163,11 @@ record Section(List<Integer> path, Kind kind, List<String> fieldNames) {
     }
 
     private ByteBuffer filterFields(HeaderBlock headers) {
-        Set<String> names = Set.copyOf(fieldNames);
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        // Most fields are not listed, and their length alone shows it. A shift count is taken modulo 64.
-        long nameLengthMask = 0;
-        for (String name : fieldNames) {
-            nameLengthMask |= 1L << name.length();
-        }
-        for (HeaderCursor cursor = headers.openCursor(); cursor.advance(); ) {
-            boolean listed = (nameLengthMask & (1L << cursor.getNameLength())) != 0
-                    && names.contains(cursor.getField().getName().toUpperCase(Locale.ROOT));
-            if (listed == (kind == Kind.HEADER_FIELDS)) {
-                bytes.writeBytes(cursor.getField().getRawBytes());
-            }
-        }
-        bytes.writeBytes("\r\n".getBytes(US_ASCII));
-        return ByteBuffer.wrap(bytes.toByteArray());
+        byte[] fields = kind == Kind.HEADER_FIELDS ? selector.copyListed(headers) : selector.copyUnlisted(headers);
+        return ByteBuffer.allocate(fields.length + CRLF.length)
+                .put(fields)
+                .put(CRLF)
+                .flip();
     }
 
     private static Kind parseKind(String name, boolean hasPath) {

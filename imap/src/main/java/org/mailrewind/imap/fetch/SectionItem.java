@@ -40,7 +40,7 @@ record SectionItem(
             default -> throw ImapException.bad("FETCH data item " + name + " takes no section");
         };
         Section section = Section.parse(reader);
-        if (form != Form.BODY && section.kind() != Section.Kind.CONTENT) {
+        if (form != Form.BODY && section.getKind() != Section.Kind.CONTENT) {
             throw ImapException.bad("The section of " + name + " can only have part numbers");
         }
         Partial partial = null;
@@ -64,8 +64,15 @@ record SectionItem(
     }
 
     @Override
+    public @Nullable List<String> listFieldNames() {
+        return section.getPath().isEmpty() && section.getKind() == Section.Kind.HEADER_FIELDS
+                ? section.getFieldNames()
+                : null;
+    }
+
+    @Override
     public boolean showsBody() {
-        return form != Form.BINARY_SIZE && !section.isTopLevelHeader() && section.kind() != Section.Kind.MIME;
+        return form != Form.BINARY_SIZE && !section.isTopLevelHeader() && section.getKind() != Section.Kind.MIME;
     }
 
     @Override
@@ -78,7 +85,7 @@ record SectionItem(
             return;
         }
         MimePart part = section.findPart(email.getStructure());
-        if (form != Form.BODY && !section.path().isEmpty() && part != null && !part.hasKnownEncoding()) {
+        if (form != Form.BODY && !section.getPath().isEmpty() && part != null && !part.hasKnownEncoding()) {
             throw ImapException.no("[UNKNOWN-CTE] Cannot decode the transfer encoding; fetch BODY instead");
         }
     }
@@ -112,8 +119,9 @@ record SectionItem(
 
     private void streamRange(ResponseWriter writer, EmailReader email) {
         MessageInfo message = email.getMessage();
-        int sectionStart = section.kind() == Section.Kind.TEXT ? message.getHeaderSizeBytes() : 0;
-        int sectionEnd = section.kind() == Section.Kind.HEADER ? message.getHeaderSizeBytes() : message.getSizeBytes();
+        int sectionStart = section.getKind() == Section.Kind.TEXT ? message.getHeaderSizeBytes() : 0;
+        int sectionEnd =
+                section.getKind() == Section.Kind.HEADER ? message.getHeaderSizeBytes() : message.getSizeBytes();
         int start = sectionStart + getOffset(sectionEnd - sectionStart);
         int length = getLength(sectionEnd - start);
         writer.beginLiteral(length);
@@ -121,7 +129,7 @@ record SectionItem(
     }
 
     private ByteBuffer decode(EmailReader email) {
-        if (section.path().isEmpty()) {
+        if (section.getPath().isEmpty()) {
             return email.loadPrefix(email.getMessage().getSizeBytes());
         }
         MimePart part = section.findPart(email.getStructure());

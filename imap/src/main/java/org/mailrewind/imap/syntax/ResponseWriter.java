@@ -1,21 +1,27 @@
 package org.mailrewind.imap.syntax;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.Bytes;
 
 /** Writes responses to a sink in pieces of bounded size. An idle writer holds no buffer. Not thread-safe. */
 public final class ResponseWriter {
     private static final int FLUSH_THRESHOLD_BYTES = 32 * 1024;
     private static final int MAX_QUOTED_BYTES = 1024;
+    private static final int SLACK_BYTES = 256;
+    private static final byte[] NO_BUFFER = new byte[0];
 
     private final Consumer<ByteBuf> sink;
-    private @Nullable ByteBuf buffer;
+    private byte[] buffer = NO_BUFFER;
+    private int sizeBytes;
     private boolean insideResponse;
     private boolean utf8Names;
 
@@ -33,9 +39,29 @@ public final class ResponseWriter {
         return insideResponse;
     }
 
+    /** Returns what {@code content} writes, for text that many responses repeat. */
+    public static byte[] encode(Consumer<ResponseWriter> content) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ResponseWriter writer = new ResponseWriter(piece -> bytes.writeBytes(ByteBufUtil.getBytes(piece)));
+        content.accept(writer);
+        writer.flush();
+        return bytes.toByteArray();
+    }
+
     /** Appends protocol text as it is. */
+    @SuppressWarnings("deprecation") // For ASCII, this overload is a correct copy without an encoder.
     public ResponseWriter write(String ascii) {
-        getBuffer().writeCharSequence(ascii, US_ASCII);
+        reserve(ascii.length());
+        ascii.getBytes(0, ascii.length(), buffer, sizeBytes);
+        sizeBytes += ascii.length();
+        return this;
+    }
+
+    /** Appends the result of {@link #encode}. */
+    public ResponseWriter write(byte[] encoded) {
+        reserve(encoded.length);
+        System.arraycopy(encoded, 0, buffer, sizeBytes, encoded.length);
+        sizeBytes += encoded.length;
         return this;
     }
 
@@ -56,7 +82,7 @@ public final class ResponseWriter {
     /** Writes a status response. {@code text} may quote client input, so it is reduced to printable ASCII. */
     public void writeStatus(String tag, String status, String text) {
         write(tag).write(" ").write(status).write(" ");
-        text.chars().limit(MAX_QUOTED_BYTES).forEach(c -> getBuffer().writeByte(c >= ' ' && c < 0x7F ? c : '?'));
+        text.chars().limit(MAX_QUOTED_BYTES).forEach(c -> writeByte(c >= ' ' && c < 0x7F ? c : '?'));
         endLine();
     }
 
@@ -97,8 +123,8 @@ public final class ResponseWriter {
     }
 
     /** Announces a literal, whose content the caller passes to {@link #writeLiteralBytes}. */
-    public void beginLiteral(long sizeBytes) {
-        write("{").write(sizeBytes).write("}\r\n");
+    public void beginLiteral(long literalBytes) {
+        write("{").write(literalBytes).write("}\r\n");
     }
 
     /** A literal cannot hold NUL, so each is sent as 0x80, which preserves sizes and offsets. */
@@ -107,9 +133,10 @@ public final class ResponseWriter {
     }
 
     public void flush() {
-        ByteBuf pending = buffer;
-        if (pending != null) {
-            buffer = null;
+        if (sizeBytes > 0) {
+            ByteBuf pending = Unpooled.wrappedBuffer(buffer, 0, sizeBytes);
+            buffer = NO_BUFFER;
+            sizeBytes = 0;
             sink.accept(pending);
         }
     }
@@ -129,44 +156,49 @@ public final class ResponseWriter {
             writeLiteral(ByteBuffer.wrap(bytes));
             return this;
         }
-        ByteBuf output = getBuffer().writeByte('"');
+        writeByte('"');
         for (byte b : bytes) {
             if (b == '"' || b == '\\') {
-                output.writeByte('\\');
+                writeByte('\\');
             }
-            output.writeByte(b);
+            writeByte(b);
         }
-        output.writeByte('"');
+        writeByte('"');
         flushIfFull();
         return this;
     }
 
     private void writeBytes(ByteBuffer bytes, boolean replaceNul) {
         for (int offset = bytes.position(); offset < bytes.limit(); offset += FLUSH_THRESHOLD_BYTES) {
-            ByteBuf output = getBuffer();
-            int start = output.writerIndex();
-            output.writeBytes(bytes.slice(offset, Math.min(FLUSH_THRESHOLD_BYTES, bytes.limit() - offset)));
-            int nulIndex = replaceNul ? output.indexOf(start, output.writerIndex(), (byte) 0) : -1;
-            while (nulIndex >= 0) {
-                output.setByte(nulIndex, 0x80);
-                nulIndex = output.indexOf(nulIndex, output.writerIndex(), (byte) 0);
+            int length = Math.min(FLUSH_THRESHOLD_BYTES, bytes.limit() - offset);
+            reserve(length);
+            bytes.get(offset, buffer, sizeBytes, length);
+            int index = sizeBytes;
+            sizeBytes += length;
+            while (replaceNul && (index = Bytes.find(buffer, index, sizeBytes, '\0')) < sizeBytes) {
+                buffer[index] = (byte) 0x80;
             }
             flushIfFull();
         }
     }
 
+    private void writeByte(int value) {
+        reserve(1);
+        buffer[sizeBytes++] = (byte) value;
+    }
+
     /** Bounds the buffer within a response of unbounded length. */
     public void flushIfFull() {
-        if (buffer != null && buffer.readableBytes() >= FLUSH_THRESHOLD_BYTES) {
+        if (sizeBytes >= FLUSH_THRESHOLD_BYTES) {
             flush();
         }
     }
 
-    private ByteBuf getBuffer() {
+    private void reserve(int length) {
         insideResponse = true;
-        if (buffer == null) {
-            buffer = Unpooled.buffer();
+        if (length > buffer.length - sizeBytes) {
+            // The slack holds the lines that follow a literal.
+            buffer = Arrays.copyOf(buffer, Math.max(sizeBytes + length + SLACK_BYTES, 2 * buffer.length));
         }
-        return buffer;
     }
 }

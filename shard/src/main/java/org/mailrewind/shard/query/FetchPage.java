@@ -1,5 +1,6 @@
 package org.mailrewind.shard.query;
 
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
 import org.mailrewind.client.UidSet;
@@ -7,6 +8,8 @@ import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.client.proto.MessageList;
+import org.mailrewind.mime.FieldSelector;
+import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.shard.machine.Refusals;
 import org.mailrewind.shard.machine.Responses;
 import org.mailrewind.store.EmailTable;
@@ -38,6 +41,8 @@ public final class FetchPage {
     public static FetchPage select(StoredMailbox mailbox, FetchMessages request) {
         Folder folder = Refusals.requireFolder(mailbox.getFolders().find(request.getFolderId()));
         UidSet uids = UidSet.fromProto(request.getUids());
+        // Clients often ask for the UIDs after the last, which needs no iterator.
+        uids = uids.subtract(UidSet.ALL.startingAt(folder.getUidNext()));
         UidSet changedUids = request.getChangedSince() > 0 && uids.size() > 1
                 ? ChangeQuery.findChangedUids(mailbox, folder, request.getChangedSince())
                 : null;
@@ -81,6 +86,8 @@ public final class FetchPage {
 
     public MailboxResponse.Builder toResponse(StoredMailbox mailbox) {
         EmailTable emails = mailbox.getEmails();
+        FieldSelector selector =
+                request.getHeaderFieldNamesCount() == 0 ? null : new FieldSelector(request.getHeaderFieldNamesList());
         MessageList.Builder list = MessageList.newBuilder();
         for (StoredMessage message : messages) {
             MessageInfo.Builder info = Responses.toInfo(message)
@@ -89,7 +96,10 @@ public final class FetchPage {
                     .setSizeBytes(message.sizeBytes())
                     .setHeaderSizeBytes(message.headerSizeBytes());
             int length = getContentLength(message);
-            if (length > 0) {
+            if (selector != null && length == message.headerSizeBytes()) {
+                HeaderBlock headers = HeaderBlock.of(emails.readHeader(message.emailId()));
+                info.setHeaderFields(UnsafeByteOperations.unsafeWrap(selector.copyListed(headers)));
+            } else if (length > 0) {
                 info.setContent(emails.readPrefix(message, length));
             }
             list.addMessages(info);
