@@ -65,7 +65,9 @@ final class NodeContext implements AutoCloseable {
 
     NettyTransport createTransport() {
         byte[] secret = credentials.clusterSecret().getBytes(StandardCharsets.UTF_8);
-        return register(new NettyTransport(secret, credentials.rpcTls(), Math.clamp(coreCount / 2, 1, 4), registry));
+        // With one I/O thread, a request reaches the followers' sockets without a context switch.
+        int ioThreadCount = Math.clamp(coreCount / 8, 1, 4);
+        return register(new NettyTransport(secret, credentials.rpcTls(), ioThreadCount, registry));
     }
 
     EventLoopGroup createEventLoops(String name, int threadCount) {

@@ -5,17 +5,17 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Makes a follower apply in batches, by withholding the leader's commit index for a moment. No client waits for a
- * follower's state, and each batch costs a context switch and a store write. Used by the group's replication thread.
+ * follower's state, and each batch costs a context switch and a store write. Thread-safe.
  */
 final class ApplyPacer {
-    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long MAX_BATCH_BYTES = 512 << 10;
 
     private long lastReleaseNanos = System.nanoTime();
     private long withheldBytes;
 
     /** Returns {@code request}, or a copy that announces no commit. Requests without entries always pass. */
-    AppendEntriesRequest pace(AppendEntriesRequest request) {
+    synchronized AppendEntriesRequest pace(AppendEntriesRequest request) {
         long now = System.nanoTime();
         withheldBytes += request.getData().size();
         if (request.getEntriesCount() > 0

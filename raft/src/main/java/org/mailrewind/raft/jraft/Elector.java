@@ -53,6 +53,9 @@ final class Elector {
     private final Set<NodeAddress> probesInFlight = new HashSet<>();
     private final Map<NodeAddress, Long> grantTicks = new HashMap<>();
 
+    /** The voters that campaign before this replica, less those whose log has turned out to be behind its own. */
+    private final Set<NodeAddress> precedingVoters = new HashSet<>();
+
     private volatile RecoveryFence fence;
     private volatile @Nullable NodeAddress leader;
     private volatile boolean retired;
@@ -60,6 +63,7 @@ final class Elector {
     private long lastHeartbeatTick = -SUSPICION_TICKS;
     private long lastActivityTick;
     private long earliestCampaignTick;
+    private long rankDeadlineTick;
     /** Until then an election is under way, and supporting another candidate would only depose its winner. */
     private long earliestGrantTick;
 
@@ -175,7 +179,10 @@ final class Elector {
         candidates.remove(lostLeader);
         int rank = Math.max(0, candidates.indexOf(context.address()));
         boolean applying = lostLeader != null && node.countUnappliedEntries() > MAX_PREFERRED_UNAPPLIED_ENTRIES;
-        deferCampaign((applying ? candidates.size() + rank : rank) * ticksPerRank);
+        rankDeadlineTick = tick + (long) (applying ? candidates.size() + rank : rank) * ticksPerRank;
+        precedingVoters.clear();
+        precedingVoters.addAll(applying ? candidates : candidates.subList(0, rank));
+        precedingVoters.remove(context.address());
     }
 
     private void deferCampaign(int ticks) {
@@ -234,6 +241,10 @@ final class Elector {
                     new LogPosition(response.getLastLogTerm(), response.getLastLogIndex()),
                     response.getVotersList().stream().map(NodeAddress::parse).toList());
             replaceFence(fence.withReport(peer, report, createOwnReport()));
+            if (!report.lastEntry().isAtLeast(node.getLastEntry())) {
+                precedingVoters.remove(
+                        peer); // Typically the deferred follower, which would not get this replica's vote.
+            }
             if (response.getWouldVote()) {
                 grantTicks.put(peer, tick);
             }
@@ -242,7 +253,8 @@ final class Elector {
     }
 
     private void campaignIfSupported() {
-        if (leader != null || tick < earliestCampaignTick || node.getLeaderTerm() != 0) {
+        boolean outranked = tick < rankDeadlineTick && !precedingVoters.isEmpty();
+        if (leader != null || outranked || tick < earliestCampaignTick || node.getLeaderTerm() != 0) {
             return;
         }
         Membership membership = node.getMembership();

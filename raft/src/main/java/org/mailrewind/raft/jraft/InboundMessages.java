@@ -18,7 +18,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.proto.HeartbeatRequest;
@@ -77,16 +77,23 @@ final class InboundMessages {
     }
 
     private <R extends Message> CompletableFuture<R> dispatch(
-            String groupId, Class<R> responseType, Executor executor, LibraryHandler handler) {
+            String groupId,
+            Class<R> responseType,
+            BiConsumer<Incarnation<?, ?>, Runnable> scheduler,
+            LibraryHandler handler) {
+        Incarnation<?, ?> replica = findRunning(groupId, false);
+        if (replica == null) {
+            return CompletableFuture.completedFuture(LibraryProtocol.toResponse(NOT_RUNNING, responseType));
+        }
         CompletableFuture<R> result = new CompletableFuture<>();
-        executor.execute(() -> {
-            Incarnation<?, ?> replica = findRunning(groupId, false);
+        scheduler.accept(replica, () -> {
             // A replica that fails meanwhile may have misjudged the request, so its answer is withheld.
-            Consumer<Message> respond = response -> result.complete(LibraryProtocol.toResponse(
-                    replica != null && replica.isInService() ? response : NOT_RUNNING, responseType));
+            Consumer<Message> respond = response -> result.complete(
+                    LibraryProtocol.toResponse(replica.isInService() ? response : NOT_RUNNING, responseType));
             try {
-                Message response =
-                        replica == null ? NOT_RUNNING : handler.handle(replica, LibraryProtocol.createClosure(respond));
+                Message response = replica.isInService()
+                        ? handler.handle(replica, LibraryProtocol.createClosure(respond))
+                        : NOT_RUNNING;
                 if (response != null) {
                     respond.accept(response);
                 }
@@ -98,9 +105,17 @@ final class InboundMessages {
         return result;
     }
 
+    private static void scheduleBlocking(Incarnation<?, ?> replica, Runnable task) {
+        Workers.runBlocking(task);
+    }
+
     private CompletableFuture<AppendEntriesResponse> handleAppendEntries(AppendEntriesRequest request) {
-        Executor executor = Workers.getReplicationExecutor(request.getGroupId());
-        return dispatch(request.getGroupId(), AppendEntriesResponse.class, executor, (replica, done) -> {
+        BiConsumer<Incarnation<?, ?>, Runnable> scheduler = (replica, task) -> {
+            if (!replica.executor.isIdle() || !replica.node.tryRunAsFollower(request, task)) {
+                replica.executor.execute(task);
+            }
+        };
+        return dispatch(request.getGroupId(), AppendEntriesResponse.class, scheduler, (replica, done) -> {
             if (!replica.elector.getFence().allowsAcknowledgement(request.getTerm())) {
                 return FENCED;
             }
@@ -115,7 +130,7 @@ final class InboundMessages {
         return dispatch(
                 request.getGroupId(),
                 RequestVoteResponse.class,
-                Workers::runBlocking,
+                InboundMessages::scheduleBlocking,
                 (replica, _) -> replica.elector.onVoteRequest(request)
                         ? replica.node.handleRequestVoteRequest(request)
                         : FENCED);
@@ -125,19 +140,23 @@ final class InboundMessages {
         return dispatch(
                 request.getGroupId(),
                 TimeoutNowResponse.class,
-                Workers::runBlocking,
+                InboundMessages::scheduleBlocking,
                 (replica, done) -> replica.elector.onHandOver(request.getTerm())
                         ? replica.node.handleTimeoutNowRequest(request, done)
                         : FENCED);
     }
 
     private CompletableFuture<InstallSnapshotResponse> handleInstallCheckpoint(InstallSnapshotRequest request) {
-        return dispatch(request.getGroupId(), InstallSnapshotResponse.class, Workers::runBlocking, (replica, done) -> {
-            if (!replica.elector.getFence().allowsAcknowledgement(request.getTerm())) {
-                return FENCED;
-            }
-            return context.disk().isLow() ? DISK_FULL : replica.node.handleInstallSnapshot(request, done);
-        });
+        return dispatch(
+                request.getGroupId(),
+                InstallSnapshotResponse.class,
+                InboundMessages::scheduleBlocking,
+                (replica, done) -> {
+                    if (!replica.elector.getFence().allowsAcknowledgement(request.getTerm())) {
+                        return FENCED;
+                    }
+                    return context.disk().isLow() ? DISK_FULL : replica.node.handleInstallSnapshot(request, done);
+                });
     }
 
     private CompletableFuture<GetFileResponse> handleGetFile(GetFileRequest request) {

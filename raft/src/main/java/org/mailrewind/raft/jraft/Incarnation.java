@@ -28,7 +28,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     final LibraryNode node;
     final Elector elector;
     final ApplyPacer applyPacer = new ApplyPacer();
-    final WalLogStorage logStorage;
+    final StoredEntries storedEntries;
+    final GroupExecutor executor;
 
     private final NodeContext context;
     private final GroupLog log;
@@ -37,6 +38,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     private final StateMachineDriver<A, R> driver;
 
     private final WalVoteStorage voteStorage;
+    private final ReplicationPacer replicationPacer;
     private final OutboundMessages outbound;
     private final Proposals<A, R> proposals;
     private final MembershipChanges membershipChanges;
@@ -67,10 +69,12 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
         this.driver = new StateMachineDriver<>(stateMachine, log, directory, this);
         this.node = new LibraryNode(groupId, context.address());
         this.elector = new Elector(context, node, this::isStorageComplete);
-        this.logStorage = new WalLogStorage(log, this);
+        this.storedEntries = new StoredEntries(log, this);
+        this.executor = new GroupExecutor(groupId);
+        this.replicationPacer = new ReplicationPacer(node, executor);
         this.voteStorage = new WalVoteStorage(log, context.address(), elector::mayCampaign, this::getDataTerm, this);
-        this.outbound = new OutboundMessages(context, groupId);
-        this.proposals = new Proposals<>(node);
+        this.outbound = new OutboundMessages(context, executor, replicationPacer);
+        this.proposals = new Proposals<>(node, executor);
         this.membershipChanges = new MembershipChanges(context, node);
         this.checkpoints = new CheckpointScheduler(context, node, log);
     }
@@ -79,9 +83,16 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     void start(List<NodeAddress> initialVoters) {
         // A replica that is known to have lost data must not found the group again.
         List<NodeAddress> voters = rolledBack ? List.of() : initialVoters;
+        WalLogManager logManager =
+                new WalLogManager(log, storedEntries, context.logWriter(), executor, this, replicationPacer);
         try {
             if (node.init(new LibraryOptions(
-                    voters, driver, logStorage, voteStorage, outbound, directory.getCheckpointRoot()))) {
+                    voters,
+                    driver,
+                    () -> node.installLogManager(logManager),
+                    voteStorage,
+                    outbound,
+                    directory.getCheckpointRoot()))) {
                 node.getFsmCaller().addLastAppliedLogIndexListener(_ -> releaseReadBarriers());
             } else if (inService) {
                 fail(
@@ -281,6 +292,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     /** Redirects new requests to {@code target}, or with null serves them again. */
     void redirectRequests(@Nullable NodeAddress target) {
         successor = target;
+        replicationPacer.setSuspended(target != null);
     }
 
     boolean hasPendingProposals() {

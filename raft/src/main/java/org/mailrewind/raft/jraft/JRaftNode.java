@@ -25,6 +25,7 @@ import org.mailrewind.raft.RaftSettings;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.DurableFiles;
+import org.mailrewind.raft.wal.LogWriter;
 import org.mailrewind.raft.wal.WriteAheadLog;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
@@ -80,6 +81,7 @@ public final class JRaftNode implements RaftNode {
                 settings,
                 client,
                 new HeartbeatSender(server.getAddress(), client),
+                new LogWriter(log),
                 new DiskMonitor(freeBytes, settings.diskReserveBytes()),
                 new TransferThrottle(settings.transferBytesPerSecond()),
                 registry);
@@ -133,7 +135,7 @@ public final class JRaftNode implements RaftNode {
             if (e instanceof DamagedLogException damage) {
                 Optional.ofNullable(replicas.get(damage.getGroupId()))
                         .map(ReplicaSupervisor::getRunning)
-                        .ifPresent(replica -> replica.logStorage.reportReadFailure(damage));
+                        .ifPresent(replica -> replica.storedEntries.reportReadFailure(damage));
             }
             if (!maintenanceFailing) {
                 LOG.error("Failed to recycle or allocate a log segment; trying again periodically", e);
@@ -223,7 +225,7 @@ public final class JRaftNode implements RaftNode {
                 .<Runnable>map(supervisor -> supervisor::stop)
                 .toList());
         replicas.clear();
-        runToCompletion(List.of(tickThread::close, maintenanceThread::close));
+        runToCompletion(List.of(tickThread::close, maintenanceThread::close, context.logWriter()::close));
         try {
             log.close();
         } catch (IOException e) {

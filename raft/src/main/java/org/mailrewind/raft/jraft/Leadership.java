@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.proto.HeartbeatRequest;
@@ -23,8 +22,6 @@ import org.mailrewind.rpc.NodeAddress;
  * started have been applied (ReadIndex, section 6.4 of Ongaro's dissertation).
  */
 final class Leadership {
-    /** Barriers ask only as many followers as a quorum needs, and all of them once a round takes this long. */
-    private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     /** The leader's knowledge of one other replica. {@code silentTicks} counts from its last acknowledgement. */
     record FollowerState(
@@ -58,6 +55,9 @@ final class Leadership {
     private final Map<NodeAddress, FollowerState> followers = new ConcurrentHashMap<>();
     private final Deque<Round> unconfirmedRounds = new ArrayDeque<>();
     private final Deque<Round> unappliedRounds = new ArrayDeque<>();
+
+    /** Barriers ask only as many followers as a quorum needs, and all of them once a round is late. */
+    private final LatencyEstimate latency = new LatencyEstimate();
 
     private @Nullable Round nextRound;
     private long lastRoundNumber;
@@ -146,7 +146,7 @@ final class Leadership {
                 return CompletableFuture.failedFuture(createEndedException());
             }
             Round oldest = unconfirmedRounds.isEmpty() ? nextRound : unconfirmedRounds.getFirst();
-            boolean slow = oldest != null && System.nanoTime() - oldest.requestNanos > HEDGE_DELAY_NANOS;
+            boolean slow = oldest != null && System.nanoTime() - oldest.requestNanos > latency.getHedgeDelayNanos();
             if (nextRound != null && (nextRound.hedged || !slow)) {
                 return nextRound.barrier.copy();
             }
@@ -208,6 +208,7 @@ final class Leadership {
                 if (!membership.hasQuorum(peer -> hasAcknowledged(peer, number))) {
                     break;
                 }
+                latency.record(System.nanoTime() - round.requestNanos);
                 unappliedRounds.add(unconfirmedRounds.removeFirst());
                 confirmedNumber = round.hedged ? number : confirmedNumber;
             }

@@ -3,21 +3,35 @@ package org.mailrewind.raft.jraft;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.ReplicatorOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
-import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.alipay.sofa.jraft.util.ThreadId;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.RaftException.Reason;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.rpc.NodeAddress;
 
@@ -36,12 +50,12 @@ final class LibraryNode extends NodeImpl {
     private static final VarHandle CONFIGURATION = findField("conf", ConfigurationEntry.class);
     private static final VarHandle BALLOT_BOX = findField("ballotBox", BallotBox.class);
     private static final VarHandle FSM_CALLER = findField("fsmCaller", FSMCaller.class);
-    private static final MethodHandle INCREASE_TERM =
-            findMethod(NodeImpl.class, "increaseTermTo", MethodType.methodType(void.class, long.class, Status.class));
-    private static final VarHandle CHECKPOINT_ID = findField(LogManagerImpl.class, "lastSnapshotId", LogId.class);
-    private static final VarHandle LOG_LOCK = findField(LogManagerImpl.class, "writeLock", Lock.class);
-    private static final MethodHandle TRUNCATE_PREFIX = findMethod(
-            LogManagerImpl.class, "truncatePrefix", MethodType.methodType(boolean.class, long.class, Lock.class));
+    private static final VarHandle LEADER_ID = findField("leaderId", PeerId.class);
+    private static final VarHandle REPLICATOR_OPTIONS = findField(Replicator.class, "options", ReplicatorOptions.class);
+    private static final MethodHandle INCREASE_TERM = findIncreaseTerm();
+
+    /** A holder of the library's lock that takes longer is probably syncing a vote. */
+    private static final long MAX_LOCK_WAIT_MICROS = 1000;
 
     private record CachedMembership(ConfigurationEntry source, Membership membership) {}
 
@@ -66,9 +80,13 @@ final class LibraryNode extends NodeImpl {
         }
     }
 
-    private static MethodHandle findMethod(Class<?> owner, String name, MethodType type) {
+    private static MethodHandle findIncreaseTerm() {
         try {
-            return MethodHandles.privateLookupIn(owner, MethodHandles.lookup()).findVirtual(owner, name, type);
+            return MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup())
+                    .findVirtual(
+                            NodeImpl.class,
+                            "increaseTermTo",
+                            MethodType.methodType(void.class, long.class, Status.class));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("unsupported SOFAJRaft version", e);
         }
@@ -94,25 +112,12 @@ final class LibraryNode extends NodeImpl {
         return getLogManager().getLastLogIndex();
     }
 
-    /** Returns the last index that the latest durable checkpoint includes, or 0. */
     long getCheckpointIndex() {
-        return ((LogId) CHECKPOINT_ID.getVolatile(getLogManager())).getIndex();
+        return getLogManager().getCheckpointIndex();
     }
 
-    /** Removes the entries before {@code firstIndexKept}, if the latest checkpoint includes them. */
     void truncateLogPrefix(long firstIndexKept) {
-        LogManager manager = getLogManager();
-        Lock lock = (Lock) LOG_LOCK.get(manager);
-        lock.lock();
-        if (firstIndexKept <= manager.getFirstLogIndex() || firstIndexKept > getCheckpointIndex() + 1) {
-            lock.unlock();
-            return;
-        }
-        try {
-            TRUNCATE_PREFIX.invoke(manager, firstIndexKept, lock); // Releases the lock.
-        } catch (Throwable e) {
-            throw new IllegalStateException("group " + getGroupId() + " failed to truncate its log", e);
-        }
+        getLogManager().truncatePrefix(firstIndexKept);
     }
 
     long countUnappliedEntries() {
@@ -120,21 +125,131 @@ final class LibraryNode extends NodeImpl {
     }
 
     long getCommitIndex() {
-        return ((BallotBox) BALLOT_BOX.get(this)).getLastCommittedIndex();
+        return getBallotBox().getLastCommittedIndex();
+    }
+
+    private BallotBox getBallotBox() {
+        return (BallotBox) BALLOT_BOX.get(this);
     }
 
     FSMCaller getFsmCaller() {
         return (FSMCaller) FSM_CALLER.get(this);
     }
 
-    private LogManager getLogManager() {
-        return (LogManager) LOG_MANAGER.get(this);
+    WalLogManager getLogManager() {
+        return (WalLogManager) (LogManager) LOG_MANAGER.get(this);
+    }
+
+    /** Replaces the log manager that {@link #init} has just created. */
+    void installLogManager(WalLogManager manager) {
+        LOG_MANAGER.set(this, (LogManager) manager);
+    }
+
+    /** Returns the peer of the replicator that {@code replicatorId} locks. */
+    static Endpoint getReplicatorEndpoint(Object replicatorId) {
+        Replicator replicator = (Replicator) ((ThreadId) replicatorId).getData();
+        return ((ReplicatorOptions) REPLICATOR_OPTIONS.get(replicator))
+                .getPeerId()
+                .getEndpoint();
+    }
+
+    /** Returns false instead of waiting for a holder that performs I/O. */
+    private static boolean tryLockBriefly(Lock lock) {
+        try {
+            return lock.tryLock() || lock.tryLock(MAX_LOCK_WAIT_MICROS, TimeUnit.MICROSECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    boolean isLockAvailable() {
+        boolean locked = tryLockBriefly(readLock);
+        if (locked) {
+            readLock.unlock();
+        }
+        return locked;
+    }
+
+    /** Runs {@code handler} only if it cannot block: this replica already follows the sender of {@code request}. */
+    boolean tryRunAsFollower(AppendEntriesRequest request, Runnable handler) {
+        if (!tryLockBriefly(writeLock)) {
+            return false;
+        }
+        try {
+            boolean following = getNodeState() == State.STATE_FOLLOWER
+                    && getTerm() == request.getTerm()
+                    && ((PeerId) LEADER_ID.get(this)).toString().equals(request.getServerId())
+                    && getFsmCaller().hasAvailableCapacity(1);
+            if (following) {
+                handler.run();
+            }
+            return following;
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    /** Like {@link #appendCommand}, but returns false instead of blocking. */
+    boolean tryAppendCommand(ByteBuffer command, long term, Closure done, Consumer<Reason> onRefusal) {
+        if (!tryLockBriefly(writeLock)) {
+            return false;
+        }
+        appendAndUnlock(command, term, done, onRefusal);
+        return true;
+    }
+
+    /**
+     * Does on the calling thread what {@link #apply} leaves to a thread of the library. The state machine gets {@code
+     * done} with the entry; the library runs it if the entry's outcome becomes unknown.
+     */
+    void appendCommand(ByteBuffer command, long term, Closure done, Consumer<Reason> onRefusal) {
+        writeLock.lock();
+        appendAndUnlock(command, term, done, onRefusal);
+    }
+
+    private void appendAndUnlock(ByteBuffer command, long term, Closure done, Consumer<Reason> onRefusal) {
+        Reason refusal;
+        try {
+            refusal = appendWithLock(command, term, done);
+        } finally {
+            writeLock.unlock();
+        }
+        if (refusal != null) {
+            onRefusal.accept(refusal);
+        }
+    }
+
+    private @Nullable Reason appendWithLock(ByteBuffer command, long term, Closure done) {
+        if (getNodeState() != State.STATE_LEADER || getTerm() != term) {
+            return Reason.NOT_LEADER;
+        }
+        if (!getLogManager().hasAvailableCapacityToAppendEntries(1)) {
+            return Reason.OVERLOADED;
+        }
+        ConfigurationEntry configuration = (ConfigurationEntry) CONFIGURATION.get(this);
+        Configuration oldVoters = configuration.isStable() ? null : configuration.getOldConf();
+        if (!getBallotBox().appendPendingTask(configuration.getConf(), oldVoters, done)) {
+            return Reason.NOT_LEADER;
+        }
+        LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+        entry.getId().setTerm(term);
+        entry.setData(command);
+        getLogManager().appendEntries(List.of(entry), new LogManager.StableClosure() {
+            @Override
+            public void run(Status status) {
+                if (status.isOk() && getTerm() == term) {
+                    getBallotBox().commitAt(getFirstLogIndex(), getFirstLogIndex(), getServerId());
+                }
+            }
+        });
+        return null;
     }
 
     /** Returns the configuration of the latest entry in the log, committed or not. */
     Membership getMembership() {
-        ConfigurationEntry entry =
-                getLogManager().checkAndSetConfiguration((ConfigurationEntry) CONFIGURATION.getVolatile(this));
+        ConfigurationEntry entry = Objects.requireNonNull(
+                getLogManager().checkAndSetConfiguration((ConfigurationEntry) CONFIGURATION.getVolatile(this)));
         CachedMembership cached = cachedMembership;
         if (cached == null || !cached.source().equals(entry)) {
             cached = new CachedMembership(entry, Membership.from(entry));

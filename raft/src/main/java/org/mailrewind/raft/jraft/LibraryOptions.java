@@ -1,6 +1,7 @@
 package org.mailrewind.raft.jraft;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
@@ -9,6 +10,7 @@ import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.rpc.NodeAddress;
 
 /** The library's settings for one replica, and its link to the adapter's storage and transport. */
@@ -30,7 +32,7 @@ final class LibraryOptions extends NodeOptions {
     LibraryOptions(
             List<NodeAddress> initialVoters,
             StateMachineDriver<?, ?> driver,
-            LogStorage logStorage,
+            Runnable installLogManager,
             RaftMetaStorage voteStorage,
             OutboundMessages outbound,
             Path checkpointDirectory) {
@@ -44,8 +46,15 @@ final class LibraryOptions extends NodeOptions {
         setRpcInstallSnapshotTimeout((int) CHECKPOINT_TRANSFER_TIMEOUT.toMillis());
         setServiceFactory(new DefaultJRaftServiceFactory() {
             @Override
-            public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
-                return logStorage;
+            public @Nullable LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+                return null;
+            }
+
+            // The library's only call between creating its log manager and initializing it.
+            @Override
+            public LogEntryCodecFactory createLogEntryCodecFactory() {
+                installLogManager.run();
+                return super.createLogEntryCodecFactory();
             }
 
             @Override
@@ -61,9 +70,7 @@ final class LibraryOptions extends NodeOptions {
         RaftOptions options = getRaftOptions();
         options.setElectionHeartbeatFactor(HEARTBEATS_PER_TIMEOUT);
         options.setDisruptorBufferSize(QUEUE_CAPACITY);
-        options.setApplyBatch(256);
-        options.setMaxAppendBufferSize(4 << 20);
-        options.setMaxLogsInMemoryBytes(MAX_UNAPPLIED_BYTES);
+
         options.setMaxReplicatorInflightMsgs(MAX_APPENDS_IN_FLIGHT);
         options.setMaxByteCountPerRpc(LibrarySetup.TRANSFER_CHUNK_BYTES);
     }

@@ -3,6 +3,7 @@ package org.mailrewind.raft.jraft;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import org.mailrewind.raft.RaftSettings;
+import org.mailrewind.raft.wal.LogWriter;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 
@@ -12,6 +13,7 @@ record NodeContext(
         RaftSettings settings,
         RpcClient client,
         HeartbeatSender heartbeats,
+        LogWriter logWriter,
         DiskMonitor disk,
         TransferThrottle transferThrottle,
         MeterRegistry registry) {

@@ -3,6 +3,7 @@ package org.mailrewind.raft.jraft;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -15,20 +16,23 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.mailrewind.raft.jraft.ReplicationPacer.AppendSummary;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 
 /** Sends one replica's library messages. Responses never run on the sending thread, which holds library locks. */
 final class OutboundMessages {
     private final NodeContext context;
-    private final Executor replicationExecutor;
+    private final GroupExecutor executor;
+    private final ReplicationPacer pacer;
     private final Map<Endpoint, NodeAddress> addresses = new ConcurrentHashMap<>();
     private final Set<NodeAddress> downloadingPeers = ConcurrentHashMap.newKeySet();
 
-    OutboundMessages(NodeContext context, String groupId) {
+    OutboundMessages(NodeContext context, GroupExecutor executor, ReplicationPacer pacer) {
         this.context = context;
-        this.replicationExecutor = Workers.getReplicationExecutor(groupId);
+        this.executor = executor;
+        this.pacer = pacer;
     }
 
     /** Returns whether a follower is downloading this replica's checkpoint. */
@@ -38,9 +42,12 @@ final class OutboundMessages {
 
     void send(Endpoint endpoint, Object request, InvokeCallback callback, Duration timeout) {
         NodeAddress peer = addresses.computeIfAbsent(endpoint, _ -> NodeAddress.parse(endpoint.toString()));
+        if (request instanceof AppendEntriesRequest append) {
+            sendEntries(endpoint, peer, append, callback, timeout);
+            return;
+        }
         RpcClient client = context.client();
         CompletableFuture<? extends Message> response = switch (request) {
-            case AppendEntriesRequest append -> client.call(peer, LibraryProtocol.APPEND_ENTRIES, append, timeout);
             case RequestVoteRequest vote
             when vote.getPreVote() ->
                 CompletableFuture.completedFuture(RequestVoteResponse.newBuilder()
@@ -57,8 +64,32 @@ final class OutboundMessages {
                 throw new IllegalArgumentException(
                         "unsupported message " + request.getClass().getName());
         };
-        Executor executor = request instanceof AppendEntriesRequest ? replicationExecutor : Workers::runBlocking;
-        response.whenCompleteAsync(callback::complete, executor);
+        response.whenCompleteAsync(callback::complete, Workers::runBlocking);
+    }
+
+    private void sendEntries(
+            Endpoint endpoint,
+            NodeAddress peer,
+            AppendEntriesRequest request,
+            InvokeCallback callback,
+            Duration timeout) {
+        AppendSummary summary = new AppendSummary(request);
+        boolean heartbeat = request.getEntriesCount() == 0 && !request.hasData();
+        CompletableFuture<AppendEntriesResponse> result =
+                context.client().call(peer, LibraryProtocol.APPEND_ENTRIES, request, timeout);
+        AtomicBoolean sending = new AtomicBoolean(true);
+        result.whenComplete((response, failure) -> {
+            Runnable delivery = () -> callback.complete(response, failure);
+            boolean accepted = response != null && response.getSuccess() && response.getTerm() == summary.term();
+            if (heartbeat) {
+                executor.execute(delivery);
+            } else if (sending.get()) {
+                executor.execute(() -> pacer.onResponse(endpoint, summary, accepted, delivery));
+            } else {
+                pacer.onResponse(endpoint, summary, accepted, delivery);
+            }
+        });
+        sending.set(false);
     }
 
     /**

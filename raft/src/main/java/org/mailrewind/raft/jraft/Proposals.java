@@ -2,9 +2,8 @@ package org.mailrewind.raft.jraft;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.entity.Task;
-import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,12 +20,14 @@ final class Proposals<A, R> {
     private static final long MAX_PENDING_BYTES = LibraryOptions.MAX_UNAPPLIED_BYTES / 2;
 
     private final LibraryNode node;
+    private final GroupExecutor executor;
     private final Set<Proposal> pending = ConcurrentHashMap.newKeySet();
     private final AtomicLong pendingBytes = new AtomicLong();
     private volatile boolean closed;
 
-    Proposals(LibraryNode node) {
+    Proposals(LibraryNode node, GroupExecutor executor) {
         this.node = node;
+        this.executor = executor;
     }
 
     CompletableFuture<R> submit(ByteString command, @Nullable A attachment, long term) {
@@ -39,10 +40,9 @@ final class Proposals<A, R> {
         } else if (closed) {
             proposal.fail(Reason.NOT_LEADER, "the replica has stopped");
         } else {
-            try {
-                node.apply(new Task(command.asReadOnlyByteBuffer(), proposal, term));
-            } catch (IllegalStateException e) {
-                proposal.fail(Reason.NOT_LEADER, "the replica is stopping");
+            ByteBuffer data = command.asReadOnlyByteBuffer();
+            if (!executor.isIdle() || !node.tryAppendCommand(data, term, proposal, proposal::refuse)) {
+                executor.execute(() -> node.appendCommand(data, term, proposal, proposal::refuse));
             }
         }
         return proposal.future;
@@ -78,17 +78,14 @@ final class Proposals<A, R> {
             future.complete(result);
         }
 
-        /** The library calls this only on failure. It uses EPERM both before and after logging an entry. */
+        /** The library calls this only when it drops an entry that is already in the log. */
         @Override
         public void run(Status status) {
-            String message = String.valueOf(status.getErrorMsg());
-            if (message.startsWith("Is not leader")
-                    || message.startsWith("Is transferring")
-                    || message.startsWith("expected_term")) {
-                fail(Reason.NOT_LEADER, message);
-            } else {
-                fail(status.getRaftError() == RaftError.EBUSY ? Reason.OVERLOADED : Reason.OUTCOME_UNKNOWN, message);
-            }
+            fail(Reason.OUTCOME_UNKNOWN, String.valueOf(status.getErrorMsg()));
+        }
+
+        private void refuse(Reason reason) {
+            fail(reason, reason == Reason.OVERLOADED ? "too many bytes are unapplied" : "the leadership has ended");
         }
 
         private void fail(Reason reason, String cause) {

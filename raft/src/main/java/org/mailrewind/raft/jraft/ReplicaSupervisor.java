@@ -145,7 +145,7 @@ final class ReplicaSupervisor<A, R> {
         Incarnation<A, R> current = incarnation;
         if (current != null) {
             current.stop();
-            long damagedIndex = current.logStorage.getFirstDamagedIndex();
+            long damagedIndex = current.storedEntries.getFirstDamagedIndex();
             if (damagedIndex <= log.getLastIndex()) {
                 directory.markRolledBack();
                 log.truncateSuffix(damagedIndex - 1);

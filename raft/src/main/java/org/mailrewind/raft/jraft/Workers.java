@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -15,37 +14,38 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The threads that all replicas of the process share, besides the four that the library starts per group. */
+/** The threads that all replicas of the process share, besides the three that the library starts per group. */
 final class Workers {
     private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
     private static final ExecutorService BLOCKING_POOL = Executors.newCachedThreadPool(BlockingThread::new);
-    private static final List<ThreadPoolExecutor> REPLICATION_THREADS = Stream.<ThreadPoolExecutor>generate(
-                    ReplicationThread::new)
+    private static final List<ReplicationThread> REPLICATION_THREADS = Stream.generate(ReplicationThread::new)
             .limit(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4))
             .toList();
-    private static final Map<String, ThreadPoolExecutor> THREADS_BY_GROUP = new ConcurrentHashMap<>();
+    private static final Map<String, ReplicationThread> THREADS_BY_GROUP = new ConcurrentHashMap<>();
 
     private Workers() {}
 
     /** Runs a task that may wait for the disk or for a library lock. */
     static void runBlocking(Runnable task) {
-        BLOCKING_POOL.execute(() -> {
-            try {
-                task.run();
-            } catch (RuntimeException e) {
-                LOG.error("Unexpected failure of a Raft background task", e);
-            }
-        });
+        BLOCKING_POOL.execute(() -> runLoggingFailure(task));
     }
 
-    /** Returns the one thread that handles a group's replication messages, in order. */
-    static Executor getReplicationExecutor(String groupId) {
-        ThreadPoolExecutor assigned = THREADS_BY_GROUP.get(groupId);
+    private static void runLoggingFailure(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            LOG.error("Unexpected failure of a Raft background task", e);
+        }
+    }
+
+    /** Returns the one thread that handles those of a group's replication steps that may block. */
+    static ReplicationThread getReplicationThread(String groupId) {
+        ReplicationThread assigned = THREADS_BY_GROUP.get(groupId);
         return assigned != null ? assigned : assignReplicationThread(groupId);
     }
 
-    private static synchronized Executor assignReplicationThread(String groupId) {
-        ThreadPoolExecutor next = REPLICATION_THREADS.get(THREADS_BY_GROUP.size() % REPLICATION_THREADS.size());
+    private static synchronized ReplicationThread assignReplicationThread(String groupId) {
+        ReplicationThread next = REPLICATION_THREADS.get(THREADS_BY_GROUP.size() % REPLICATION_THREADS.size());
         return THREADS_BY_GROUP.computeIfAbsent(groupId, _ -> {
             ThreadPoolsFactory.registerThreadPool(groupId, next);
             return next;
@@ -70,7 +70,7 @@ final class Workers {
      * The library submits both short replication steps and long waits (downloads, shutdown) to a group's executor. The
      * long ones are all submitted from within {@link #runBlocking}, and stay in that pool.
      */
-    private static final class ReplicationThread extends ThreadPoolExecutor {
+    static final class ReplicationThread extends ThreadPoolExecutor {
         ReplicationThread() {
             super(
                     1,
@@ -79,6 +79,10 @@ final class Workers {
                     TimeUnit.SECONDS,
                     new LinkedBlockingQueue<>(),
                     Thread.ofPlatform().name("raft-replication").daemon().factory());
+        }
+
+        void executeInOrder(Runnable task) {
+            super.execute(() -> runLoggingFailure(task));
         }
 
         @Override

@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the records of one group add up to: its term, its vote and the location of each entry. Writing and recovery
- * both go through {@link #apply}. It takes about 36 bytes per entry, and the log's limit bounds the number of entries.
+ * both go through {@link #apply}. It takes about 44 bytes per entry, and the log's limit bounds the number of entries.
  */
 final class GroupIndex {
-    record Location(Segment segment, int offset, int size, boolean control) {
+    record Location(Segment segment, int offset, int size, long term, boolean control) {
         Location(Segment segment, int offset, LogRecord record) {
-            this(segment, offset, record.getSizeBytes(), record.type() == LogRecord.Type.CONTROL);
+            this(segment, offset, record.getSizeBytes(), record.term(), record.type() == LogRecord.Type.CONTROL);
         }
     }
 

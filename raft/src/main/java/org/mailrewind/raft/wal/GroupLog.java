@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.wal.GroupIndex.Location;
 
 /**
- * One group's share of the {@link WriteAheadLog}. Every change is durable on return. One thread at a time changes the
+ * One group's share of the {@link WriteAheadLog}. Every change but an append is durable on return. One thread at a time changes the
  * entries; any thread may read them or store the vote.
  */
 public final class GroupLog {
@@ -59,7 +59,13 @@ public final class GroupLog {
         return index.listIndexes(Location::control);
     }
 
-    /** Appends entries whose indexes continue the log. */
+    /** Returns the term of an entry without reading the disk, or 0 if the log does not hold the index. */
+    public long getEntryTerm(long entryIndex) {
+        Location location = index.find(entryIndex);
+        return location == null ? 0 : location.term();
+    }
+
+    /** Appends entries whose indexes continue the log. They are durable after {@link WriteAheadLog#sync}. */
     public void append(List<WalEntry> entries) throws IOException {
         List<LogRecord> records = new ArrayList<>(entries.size());
         long expectedIndex = getLastIndex() + 1;
@@ -71,11 +77,11 @@ public final class GroupLog {
             LogRecord.Type type = entry.command() ? LogRecord.Type.COMMAND : LogRecord.Type.CONTROL;
             records.add(new LogRecord(type, groupId, entry.index(), entry.term(), entry.payload()));
         }
-        log.write(index, records);
+        log.writeWithoutSync(index, records);
     }
 
     /**
-     * Returns an entry whose append has returned, or null if the log does not hold the index.
+     * Returns an entry that has been synced, or null if the log does not hold the index.
      *
      * @throws DamagedLogException if the stored bytes fail their checksum
      */

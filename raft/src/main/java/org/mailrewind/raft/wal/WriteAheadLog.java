@@ -21,7 +21,7 @@ import org.mailrewind.raft.wal.GroupIndex.Location;
 /**
  * The logs and votes of all groups of a node, in one sequence of checksummed segment files.
  *
- * <p>Group commit needs no thread of its own: a writer that finds no sync in progress writes and syncs the records of
+ * <p>Entries come from the {@link LogWriter}, votes from any thread. A writer that finds no sync in progress writes and syncs the records of
  * all waiting writers. After a failed write or sync the state of the file is unknown, so every later write fails until
  * the process restarts. A full disk is not such a failure, because it shows before a segment is started.
  *
@@ -129,12 +129,26 @@ public final class WriteAheadLog implements Closeable {
     }
 
     void write(GroupIndex index, List<LogRecord> records) throws IOException {
+        writeWithoutSync(index, records);
+        sync();
+    }
+
+    void writeWithoutSync(GroupIndex index, List<LogRecord> records) throws IOException {
         lock.lock();
         try {
             for (LogRecord record : records) {
                 ensureSpace(record.getSizeBytes());
                 index.apply(record, append(record));
             }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Returns once every record written so far is durable. */
+    public void sync() throws IOException {
+        lock.lock();
+        try {
             awaitSync();
         } finally {
             lock.unlock();

@@ -59,6 +59,7 @@ class WriteAheadLogTest {
             entries.add(new WalEntry(index, 1, true, StandardCharsets.UTF_8.encode(value)));
         }
         group.append(entries);
+        log.sync();
     }
 
     private List<String> readAll(String groupId) throws IOException {
