@@ -4,11 +4,10 @@ import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.util.Objects;
-import org.mailrewind.model.EmailId;
+import java.util.ArrayList;
+import java.util.List;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
-import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.kv.ReadSet;
@@ -18,49 +17,72 @@ import org.mailrewind.store.kv.ReadSet;
  * read and changes no result, so it covers only the rows that most cutovers need.
  */
 final class CutoverPrefetch {
+    private final MailboxId id;
     private final ReadSet.Recorder recorder;
-    private final StoredMailbox mailbox;
+    private final FolderTable folders;
 
-    CutoverPrefetch(ShardReader view, MailboxId id) {
+    CutoverPrefetch(ShardReader view, MailboxId id, MailboxHead head) {
+        this.id = id;
         recorder = new ReadSet.Recorder(view.rows, view.getAppliedIndex(), id.value());
-        MailboxHead head = MailboxHead.decode(Objects.requireNonNull(recorder.get(STATE, Keys.of(id, Keys.HEAD))));
-        mailbox = new StoredMailbox(view, recorder, id, head);
+        folders = new FolderTable(recorder, id, head);
     }
 
     ByteString readCutoverRows(MailboxDiff diff) {
         if (diff.getChangesCount() > 0) {
             // The notice's folder.
-            mailbox.folders.find(FolderNames.INBOX);
+            folders.find(FolderNames.INBOX);
         }
-        readDiffRows(diff, mailbox.emails);
-        return UnsafeByteOperations.unsafeWrap(recorder.encode());
+        return readDiffRows(diff);
     }
 
     ByteString readStageRows(long stageId, MailboxDiff part) {
-        recorder.get(STATE, Keys.of(mailbox.id, Keys.STAGE));
-        StagedRecords records = new StagedRecords(recorder, mailbox.id, stageId);
+        recorder.get(STATE, Keys.of(id, Keys.STAGE));
+        StagedRecords records = new StagedRecords(recorder, id, stageId);
         for (ChangeRecord change : part.getChangesList()) {
             records.find(StagedRecords.MESSAGE, change.getMessageId());
+            if (changesEmailUsage(change)) {
+                readStagedEmail(change.getEmailId());
+            }
         }
-        readDiffRows(part, new EmailTable(new OverlayRows(recorder, false), mailbox.id));
+        part.getDiscardedEmailsList().forEach(this::readStagedEmail);
+        part.getUndiscardedEmailsList().forEach(this::readStagedEmail);
+        return readDiffRows(part);
+    }
+
+    private void readStagedEmail(long emailId) {
+        recorder.get(STATE, OverlayRows.toOverlayKey(Keys.of(id, Keys.EMAIL, emailId)));
+    }
+
+    /** Reads the rows that should exist in two batches: the second has the message rows that the first locates. */
+    private ByteString readDiffRows(MailboxDiff diff) {
+        List<byte[]> locationKeys = new ArrayList<>();
+        List<byte[]> keys = new ArrayList<>();
+        keys.add(Keys.of(id, Keys.HEAD));
+        for (ChangeRecord change : diff.getDeleted() ? List.<ChangeRecord>of() : diff.getChangesList()) {
+            byte[] locationKey = Keys.of(id, Keys.LOCATION, change.getMessageId());
+            if (change.hasBefore()) {
+                locationKeys.add(locationKey);
+                folders.find(change.getBefore().getFolder());
+            } else {
+                recorder.get(STATE, locationKey);
+            }
+            if (change.hasAfter()) {
+                folders.find(change.getAfter().getFolder());
+            }
+            if (changesEmailUsage(change)) {
+                keys.add(Keys.of(id, Keys.EMAIL, change.getEmailId()));
+            }
+        }
+        for (byte[] location : recorder.getAll(STATE, locationKeys)) {
+            if (location != null) {
+                keys.add(MessageTable.getMessageKey(id, location));
+            }
+        }
+        recorder.getAll(STATE, keys);
         return UnsafeByteOperations.unsafeWrap(recorder.encode());
     }
 
-    private void readDiffRows(MailboxDiff diff, EmailTable emails) {
-        if (diff.getDeleted()) {
-            return;
-        }
-        for (ChangeRecord change : diff.getChangesList()) {
-            StoredMessage before = mailbox.messages.find(new MessageId(change.getMessageId()));
-            if (before != null) {
-                mailbox.folders.find(before.folderId());
-            }
-            if (change.hasAfter()) {
-                mailbox.folders.find(change.getAfter().getFolder());
-            }
-            if (before == null || !change.hasAfter()) {
-                emails.find(new EmailId(change.getEmailId()));
-            }
-        }
+    private static boolean changesEmailUsage(ChangeRecord change) {
+        return !change.hasBefore() || !change.hasAfter();
     }
 }

@@ -108,6 +108,12 @@ public final class MessageTable {
         return Keys.of(mailbox, Keys.MESSAGE, message.folderId(), message.uid());
     }
 
+    /** Returns the key of the message row that the value of a LOCATION row points to. */
+    static byte[] getMessageKey(MailboxId mailbox, byte[] locationValue) {
+        Decoder location = new Decoder(locationValue);
+        return Keys.of(mailbox, Keys.MESSAGE, location.readVarint(), location.readVarint());
+    }
+
     private Cursor scanUids(char tag, long folderId, long firstUid, long lastUid) {
         return rows.scan(
                 STATE, Keys.of(mailbox, tag, folderId, firstUid), Keys.of(mailbox, tag, folderId, lastUid + 1));

@@ -91,7 +91,7 @@ final class OverlayRows implements Rows {
         return tag == Keys.KEYWORD || (tag >= Keys.MESSAGE && tag <= Keys.FORWARD);
     }
 
-    private static byte[] toOverlayKey(byte[] key) {
+    static byte[] toOverlayKey(byte[] key) {
         byte[] overlayKey = Arrays.copyOf(key, key.length + 1);
         overlayKey[Long.BYTES] = Keys.OVERLAY;
         System.arraycopy(key, Long.BYTES, overlayKey, Long.BYTES + 1, key.length - Long.BYTES);

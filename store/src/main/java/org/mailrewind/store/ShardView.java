@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Family;
@@ -35,6 +36,11 @@ public final class ShardView extends ShardReader implements AutoCloseable {
         @Override
         public byte @Nullable [] get(Family family, byte[] key) {
             return snapshot.get(family, key);
+        }
+
+        @Override
+        public List<byte @Nullable []> getAll(Family family, List<byte[]> keys) {
+            return snapshot.getAll(family, keys);
         }
 
         @Override

@@ -72,8 +72,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     public void commit(long appliedIndex) {
         counters.appliedIndex = appliedIndex;
         buffer.put(META, COUNTERS_KEY, counters.encode());
-        buffer.forEachWrittenMailbox(mailboxId -> lastWriteIndexes[getWriteIndexSlot(mailboxId)] = appliedIndex);
-        buffer.commit();
+        buffer.commit(mailboxId -> lastWriteIndexes[getWriteIndexSlot(mailboxId)] = appliedIndex);
     }
 
     /**

@@ -36,7 +36,8 @@ public final class Stage {
     private static final long RESERVED_UID_COUNT = 1 << 18;
 
     private static final long RESERVED_MODSEQ_COUNT = 1 << 24;
-    private static final int SETTLE_ROW_COUNT = 1000;
+    /** Folding this many rows occupies the apply thread for 1 to 2 ms. */
+    private static final int SETTLE_ROW_COUNT = 400;
 
     private final ShardWriter shard;
     private final LiveMailbox live;
@@ -257,6 +258,7 @@ public final class Stage {
     }
 
     void flush() {
+        chunks.flush();
         header.write(rows, id);
     }
 

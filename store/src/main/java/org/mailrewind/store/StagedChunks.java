@@ -3,6 +3,8 @@ package org.mailrewind.store;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.StageSummary.UidSpan;
@@ -31,8 +33,11 @@ final class StagedChunks {
         }
     }
 
+    private record ChunkId(long folderId, long index) {}
+
     private final Rows rows;
     private final MailboxId mailbox;
+    private final Map<ChunkId, Delta> dirtyDeltas = new HashMap<>();
 
     StagedChunks(Rows rows, MailboxId mailbox) {
         this.rows = rows;
@@ -56,12 +61,26 @@ final class StagedChunks {
     }
 
     private void update(StoredMessage message, Consumer<Delta> change) {
-        byte[] key = Keys.of(mailbox, Keys.STAGED_CHUNK, message.folderId(), UidChunk.getIndex(message.uid()));
-        byte[] value = rows.get(STATE, key);
-        Delta delta = value == null ? new Delta(new BitSet(), new UidChunk()) : Delta.decode(value);
-        change.accept(delta);
-        Encoder out = new Encoder(520).putBytes(delta.cleared().toByteArray());
-        rows.put(STATE, key, delta.added().encode(out).build());
+        ChunkId chunk = new ChunkId(message.folderId(), UidChunk.getIndex(message.uid()));
+        change.accept(dirtyDeltas.computeIfAbsent(chunk, this::readDelta));
+    }
+
+    private Delta readDelta(ChunkId chunk) {
+        byte[] value = rows.get(STATE, getKey(chunk));
+        return value == null ? new Delta(new BitSet(), new UidChunk()) : Delta.decode(value);
+    }
+
+    /** Writes the differences that have changed. */
+    void flush() {
+        dirtyDeltas.forEach((chunk, delta) -> {
+            Encoder out = new Encoder(520).putBytes(delta.cleared().toByteArray());
+            rows.put(STATE, getKey(chunk), delta.added().encode(out).build());
+        });
+        dirtyDeltas.clear();
+    }
+
+    private byte[] getKey(ChunkId chunk) {
+        return Keys.of(mailbox, Keys.STAGED_CHUNK, chunk.folderId(), chunk.index());
     }
 
     /** Applies a folder's differences to its indexes and counts, and returns the span of the UIDs updated in place. */

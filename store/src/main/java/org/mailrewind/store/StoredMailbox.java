@@ -129,12 +129,12 @@ public sealed class StoredMailbox permits LiveMailbox {
 
     /** Reads the rows that an inline cutover with {@code diff} will read, for {@link ShardWriter#offerReadSet}. */
     public ByteString prefetchCutover(MailboxDiff diff) {
-        return new CutoverPrefetch(reader, id).readCutoverRows(diff);
+        return new CutoverPrefetch(reader, id, head).readCutoverRows(diff);
     }
 
     /** Reads the rows that staging {@code part} will read, for {@link ShardWriter#offerReadSet}. */
     public ByteString prefetchStagePart(long stageId, MailboxDiff part) {
-        return new CutoverPrefetch(reader, id).readStageRows(stageId, part);
+        return new CutoverPrefetch(reader, id, head).readStageRows(stageId, part);
     }
 
     /** 128 bits of a fingerprint suffice within one mailbox, and random bytes do not compress. */

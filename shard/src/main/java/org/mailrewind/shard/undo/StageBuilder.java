@@ -27,7 +27,9 @@ import org.mailrewind.store.StoredMailbox;
 
 /** Turns a large diff and its later updates into the commands of one stage. One thread uses it at a time. */
 final class StageBuilder {
-    private static final int PART_RECORD_COUNT = 200;
+    /** Staging this many records occupies the apply thread for about 2 ms. */
+    private static final int PART_RECORD_COUNT = 128;
+
     private static final int PART_SIZE_BYTES = 96 * 1024;
 
     private enum DiscardMark {

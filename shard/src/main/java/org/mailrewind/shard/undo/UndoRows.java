@@ -1,6 +1,7 @@
 package org.mailrewind.shard.undo;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.nio.ByteBuffer;
@@ -60,7 +61,10 @@ final class UndoRows {
     /** Parses a row or a command. A missing row gives the default instance. */
     static <M> M parse(Parser<M> parser, @Nullable ByteString bytes) {
         try {
-            return parser.parseFrom(bytes == null ? ByteString.EMPTY : bytes);
+            CodedInputStream input = (bytes == null ? ByteString.EMPTY : bytes).newCodedInput();
+            // A command's notices and read sets then stay in its buffer.
+            input.enableAliasing(true);
+            return parser.parseFrom(input);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("an undo record is unreadable", e);
         }

@@ -37,7 +37,7 @@ final class CutoverBenchmark {
     private static final long MEMORY_BYTES = 16 << 20;
 
     private static final int LOAD_PASS_COUNT = 10;
-    private static final int ROUND_COUNT = 8;
+    private static final int ROUND_COUNT = 10;
     private static final String FAULTY_FILTER = """
             require "fileinto";
             if header :contains "Subject" "misfiled" { fileinto "Junk"; }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -113,6 +114,26 @@ final class Generation {
         checkInService();
         try {
             return rocks.get(getHandle(family), options, key);
+        } catch (RocksDBException e) {
+            throw StorageException.of(e);
+        }
+    }
+
+    List<byte @Nullable []> getAll(ReadOptions options, Family family, List<byte[]> keys) {
+        checkInService();
+        if (keys.isEmpty()) {
+            return List.of();
+        }
+        try {
+            List<byte @Nullable []> values = new ArrayList<>(
+                    rocks.multiGetAsList(options, Collections.nCopies(keys.size(), getHandle(family)), keys));
+            for (int index = 0; index < values.size(); index++) {
+                // The Java binding of MultiGet also returns null for a row whose read failed. Get throws then.
+                if (values.get(index) == null) {
+                    values.set(index, get(options, family, keys.get(index)));
+                }
+            }
+            return values;
         } catch (RocksDBException e) {
             throw StorageException.of(e);
         }

@@ -1,6 +1,7 @@
 package org.mailrewind.store.kv;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -101,11 +102,24 @@ public final class ReadSet {
         @Override
         public byte @Nullable [] get(Family family, byte[] key) {
             byte[] value = snapshot.get(family, key);
+            recordRead(family, key, value);
+            return value;
+        }
+
+        @Override
+        public List<byte @Nullable []> getAll(Family family, List<byte[]> keys) {
+            List<byte @Nullable []> found = snapshot.getAll(family, keys);
+            for (int index = 0; index < keys.size(); index++) {
+                recordRead(family, keys.get(index), found.get(index));
+            }
+            return found;
+        }
+
+        private void recordRead(Family family, byte[] key, byte @Nullable [] value) {
             if (family == Family.STATE && readMailboxId(key) == mailboxId && sizeBytes < MAX_SIZE_BYTES) {
                 values.put(key, value);
                 sizeBytes += key.length + (value == null ? 0 : value.length);
             }
-            return value;
         }
 
         @Override

@@ -29,6 +29,9 @@ final class RowCache {
     private final byte[] slots = new byte[SLOT_COUNT * SLOT_BYTES];
     private final ByteBuffer headers = ByteBuffer.wrap(slots);
     private final AtomicLongArray stamps = new AtomicLongArray(SLOT_COUNT);
+    /** For the writer: the hash of each slot's key. Most written rows are not cached, and this tells without a CPU cache miss. */
+    private final int[] keyHashes = new int[SLOT_COUNT];
+
     private long lastStamp;
     private volatile long publishedStamp;
 
@@ -48,7 +51,7 @@ final class RowCache {
 
     /** Returns the row's value, or null if it is not cached or has a stamp above {@code maxStamp}. For any thread. */
     byte @Nullable [] find(byte[] key, long maxStamp) {
-        int index = getSlotIndex(key);
+        int index = getSlotIndex(Arrays.hashCode(key));
         long stamp = stamps.getAcquire(index);
         if (stamp > maxStamp || !hasKey(index, key)) {
             return null;
@@ -66,7 +69,9 @@ final class RowCache {
         if (key.length + value.length > MAX_ROW_BYTES) {
             return;
         }
-        int index = getSlotIndex(key);
+        int hash = Arrays.hashCode(key);
+        int index = getSlotIndex(hash);
+        keyHashes[index] = hash;
         int offset = index * SLOT_BYTES;
         stamps.setOpaque(index, INVALID);
         VarHandle.storeStoreFence();
@@ -78,8 +83,9 @@ final class RowCache {
 
     /** Replaces the value of a row if it is cached. Call it before RocksDB gets the write; null is a deletion. */
     void update(byte[] key, byte @Nullable [] value) {
-        int index = getSlotIndex(key);
-        if (hasKey(index, key)) {
+        int hash = Arrays.hashCode(key);
+        int index = getSlotIndex(hash);
+        if (keyHashes[index] == hash && hasKey(index, key)) {
             stamps.setRelease(index, INVALID);
             if (value != null) {
                 put(key, value);
@@ -106,7 +112,7 @@ final class RowCache {
     }
 
     /** Fibonacci hashing: the high bits of the product depend on every bit of the hash code. */
-    private static int getSlotIndex(byte[] key) {
-        return (Arrays.hashCode(key) * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(SLOT_COUNT - 1);
+    private static int getSlotIndex(int hash) {
+        return (hash * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(SLOT_COUNT - 1);
     }
 }

@@ -1,5 +1,7 @@
 package org.mailrewind.store.kv;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +10,13 @@ import org.jspecify.annotations.Nullable;
  */
 public interface RowReader {
     byte @Nullable [] get(Family family, byte[] key);
+
+    /** Returns each key's value or null. Adjacent rows cost less than with {@link #get}, and absent rows more. */
+    default List<byte @Nullable []> getAll(Family family, List<byte[]> keys) {
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        keys.forEach(key -> values.add(get(family, key)));
+        return values;
+    }
 
     /** Copies as much of a value as fits to {@code target}, and returns the value's size, or -1 if it is absent. */
     default int readInto(Family family, byte[] key, byte[] target, int offset) {

@@ -1,5 +1,6 @@
 package org.mailrewind.store.kv;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 
@@ -35,6 +36,12 @@ public final class Snapshot implements RowReader, AutoCloseable {
             return cached;
         }
         return generation.get(getPointReadOptions(family), family, key);
+    }
+
+    @Override
+    public List<byte @Nullable []> getAll(Family family, List<byte[]> keys) {
+        checkOpen();
+        return generation.getAll(getPointReadOptions(family), family, keys);
     }
 
     @Override

@@ -9,9 +9,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -101,13 +101,6 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         this.readSet = readSet;
     }
 
-    /** Visits the mailbox id of each {@link Family#STATE} row that awaits {@link #commit}. */
-    public void forEachWrittenMailbox(LongConsumer visitor) {
-        for (byte[] key : getWrites(Family.STATE).keySet()) {
-            visitor.accept(ReadSet.readMailboxId(key));
-        }
-    }
-
     /** Marks the state that {@link #rollBack} returns to. */
     public void setSavepoint() {
         sinceSavepoint.clear();
@@ -132,22 +125,31 @@ public final class WriteBuffer implements Rows, AutoCloseable {
 
     /** Makes the writes visible to new snapshots, atomically. They are durable after the next flush or checkpoint. */
     public void commit() {
+        commit(_ -> {});
+    }
+
+    /** Like {@link #commit()}, and passes the mailbox id of each written {@link Family#STATE} row to the consumer. */
+    public void commit(LongConsumer writtenMailboxes) {
         generation.checkInService();
-        try (WriteBatch batch = new WriteBatch((int) Math.min(sizeBytes + sizeBytes / 4, 8 << 20))) {
-            for (Family family : Family.values()) {
-                for (Map.Entry<byte[], Write> entry : getWrites(family).entrySet()) {
-                    byte[] value = entry.getValue().value();
-                    if (value == null) {
-                        batch.delete(generation.getHandle(family), entry.getKey());
-                    } else {
-                        batch.put(generation.getHandle(family), entry.getKey(), value);
-                    }
+        BatchEncoder batch =
+                new BatchEncoder(writesByFamily.stream().mapToInt(Map::size).sum());
+        for (Family family : Family.values()) {
+            NavigableMap<byte[], Write> writes = getWrites(family);
+            if (writes.isEmpty()) {
+                continue;
+            }
+            ColumnFamilyHandle handle = generation.getHandle(family);
+            int familyId = handle.getID();
+            for (Write write : writes.values()) {
+                batch.add(handle, familyId, write.key(), write.value());
+                if (family == Family.STATE) {
+                    generation.stateCache.update(write.key(), write.value());
+                    writtenMailboxes.accept(ReadSet.readMailboxId(write.key()));
                 }
             }
-            for (Write write : getWrites(Family.STATE).values()) {
-                generation.stateCache.update(write.key(), write.value());
-            }
-            generation.rocks.write(writeOptions, batch);
+        }
+        try {
+            batch.writeTo(generation.rocks, writeOptions);
         } catch (RocksDBException e) {
             generation.stateCache.clear();
             throw StorageException.of(e);

@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,7 +117,7 @@ class DatabaseTest {
 
     @ParameterizedTest
     @ValueSource(strings = {".sst", ".blob"})
-    void checksumScanFindsAFlippedByte(String suffix) throws IOException {
+    void checksumScanAndBatchedReadFindAFlippedByte(String suffix) throws IOException {
         Random random = new Random(1);
         try (Database database = open();
                 WriteBuffer buffer = database.openWriteBuffer()) {
@@ -137,10 +139,12 @@ class DatabaseTest {
         }
 
         try (Database database = open()) {
-            assertThatThrownBy(() -> countSlices(database))
-                    .isInstanceOfSatisfying(
-                            StorageException.class,
-                            e -> assertThat(e.getKind()).isEqualTo(StorageException.Kind.CORRUPT));
+            assertCorrupt(() -> countSlices(database));
+            List<byte[]> keys =
+                    IntStream.range(0, 1000).mapToObj(i -> toBytes("key" + i)).toList();
+            try (Snapshot snapshot = database.openSnapshot()) {
+                assertCorrupt(() -> snapshot.getAll(Family.BODIES, keys));
+            }
         }
     }
 
@@ -222,6 +226,12 @@ class DatabaseTest {
 
     private Database open() throws IOException {
         return new Database(engine, directory.resolve("database"));
+    }
+
+    private static void assertCorrupt(ThrowingCallable read) {
+        assertThatThrownBy(read)
+                .isInstanceOfSatisfying(
+                        StorageException.class, e -> assertThat(e.getKind()).isEqualTo(StorageException.Kind.CORRUPT));
     }
 
     private static void commit(Database database, String... keys) {
