@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param maxAppendBytes the largest email that APPEND accepts, advertised as APPENDLIMIT
  * @param loginTimeout how long after connecting a client must have logged in
  * @param inactivityTimeout how long a logged-in client may neither send nor read; RFC 9051 requires 30 minutes
- * @param passwordCheckInterval how long after a password change an open session may still run commands
+ * @param passwordCheckInterval how long after a password change an open session may still run commands and be
+ *     told of changes
  */
 public record ImapOptions(
         Path spoolDirectory,

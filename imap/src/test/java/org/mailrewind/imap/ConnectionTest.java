@@ -170,6 +170,29 @@ class ConnectionTest {
     }
 
     @Test
+    void passwordChangeEndsIdlingSessionAtTheNextChange() throws IOException {
+        ImapOptions options = new ImapOptions(
+                SERVER.getOptions().spoolDirectory(), 1000, Duration.ofHours(1), Duration.ofHours(1), Duration.ZERO);
+        try (Listener listener = SERVER.bind(LOOPBACK, options);
+                TestClient idler = new TestClient(listener.getLocalAddress());
+                TestClient writer = SERVER.logIn(address)) {
+            idler.run("LOGIN " + address + " " + TestServer.PASSWORD);
+            idler.run("EXAMINE INBOX");
+            idler.sendLine("t IDLE");
+            assertThat(idler.readLine()).startsWith("+");
+            SERVER.setPassword(address, "changed");
+            // A check that times out ends the session at a later change.
+            String response;
+            int changeCount = 0;
+            do {
+                writer.append("INBOX", "x".getBytes(UTF_8));
+                response = idler.readLine();
+            } while (!response.startsWith("* BYE") && ++changeCount < 100);
+            assertThat(response).startsWith("* BYE The password has changed");
+        }
+    }
+
+    @Test
     void quotaIsReportedAndEnforced() throws IOException {
         SERVER.setQuota(address, 2048);
         try (TestClient client = SERVER.logIn(address)) {

@@ -49,7 +49,7 @@ public final class IdleWatcher {
         return commandTag;
     }
 
-    /** Polls if the session is idling and its Watch has completed. */
+    /** Polls if the session is idling and its Watch has completed. Throws a BYE if the password has changed. */
     public void handleWakeUp() {
         if (!isIdling() || (watch != null && !watch.isDone())) {
             return;
@@ -57,6 +57,7 @@ public final class IdleWatcher {
         if (watch != null && System.nanoTime() - watchStartNanos >= WATCH_TIMEOUT.toNanos()) {
             session.getWriter().writeLine("* OK Still idling");
         }
+        session.checkLogin();
         reportChanges();
     }
 
