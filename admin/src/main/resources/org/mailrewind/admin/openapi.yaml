@@ -344,7 +344,13 @@ paths:
     post:
       summary: Start the cutover, or retry the mailboxes that failed in it. Mailboxes in `skip` keep their old timeline.
       parameters: [{$ref: "#/components/parameters/UndoId"}]
-      requestBody: {content: {application/json: {schema: {properties: {skip: {type: array, items: {type: string}}}}}}}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              properties:
+                skip: {type: array, items: {type: string}}
+                repair_revision: {type: integer, description: "From the reviewed report. Required unless the same token set the repair from the same address."}
       responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
   /api/v1/undo/abort:
     post:
@@ -555,6 +561,7 @@ components:
         mailboxes: {type: array, items: {type: string}}
         domains: {type: array, items: {type: string}}
         repair: {$ref: "#/components/schemas/Repair"}
+        repair_revision: {type: integer, description: Increases with every undo and every revision of a repair}
         activated_filter_version: {type: [integer, "null"]}
         started_at: {type: string}
         finished_at: {type: [string, "null"]}
@@ -594,6 +601,7 @@ components:
     Report:
       properties:
         undo_id: {type: string}
+        repair_revision: {type: integer}
         state: {type: string}
         complete: {type: boolean, description: False while the phase that computes the totals is unfinished}
         verbs_replayed: {type: integer}

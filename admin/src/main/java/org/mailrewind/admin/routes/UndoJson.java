@@ -45,6 +45,7 @@ final class UndoJson {
                 .put("paused", undo.getPaused())
                 .put("error", Json.toNullIfEmpty(undo.getError()))
                 .put("actor", undo.getOrigin().getActor())
+                .put("repair_revision", undo.getRepairRevision())
                 .put("to", Names.formatPoint(undo.getRewindPoint()))
                 .put(
                         "activated_filter_version",
@@ -68,6 +69,7 @@ final class UndoJson {
         UndoTotals totals = undo.getSummary().getTotals();
         ObjectNode json = Json.createObject()
                 .put("undo_id", Names.formatUndo(undo.getId()))
+                .put("repair_revision", undo.getRepairRevision())
                 .put("state", Names.formatState(undo.getState()))
                 .put(
                         "complete",

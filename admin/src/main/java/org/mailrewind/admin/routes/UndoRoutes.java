@@ -51,8 +51,8 @@ public record UndoRoutes(Backend backend) {
         router.addAction("POST", "/undo/rewind", this::rewind);
         router.addAction("POST", "/undo/run", this::run);
         router.addAction("POST", "/undo/repair", this::repair);
-        router.addAction("POST", "/undo/replay", request -> startPhase(request, UndoAction.UNDO_ACTION_REPLAY));
-        router.addAction("POST", "/undo/commit", request -> startPhase(request, UndoAction.UNDO_ACTION_COMMIT));
+        router.addAction("POST", "/undo/replay", this::replay);
+        router.addAction("POST", "/undo/commit", this::commit);
         router.addAction("POST", "/undo/abort", request -> act(request, UndoAction.UNDO_ACTION_ABORT));
         router.addAction("POST", "/undo/pause", request -> act(request, UndoAction.UNDO_ACTION_PAUSE));
         router.addAction("POST", "/undo/resume", request -> act(request, UndoAction.UNDO_ACTION_RESUME));
@@ -81,9 +81,21 @@ public record UndoRoutes(Backend backend) {
                 REWIND_WAIT_MS);
     }
 
-    private JsonNode startPhase(Request request, UndoAction action) throws InterruptedException {
-        List<String> skipped = parseList(request.readFields("skip"), "skip", Arguments::parseAddress);
-        return change(request, ChangeUndo.newBuilder().setAction(action).addAllSkippedAddresses(skipped), 0);
+    private JsonNode replay(Request request) throws InterruptedException {
+        return change(request, parsePhase(request.readFields("skip"), UndoAction.UNDO_ACTION_REPLAY), 0);
+    }
+
+    private JsonNode commit(Request request) throws InterruptedException {
+        Fields fields = request.readFields("skip", "repair_revision");
+        ChangeUndo.Builder commit = parsePhase(fields, UndoAction.UNDO_ACTION_COMMIT);
+        fields.findCount("repair_revision").ifPresent(commit::setRepairRevision);
+        return change(request, commit, 0);
+    }
+
+    private static ChangeUndo.Builder parsePhase(Fields fields, UndoAction action) {
+        return ChangeUndo.newBuilder()
+                .setAction(action)
+                .addAllSkippedAddresses(parseList(fields, "skip", Arguments::parseAddress));
     }
 
     private JsonNode act(Request request, UndoAction action) throws InterruptedException {

@@ -78,7 +78,7 @@ export function synchronizeDraft(undo) {
  * @param {Undo} undo
  */
 export function getRepairKey(undo) {
-  return JSON.stringify([undo.id, undo.repair]);
+  return JSON.stringify([undo.repair_revision, undo.repair]);
 }
 
 /** @param {string} text */

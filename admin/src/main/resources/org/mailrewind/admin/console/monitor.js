@@ -45,7 +45,7 @@ export function getOpenUndo() {
   return state.undo && !["committed", "aborted"].includes(state.undo.state) ? state.undo : null;
 }
 
-export async function refreshUndo() {
+async function refreshUndo() {
   const expectedActionCount = actionCount;
   /** @type {Undo | {id: null}} */
   const undo = await getJson("/undo");

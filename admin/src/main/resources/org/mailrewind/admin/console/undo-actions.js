@@ -5,7 +5,7 @@ import { renderActionButton, renderCard, renderNotice, renderTable, requestConfi
 import { a, p, span, strong } from "./dom.js";
 import { getRepairKey, synchronizeDraft } from "./draft.js";
 import { formatQuantity } from "./format.js";
-import { changeUndo, refreshUndo, state } from "./monitor.js";
+import { changeUndo } from "./monitor.js";
 import { renderRepairSummary } from "./undo-status.js";
 
 /** @typedef {{readOnly: boolean, errorOutput: HTMLElement}} ActionOptions */
@@ -25,14 +25,8 @@ async function commitUndo(undo) {
     renderNotice("warning", "A commit cannot be aborted. A later undo can revert it."),
   ];
   if (await requestConfirmation(`Commit undo ${undo.id}?`, description, "Commit", "primary")) {
-    await refreshUndo();
-    if (!state.undo || getRepairKey(state.undo) !== getRepairKey(undo)) {
-      throw new Error(
-        "The repair was revised while this dialog was open. Nothing was committed; check the preview again.",
-      );
-    }
+    await changeUndo("commit", undo, { repair_revision: undo.repair_revision });
     synchronizeDraft(undo);
-    await changeUndo("commit", undo);
   }
 }
 

@@ -116,7 +116,8 @@ final class UndoCommands extends BaseCommand {
             throws IOException, InterruptedException {
         ObjectNode body = rewind.toJson().put("commit", confirmed);
         body.setAll(repair.toJson());
-        JsonNode undo = watchUndo(getClient().post(Resource.of("undo", "run"), body), true);
+        JsonNode openedUndo = getClient().post(Resource.of("undo", "run"), body);
+        JsonNode undo = watchUndo(openedUndo, true);
         if (!confirmed && undo.path("state").asText().equals("replayed")) {
             String id = undo.path("id").asText();
             getErrorOutput()
@@ -125,7 +126,11 @@ final class UndoCommands extends BaseCommand {
             getErrorOutput().append("\nCommit these changes? [y/N] ").flush();
             String action = Prompts.readConfirmation() ? "commit" : "abort";
             getErrorOutput().println();
-            undo = watchUndo(getClient().post(Resource.of("undo", action).with("id", id), Json.createObject()), true);
+            ObjectNode answer = Json.createObject();
+            if (action.equals("commit")) {
+                answer.set("repair_revision", openedUndo.path("repair_revision"));
+            }
+            undo = watchUndo(getClient().post(Resource.of("undo", action).with("id", id), answer), true);
         }
         return printOutcome(undo, "committed");
     }
@@ -147,7 +152,7 @@ final class UndoCommands extends BaseCommand {
             @Option(names = "--skip", paramLabel = "ADDRESS", description = SKIP_DESCRIPTION) @Nullable
                     List<String> skipped)
             throws IOException, InterruptedException {
-        return printOutcome(runPhase("replay", skipped), "replayed", "committing", "committed");
+        return printOutcome(runPhase("replay", createPhaseBody(skipped)), "replayed", "committing", "committed");
     }
 
     @Command(name = "report", description = "Show what the cutover will change, or changed.")
@@ -176,14 +181,22 @@ final class UndoCommands extends BaseCommand {
     @Command(name = "commit", description = "Cut every mailbox over to the new timeline. This cannot be aborted.")
     int commitUndo(
             @Option(names = "--skip", paramLabel = "ADDRESS", description = SKIP_DESCRIPTION) @Nullable
-                    List<String> skipped)
+                    List<String> skipped,
+            @Option(
+                            names = "--revision",
+                            paramLabel = "NUMBER",
+                            description =
+                                    "Commit only this repair revision, as `undo report` shows it. Required unless you set the repair from this machine.")
+                    @Nullable
+                    Long revision)
             throws IOException, InterruptedException {
-        return printOutcome(runPhase("commit", skipped), "committed");
+        return printOutcome(
+                runPhase("commit", createPhaseBody(skipped).put("repair_revision", revision)), "committed");
     }
 
     @Command(name = "abort", description = "Discard an undo whose commit has not started.")
     int abortUndo() throws IOException, InterruptedException {
-        return printOutcome(runPhase("abort", null), "aborted");
+        return printOutcome(runPhase("abort", Json.createObject()), "aborted");
     }
 
     @Command(name = "pause", description = "Stop the replay or the cutover between two mailboxes.")
@@ -198,7 +211,7 @@ final class UndoCommands extends BaseCommand {
 
     @Command(name = "verify", description = "Replay the latest committed undo again, and fail if any mailbox differs.")
     int verifyUndo() throws IOException, InterruptedException {
-        JsonNode undo = runPhase("verify", null);
+        JsonNode undo = runPhase("verify", Json.createObject());
         printResult(undo, UndoText::formatStatus);
         if (undo.path("verification").path("state").asText().equals("passed")) {
             return ExitCode.OK;
@@ -234,11 +247,15 @@ final class UndoCommands extends BaseCommand {
                         "compensations"));
     }
 
-    private JsonNode runPhase(String action, @Nullable List<String> skipped) throws IOException, InterruptedException {
+    private static ObjectNode createPhaseBody(@Nullable List<String> skipped) {
         ObjectNode body = Json.createObject();
         if (skipped != null) {
             body.set("skip", Json.createArray(skipped));
         }
+        return body;
+    }
+
+    private JsonNode runPhase(String action, ObjectNode body) throws IOException, InterruptedException {
         return watchUndo(getClient().post(Resource.of("undo", action), body), true);
     }
 

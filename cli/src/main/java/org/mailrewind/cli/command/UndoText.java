@@ -39,6 +39,7 @@ final class UndoText {
                         "id",
                         "state",
                         "rewind_point",
+                        "repair_revision",
                         "mailboxes",
                         "domains",
                         "elapsed",
@@ -85,6 +86,7 @@ final class UndoText {
         return formatFields(
                         report,
                         "undo_id",
+                        "repair_revision",
                         "state",
                         "complete",
                         "verbs_replayed",
@@ -168,7 +170,8 @@ final class UndoText {
             case "rewound" -> "\nNext: `undo repair` to set the repair, then `undo replay`.";
             case "replaying" ->
                 "\nNext: `undo replay` to retry (with --skip ADDRESS to omit a mailbox), or `undo abort`.";
-            case "replayed" -> "\nNext: `undo report` to preview, then `undo commit` or `undo abort`.";
+            case "replayed" -> "\nNext: `undo report` to preview, then `undo commit --revision "
+                    + undo.path("repair_revision").asLong() + "` or `undo abort`.";
             case "committing" -> "\nNext: `undo commit` to retry (with --skip ADDRESS to omit a mailbox).";
             default -> "";
         };

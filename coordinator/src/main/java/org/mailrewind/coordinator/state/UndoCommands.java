@@ -56,6 +56,8 @@ final class UndoCommands {
                 .setRewindPoint(request.getRewindPoint())
                 .setScope(request.getScope())
                 .setRepair(request.getRepair())
+                .setRepairRevision(States.getNextNumber(state, previous.getRepairRevision()))
+                .setRepairOrigin(origin)
                 .setClockSkewMs(clockSkewMs);
         startStep(undo);
         state.addUndos(undo);
@@ -73,12 +75,32 @@ final class UndoCommands {
             throw Refusals.createConflict("only the latest undo, " + Names.formatUndo(latest.getId())
                     + ", can be changed, not " + Names.formatUndo(request.getUndo()));
         }
+        if (request.getAction() == UndoAction.UNDO_ACTION_COMMIT) {
+            checkReviewed(latest, request.getRepairRevision());
+        }
         Undo.Builder undo = latest.toBuilder();
         addSkippedAddresses(undo, request.getSkippedAddressesList());
         applyAction(undo, request.getAction(), request.getRepair());
         advanceToGoal(undo);
         store(undo);
         return undo.getId();
+    }
+
+    /** Refuses to commit a repair that another operator may have set since the sender's review. */
+    private void checkReviewed(Undo undo, long reviewedRevision) {
+        Origin author = undo.getRepairOrigin();
+        boolean sentByAuthor = author.getActor().equals(origin.getActor())
+                && author.getClientAddress().equals(origin.getClientAddress());
+        boolean reviewed = reviewedRevision == 0
+                ? sentByAuthor || undo.getState() != UndoState.UNDO_STATE_REPLAYED
+                : reviewedRevision == undo.getRepairRevision();
+        if (!reviewed) {
+            throw Refusals.createConflict("undo " + Names.formatUndo(undo.getId()) + " has repair revision "
+                    + undo.getRepairRevision() + ", which " + author.getActor() + " set from "
+                    + author.getClientAddress() + " at " + Names.formatTime(author.getTimeMs())
+                    + ". Nothing was committed; review `undo report`, then run `undo commit --revision "
+                    + undo.getRepairRevision() + "`");
+        }
     }
 
     /** A filter that an operator sets after the repair ends the range of the repair's filter, and stays active. */
@@ -130,6 +152,8 @@ final class UndoCommands {
                 new RepairValidator(state, undo.getRewindPoint(), undo.getClockSkewMs()).validate(repair);
                 // Nobody has seen the revised repair's report, so the undo no longer continues by itself.
                 startStep(undo.setRepair(repair)
+                        .setRepairRevision(States.getNextNumber(state, undo.getRepairRevision()))
+                        .setRepairOrigin(origin)
                         .setGoal(UndoGoal.UNDO_GOAL_MANUAL)
                         .clearSummary());
             }

@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.state;
 
+import org.mailrewind.coordinator.proto.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_ABORT;
 import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_COMMIT;
@@ -54,6 +55,7 @@ class CommandsTest {
 
     private CoordinatorState state = CoordinatorState.getDefaultInstance();
     private long timeMs = 10_000;
+    private String actor = "alice";
 
     @ParameterizedTest
     @CsvSource({
@@ -68,6 +70,7 @@ class CommandsTest {
         Undo undo = Undo.newBuilder()
                 .setId(1)
                 .setRewindPoint(START)
+                .setRepairOrigin(Origin.newBuilder().setActor(actor))
                 .setState(UndoState.valueOf("UNDO_STATE_" + stateName.toUpperCase(Locale.ROOT)))
                 .build();
         List<String> accepted = new ArrayList<>();
@@ -92,6 +95,29 @@ class CommandsTest {
         endStep();
         assertThat(getStateName()).isEqualTo("committed");
         assertThat(getUndo().getStepPending()).isFalse();
+    }
+
+    @Test
+    void commitIsRefusedUnlessItsSenderHasSeenTheRepair() {
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
+        endAllSteps();
+        long reviewedRevision = getUndo().getRepairRevision();
+        actor = "bob";
+        submit(createChange(UndoAction.UNDO_ACTION_REPAIR));
+        submit(createChange(UndoAction.UNDO_ACTION_REPLAY));
+        endAllSteps();
+        assertThat(getRefusal(createCommit(reviewedRevision))).contains("--revision 2");
+
+        actor = "alice";
+        assertThat(getRefusal(createCommit(0))).contains("which bob set");
+        submit(createChange(UndoAction.UNDO_ACTION_ABORT));
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
+        endAllSteps();
+        assertThat(getRefusal(createCommit(reviewedRevision))).contains("--revision 3");
+
+        actor = "bob";
+        submit(createCommit(3));
+        assertThat(getStateName()).isEqualTo("committing");
     }
 
     @Test
@@ -341,7 +367,7 @@ class CommandsTest {
 
     private CoordinatorResponse send(Command.Builder command) {
         timeMs += 100;
-        command.getOriginBuilder().setTimeMs(timeMs).setActor("alice");
+        command.getOriginBuilder().setTimeMs(timeMs).setActor(actor);
         Commands.Outcome outcome = Commands.apply(state, command.build());
         state = outcome.state();
         return outcome.response();
@@ -408,6 +434,12 @@ class CommandsTest {
                         .setGoal(goal)
                         .setRewindPoint(point)
                         .setRepair(repair));
+    }
+
+    private static Command.Builder createCommit(long repairRevision) {
+        Command.Builder command = createChange(UndoAction.UNDO_ACTION_COMMIT);
+        command.getChangeUndoBuilder().setRepairRevision(repairRevision);
+        return command;
     }
 
     private static Command.Builder createChange(UndoAction action) {
