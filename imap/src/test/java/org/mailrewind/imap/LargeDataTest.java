@@ -1,5 +1,7 @@
 package org.mailrewind.imap;
 
+import org.mailrewind.client.proto.MailboxRequest;
+import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +35,20 @@ class LargeDataTest {
             SERVER.setQuota(address, 2L * 1024 * SMALL_EMAIL.length);
             client.run("COPY 1:* Archive");
             assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 1024)");
+        }
+    }
+
+    @Test
+    void pagedCopyReservesItsWholeSizeWithItsFirstPage() throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            fillInboxWith1024Messages(client);
+            SERVER.setQuota(address, 2L * 1024 * SMALL_EMAIL.length);
+            MailboxRequest.Builder append = MailboxRequest.newBuilder().setAddress(address);
+            append.getAppendBuilder().setFolder("Sent").getContentBuilder().setData(ByteString.copyFrom(SMALL_EMAIL));
+            SERVER.runBefore(request -> request.getAddress().equals(address) && request.hasCopy(), append.build());
+
+            assertThat(client.exchange("COPY 1:* Archive").getLast()).startsWith("t NO [OVERQUOTA]");
+            assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 0)");
         }
     }
 

@@ -53,6 +53,7 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
                     case Keys.DUPLICATE, Keys.DISCARD_MARK -> isOlderThan(value, DUPLICATE_WINDOW_MS);
                     case Keys.UPLOAD ->
                         !EmailTable.Upload.decode(value).published() && isOlderThan(value, UPLOAD_TIMEOUT_MS);
+                    case Keys.QUOTA_RESERVATIONS -> isOlderThan(value, QuotaReservations.TIMEOUT_MS);
                     case Keys.LAYOUT -> Keys.decode(key).readOrdered() <= horizon;
                     // The horizon crosses an undo only whole, so the Cutover has expired too.
                     case Keys.STAGED_RECORD -> new Decoder(value).readVarint() < horizon;

@@ -42,6 +42,7 @@ final class Keys {
     static final char STAGED_CHUNK = 'R'; // folder id, chunk index
     static final char OVERLAY = 'S'; // the tag and fields of another STATE row
     static final char STAGED_RECORD = 'T'; // stage id, kind, message or email id
+    static final char QUOTA_RESERVATIONS = 'Y'; // the value starts with the time from which it expires
     /** Above every tag. */
     static final char LAST = '~';
 

@@ -190,8 +190,7 @@ final class UndoCommands extends BaseCommand {
                     @Nullable
                     Long revision)
             throws IOException, InterruptedException {
-        return printOutcome(
-                runPhase("commit", createPhaseBody(skipped).put("repair_revision", revision)), "committed");
+        return printOutcome(runPhase("commit", createPhaseBody(skipped).put("repair_revision", revision)), "committed");
     }
 
     @Command(name = "abort", description = "Discard an undo whose commit has not started.")

@@ -170,8 +170,9 @@ final class UndoText {
             case "rewound" -> "\nNext: `undo repair` to set the repair, then `undo replay`.";
             case "replaying" ->
                 "\nNext: `undo replay` to retry (with --skip ADDRESS to omit a mailbox), or `undo abort`.";
-            case "replayed" -> "\nNext: `undo report` to preview, then `undo commit --revision "
-                    + undo.path("repair_revision").asLong() + "` or `undo abort`.";
+            case "replayed" ->
+                "\nNext: `undo report` to preview, then `undo commit --revision "
+                        + undo.path("repair_revision").asLong() + "` or `undo abort`.";
             case "committing" -> "\nNext: `undo commit` to retry (with --skip ADDRESS to omit a mailbox).";
             default -> "";
         };

@@ -1,6 +1,5 @@
 package org.mailrewind.coordinator.state;
 
-import org.mailrewind.coordinator.proto.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_ABORT;
 import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_COMMIT;
@@ -37,6 +36,7 @@ import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.OpenUndo;
 import org.mailrewind.coordinator.proto.OperationResult;
+import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.StepResult;
 import org.mailrewind.coordinator.proto.StepSummary;
 import org.mailrewind.coordinator.proto.Undo;

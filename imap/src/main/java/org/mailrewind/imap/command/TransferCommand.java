@@ -1,11 +1,11 @@
 package org.mailrewind.imap.command;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.StringJoiner;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.UidSet;
-import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Placed;
@@ -13,7 +13,6 @@ import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.TransferMessages;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
-import org.mailrewind.imap.syntax.ImapException;
 
 /** COPY and MOVE (RFC 6851), with COPYUID (RFC 4315). */
 record TransferCommand(MessageSet messages, String destination, boolean move) implements Command {
@@ -37,12 +36,14 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
             session.getSelectedFolder().checkWritable();
         }
         Selection selection = messages.resolveForWrite(session);
+        TransferMessages.Builder transfer = TransferMessages.newBuilder().setDestination(destination);
         if (!move && mayNeedSeveralPages(selection)) {
-            session.getMailbox().readBeforeWrite(() -> checkQuota(session, UidSet.fromProto(selection.getUids())));
+            session.getMailbox()
+                    .readBeforeWrite(() -> addReservation(transfer, session, UidSet.fromProto(selection.getUids())));
         }
         Placed.Builder placed = Placed.newBuilder();
         session.getMailbox()
-                .writePages(selection, this::createRequest, response -> placed.mergeFrom(response.getPlaced()));
+                .writePages(selection, page -> createRequest(transfer.setSelection(page)), response -> placed.mergeFrom(response.getPlaced()));
         if (placed.getUidsCount() == 0) {
             return "None of the messages exist";
         }
@@ -63,10 +64,9 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
                 > MailboxClient.PAGE_MESSAGE_COUNT;
     }
 
-    /** Throws NO unless copies of all {@code uids} fit the quota. The shard checks only the first page. */
-    private static void checkQuota(Session session, UidSet uids) {
-        Account account = session.getMailbox().readAccount();
-        if (account.getQuotaBytes() == 0) {
+    /** Makes the first page reserve the quota for copies of all {@code uids}, if the mailbox has a quota. */
+    private static void addReservation(TransferMessages.Builder transfer, Session session, UidSet uids) {
+        if (session.getMailbox().readAccount().getQuotaBytes() == 0) {
             return;
         }
         LongSummaryStatistics sizes = new LongSummaryStatistics();
@@ -75,16 +75,12 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
                         FetchMessages.newBuilder(),
                         uids,
                         (page, _) -> page.forEach(message -> sizes.accept(message.getSizeBytes())));
-        if (sizes.getSum() > Math.max(0, account.getQuotaBytes() - account.getUsedBytes())) {
-            throw ImapException.no(
-                    "[OVERQUOTA] The mailbox uses " + account.getUsedBytes() + " of " + account.getQuotaBytes()
-                            + " bytes, so " + sizes.getSum() + " more do not fit; delete mail or raise the quota");
-        }
+        transfer.getReservationBuilder()
+                .setId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
+                .setTotalBytes(sizes.getSum());
     }
 
-    private MailboxRequest.Builder createRequest(Selection selection) {
-        TransferMessages.Builder transfer =
-                TransferMessages.newBuilder().setSelection(selection).setDestination(destination);
+    private MailboxRequest.Builder createRequest(TransferMessages.Builder transfer) {
         return move
                 ? MailboxRequest.newBuilder().setMove(transfer)
                 : MailboxRequest.newBuilder().setCopy(transfer);

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.store.QuotaReservations;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
@@ -117,7 +118,10 @@ public final class EmailCommands {
     }
 
     private StoredMessage appendEmail(AppendEmail request, EmailSummary summary, Folder folder) {
-        Refusals.checkQuota(mailbox, IncomingEmail.getSizeBytes(request.getContent()));
+        if (mailbox.getQuotaBytes() != 0) {
+            long reservedBytes = new QuotaReservations(shard, mailbox.getId()).getTotalBytes();
+            Refusals.checkQuota(mailbox, IncomingEmail.getSizeBytes(request.getContent()), reservedBytes);
+        }
         Refusals.checkLimit(request.getFlags().getKeywordsCount(), Flags.MAX_KEYWORD_COUNT, "keywords of a message");
         List<Selected> source = findSource(summary.getMessageIdHash());
         EmailId emailId = mailbox.getNextEmailId();

@@ -9,6 +9,7 @@ import org.mailrewind.client.proto.ExpungeMessages;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Placed;
+import org.mailrewind.client.proto.QuotaReservation;
 import org.mailrewind.client.proto.StoreFlags;
 import org.mailrewind.client.proto.StoredFlags;
 import org.mailrewind.client.proto.TransferMessages;
@@ -26,10 +27,13 @@ import org.mailrewind.shard.machine.Selector.Page;
 import org.mailrewind.shard.proto.PurgeMessages;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.StoredMessage;
 
 /** The writes that name existing messages. A page that names none logs no verb: it has no effect on any timeline. */
 final class MessageCommands {
+    private static final int MAX_RESERVATION_COUNT = 100;
+
     private final VerbLog log;
     private final LiveMailbox mailbox;
     private final long truncationUid;
@@ -106,15 +110,12 @@ final class MessageCommands {
         Folder destination = Refusals.requireDestination(mailbox, request.getDestination());
         Page page = Selector.select(mailbox, request.getSelection(), truncationUid);
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) destination.getUidValidity());
+        // A later page has no reservation if the mailbox had no quota when its COPY began.
+        if (mailbox.getQuotaBytes() != 0
+                && (request.hasReservation() || !request.getSelection().getResumed())) {
+            chargeQuota(request, page);
+        }
         if (!page.messages().isEmpty()) {
-            // A COPY must not stop halfway (RFC 9051 6.4.7). The front-end checks the total of a paged one beforehand.
-            if (!request.getSelection().getResumed()) {
-                Refusals.checkQuota(
-                        mailbox,
-                        page.messages().stream()
-                                .mapToLong(selected -> selected.message().sizeBytes())
-                                .sum());
-            }
             Verb.Builder verb = Verb.newBuilder().setCopy(Copy.newBuilder().setDestination(destination.getName()));
             long position = log.apply(verb, page.messages()).getPosition();
             for (int ordinal = 0; ordinal < page.messages().size(); ordinal++) {
@@ -123,6 +124,23 @@ final class MessageCommands {
             }
         }
         return startResponse(page).setPlaced(placed).build();
+    }
+
+    /** A COPY must not stop halfway (RFC 9051 6.4.7), so its first page reserves the quota for the later ones. */
+    private void chargeQuota(TransferMessages request, Page page) {
+        long pageBytes = page.messages().stream()
+                .mapToLong(selected -> selected.message().sizeBytes())
+                .sum();
+        QuotaReservations reservations = new QuotaReservations(log.shard(), mailbox.getId());
+        QuotaReservation reservation = request.getReservation();
+        long ownBytes = reservations.getBytes(reservation.getId());
+        long requiredBytes =
+                Math.max(pageBytes, request.getSelection().getResumed() ? ownBytes : reservation.getTotalBytes());
+        if (requiredBytes > ownBytes) {
+            Refusals.checkQuota(mailbox, requiredBytes, reservations.getTotalBytes() - ownBytes);
+        }
+        reservations.setBytes(reservation.getId(), requiredBytes - pageBytes);
+        Refusals.checkLimit(reservations.getCount(), MAX_RESERVATION_COUNT, "large COPY commands that run at once");
     }
 
     MailboxResponse move(TransferMessages request) {

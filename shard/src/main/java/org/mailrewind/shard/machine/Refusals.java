@@ -40,12 +40,15 @@ public final class Refusals {
         return folder;
     }
 
-    public static void checkQuota(StoredMailbox mailbox, long addedBytes) {
-        if (mailbox.getQuotaBytes() != 0 && addedBytes > mailbox.getQuotaBytes() - mailbox.getUsedBytes()) {
+    /** Counts {@code reservedBytes}, which other commands hold, as used. */
+    public static void checkQuota(StoredMailbox mailbox, long addedBytes, long reservedBytes) {
+        long usedBytes = mailbox.getUsedBytes() + reservedBytes;
+        if (mailbox.getQuotaBytes() != 0 && addedBytes > mailbox.getQuotaBytes() - usedBytes) {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_OVER_QUOTA,
-                    "the mailbox uses " + mailbox.getUsedBytes() + " of " + mailbox.getQuotaBytes() + " bytes, so "
-                            + addedBytes + " more do not fit; delete mail or raise the quota");
+                    "the mailbox uses " + usedBytes + " of " + mailbox.getQuotaBytes() + " bytes"
+                            + (reservedBytes == 0 ? "" : " with the copies in progress") + ", so " + addedBytes
+                            + " more do not fit; delete mail or raise the quota");
         }
     }
 

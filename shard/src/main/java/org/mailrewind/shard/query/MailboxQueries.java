@@ -66,7 +66,7 @@ public final class MailboxQueries {
         Account.Builder result = describe(account, mailbox);
         if (request.hasCheckRecipient()) {
             // A sender that declares no size is refused once the mailbox is full.
-            Refusals.checkQuota(mailbox, Math.max(1, request.getCheckRecipient().getSizeBytes()));
+            Refusals.checkQuota(mailbox, Math.max(1, request.getCheckRecipient().getSizeBytes()), 0);
         } else {
             result.setPasswordHash(account.passwordHash());
         }
