@@ -1,52 +1,85 @@
 package org.mailrewind.shard;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Queue;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.mailrewind.store.kv.ChecksumScan;
+import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.StorageException;
 
 /**
- * Reads all data of a node's replicas at a fixed rate, so that corruption which no client would find, on a follower or
- * in old mail, is repaired while the other copies are intact. One thread at a time uses an instance.
+ * Reads all data of a node's replicas at a bounded rate, so that corruption which no client would find, on a follower
+ * or in old mail, is repaired while the other copies are intact. One thread at a time uses an instance.
+ *
+ * <p>A replica that has just started goes first, and faster: its files have been through a crash or an outage, and
+ * the cluster counts on it as soon as it votes.
  */
 final class Scrubber {
-    /** Leaves the disk to the replicas that catch up after a start. */
-    static final Duration START_DELAY = Duration.ofSeconds(30);
+    static final Duration SLICE_INTERVAL = Duration.ofMillis(200);
+    static final long PASS_INTERVAL_SLICES = Duration.ofHours(1).dividedBy(SLICE_INTERVAL);
+    static final int START_RATE_FACTOR = 4;
 
-    private static final Duration MIN_PASS_INTERVAL = Duration.ofHours(1);
+    /** Bounds the higher rate, because a first pass over a full disk takes days. */
+    static final long START_DURATION_SLICES = Duration.ofMinutes(2).dividedBy(SLICE_INTERVAL);
 
-    private final Collection<ShardReplica> replicas;
+    private static final Comparator<Progress> PRIORITY =
+            Comparator.comparing((Progress progress) -> !progress.firstPass)
+                    .thenComparingLong(progress -> progress.dueSlice);
+
+    /** What a scrub needs of a replica. */
+    interface Target {
+        Database getDatabase();
+
+        void reportIfCorrupt(Throwable failure);
+    }
+
+    private static final class Progress {
+        final long startSlice;
+        ChecksumScan scan = new ChecksumScan();
+        long dueSlice;
+        boolean firstPass = true;
+
+        Progress(long startSlice) {
+            this.startSlice = startSlice;
+            dueSlice = startSlice;
+        }
+    }
+
+    private final Collection<? extends Target> replicas;
     private final long sliceBytes;
-    private final Queue<ShardReplica> remainingReplicas = new ArrayDeque<>();
-    private ChecksumScan scan = new ChecksumScan();
-    private long nextPassNanos = System.nanoTime();
+    private final Map<Target, Progress> progressByReplica = new LinkedHashMap<>();
+    private long slice;
 
     /** Takes a live view of the node's {@code replicas}. */
-    Scrubber(Collection<ShardReplica> replicas, long sliceBytes) {
+    Scrubber(Collection<? extends Target> replicas, long bytesPerSecond) {
         this.replicas = replicas;
-        this.sliceBytes = sliceBytes;
+        sliceBytes = bytesPerSecond / Duration.ofSeconds(1).dividedBy(SLICE_INTERVAL);
     }
 
+    /** Call it once per {@link #SLICE_INTERVAL}. */
     void verifyNextSlice() {
-        if (remainingReplicas.isEmpty() && System.nanoTime() - nextPassNanos >= 0) {
-            nextPassNanos = System.nanoTime() + MIN_PASS_INTERVAL.toNanos();
-            remainingReplicas.addAll(replicas);
-        }
-        ShardReplica replica = remainingReplicas.peek();
-        if (replica != null && advance(replica)) {
-            remainingReplicas.remove();
-            scan = new ChecksumScan();
-        }
+        slice++;
+        progressByReplica.keySet().retainAll(replicas);
+        replicas.forEach(replica -> progressByReplica.computeIfAbsent(replica, _ -> new Progress(slice)));
+        progressByReplica.entrySet().stream()
+                .filter(entry -> entry.getValue().dueSlice <= slice)
+                .min(Map.Entry.comparingByValue(PRIORITY))
+                .ifPresent(entry -> advance(entry.getKey(), entry.getValue()));
     }
 
-    private boolean advance(ShardReplica replica) {
+    private void advance(Target replica, Progress progress) {
+        boolean starting = progress.firstPass && slice - progress.startSlice < START_DURATION_SLICES;
         try {
-            return scan.advance(replica.getDatabase(), sliceBytes);
+            if (!progress.scan.advance(replica.getDatabase(), starting ? START_RATE_FACTOR * sliceBytes : sliceBytes)) {
+                return;
+            }
         } catch (StorageException e) {
             replica.reportIfCorrupt(e);
-            return true;
         }
+        progress.scan = new ChecksumScan();
+        progress.firstPass = false;
+        progress.dueSlice = slice + PASS_INTERVAL_SLICES;
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.shard;
 
+import org.mailrewind.shard.extension.BackgroundThreads;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -47,8 +48,10 @@ public final class ShardHost implements AutoCloseable {
     private final RaftNode raftNode;
     private final ShardExtension.Factory<?> extensionFactory;
     private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
-    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().name("shard-timer-", 1).daemon().factory());
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("shard-timer").daemon().factory());
+    private final ScheduledExecutorService scrubTimer =
+            Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-scrub-"));
     private boolean closed;
 
     public ShardHost(
@@ -77,9 +80,9 @@ public final class ShardHost implements AutoCloseable {
                 TICK_MS,
                 TICK_MS,
                 TimeUnit.MILLISECONDS);
-        Scrubber scrubber = new Scrubber(replicas.values(), options.scrubBytesPerSecond() * TICK_MS / 1000);
-        timer.scheduleWithFixedDelay(
-                scrubber::verifyNextSlice, Scrubber.START_DELAY.toMillis(), TICK_MS, TimeUnit.MILLISECONDS);
+        Scrubber scrubber = new Scrubber(replicas.values(), options.scrubBytesPerSecond());
+        scrubTimer.scheduleWithFixedDelay(
+                scrubber::verifyNextSlice, 0, Scrubber.SLICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private static double sumRetainedBytes(Map<Integer, ShardReplica> replicas) {
@@ -200,6 +203,7 @@ public final class ShardHost implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         timer.close();
+        scrubTimer.close();
         // Each replica hands over its leadership and flushes, which mostly waits.
         try (var closers = Executors.newThreadPerTaskExecutor(
                 Thread.ofPlatform().name("shard-close-", 1).factory())) {

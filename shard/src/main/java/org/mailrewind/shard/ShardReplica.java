@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** This node's replica of one shard: its database, state machine and Raft group, and what it runs while leading. */
-final class ShardReplica implements AutoCloseable {
+final class ShardReplica implements Scrubber.Target, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
 
     private final int shard;
@@ -129,11 +129,13 @@ final class ShardReplica implements AutoCloseable {
         return new ShardView(database.openBulkSnapshot());
     }
 
-    Database getDatabase() {
+    @Override
+    public Database getDatabase() {
         return database;
     }
 
-    void reportIfCorrupt(Throwable failure) {
+    @Override
+    public void reportIfCorrupt(Throwable failure) {
         Failures.findCorruption(failure).ifPresent(cause -> {
             LOG.error("Shard {} is corrupt; taking this replica out of service to rebuild it", shard, cause);
             resources.corruptions.increment();

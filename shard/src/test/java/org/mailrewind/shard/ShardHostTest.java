@@ -331,7 +331,8 @@ class ShardHostTest {
             bytes[bytes.length / 2] ^= 1;
             Files.write(blobFile, bytes);
         }
-        shard = new EmbeddedShard(ShardOptions.defaults(directory), undoService);
+        // At this rate the scrub never reaches the body, so the client's read finds the damage.
+        shard = new EmbeddedShard(ShardOptions.defaults(directory).withScrubBytesPerSecond(1), undoService);
 
         assertRefused(
                 Requests.start()

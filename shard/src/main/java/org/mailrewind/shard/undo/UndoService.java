@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo;
 
+import org.mailrewind.shard.extension.BackgroundThreads;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.Executor;

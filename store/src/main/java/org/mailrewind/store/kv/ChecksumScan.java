@@ -14,6 +14,8 @@ public final class ChecksumScan {
 
     private final Queue<Family> families = new ArrayDeque<>(List.of(Family.values()));
     private byte[] nextKey = new byte[0];
+    /** Negative while later calls must make up for a row that exceeded the budget. */
+    private long remainingBytes;
 
     private static byte[] createLastKey() {
         byte[] key = new byte[16];
@@ -27,7 +29,10 @@ public final class ChecksumScan {
      * @throws StorageException if a checksum does not match
      */
     public boolean advance(Database database, long byteCount) {
-        long remainingBytes = byteCount;
+        remainingBytes += byteCount;
+        if (remainingBytes < 0) {
+            return false;
+        }
         try (Snapshot snapshot = database.openBulkSnapshot()) {
             for (; !families.isEmpty(); families.remove()) {
                 try (Cursor cursor = snapshot.scanUncached(families.element(), nextKey, LAST_KEY)) {

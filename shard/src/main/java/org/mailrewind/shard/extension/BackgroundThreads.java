@@ -1,4 +1,4 @@
-package org.mailrewind.shard.undo;
+package org.mailrewind.shard.extension;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -7,10 +7,10 @@ import java.lang.invoke.MethodHandle;
 import java.util.concurrent.ThreadFactory;
 
 /**
- * Creates threads that get only the CPU time that others leave. The kernel then throttles replay within a scheduler
+ * Creates threads that get only the CPU time that others leave. The kernel then throttles them within a scheduler
  * tick, with no feedback loop to tune. The JVM ignores {@link Thread#setPriority} on Linux, so this calls {@code nice}.
  */
-final class BackgroundThreads {
+public final class BackgroundThreads {
     private static final int NICE_INCREMENT = 15;
 
     /** Elsewhere, {@code nice} would lower the whole process. */
@@ -18,7 +18,7 @@ final class BackgroundThreads {
 
     private BackgroundThreads() {}
 
-    static ThreadFactory createFactory(String namePrefix) {
+    public static ThreadFactory createFactory(String namePrefix) {
         ThreadFactory threads = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
         return task -> threads.newThread(() -> {
             if (HAS_PER_THREAD_NICE) {
