@@ -60,6 +60,11 @@ final class ClientConnection extends FrameDecoder {
         return authenticated;
     }
 
+    /** A call that times out returns its budget, but Netty keeps its frame and never refuses a write. */
+    boolean isBacklogged() {
+        return authenticated && channel != null && channel.isActive() && !channel.isWritable();
+    }
+
     void write(ByteBuf frame) {
         Channel target = Objects.requireNonNull(channel);
         target.write(frame, target.voidPromise());

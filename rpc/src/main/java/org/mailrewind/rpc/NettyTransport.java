@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 /** The TCP transport of one process: a client and any number of servers on shared I/O threads. */
 public final class NettyTransport implements AutoCloseable {
     private static final WriteBufferWaterMark RESPONSE_BACKLOG_BYTES = new WriteBufferWaterMark(16 << 20, 32 << 20);
+    private static final WriteBufferWaterMark REQUEST_BACKLOG_BYTES =
+            new WriteBufferWaterMark(PeerLink.MAX_OUTSTANDING_BYTES / 2, PeerLink.MAX_OUTSTANDING_BYTES);
 
     private final ClusterSecret secret;
     private final @Nullable RpcTls tls;
@@ -96,6 +98,7 @@ public final class NettyTransport implements AutoCloseable {
         return new Bootstrap()
                 .group(eventLoop)
                 .channel(NioSocketChannel.class)
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, REQUEST_BACKLOG_BYTES)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

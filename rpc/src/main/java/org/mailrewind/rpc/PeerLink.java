@@ -24,7 +24,7 @@ import org.mailrewind.rpc.RpcException.Reason;
  * peer is silent, calls fail at once until a new connection has completed its handshake.
  */
 final class PeerLink {
-    private static final long MAX_OUTSTANDING_BYTES = 2L * RpcClient.MAX_MESSAGE_BYTES;
+    static final int MAX_OUTSTANDING_BYTES = 2 * RpcClient.MAX_MESSAGE_BYTES;
     /** Charged per call in addition to its frame, which bounds the number of calls as well. */
     private static final int CALL_OVERHEAD_BYTES = 256;
 
@@ -97,6 +97,8 @@ final class PeerLink {
             fail(call, Reason.UNREACHABLE, "the peer does not respond");
         } else if (connectFailure != null && System.nanoTime() - connectFailureNanos < RECONNECT_DELAY_NANOS) {
             fail(call, connectFailure.getReason(), String.valueOf(connectFailure.getMessage()));
+        } else if (connection != null && connection.isBacklogged()) {
+            fail(call, Reason.OVERLOADED, "the peer has not read the requests of calls that timed out");
         } else {
             int callId = nextCallId++;
             calls.put(callId, call);

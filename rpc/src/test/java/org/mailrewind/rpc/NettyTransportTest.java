@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -144,6 +146,41 @@ class NettyTransportTest {
         client.call(address, bulk, large, TIMEOUT);
         assertThat(getFailureReason(client.call(address, bulk, large, TIMEOUT))).isEqualTo(Reason.OVERLOADED);
         assertThat(client.call(address, ECHO, HELLO, TIMEOUT).join()).isEqualTo(HELLO);
+    }
+
+    @Test
+    void boundsTheRequestsOfTimedOutCallsThatALivePeerDoesNotRead() throws IOException {
+        RpcMethod<BytesValue, BytesValue> bulk = ECHO.withTrafficClass(TrafficClass.BULK);
+        BytesValue large = BytesValue.of(ByteString.copyFrom(new byte[8 << 20]));
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            NodeAddress slowPeer = new NodeAddress(address.host(), listener.getLocalPort());
+            client.call(slowPeer, bulk, HELLO, TIMEOUT);
+            try (Socket socket = listener.accept()) {
+                answerHandshake(socket);
+                Reason reason = Reason.TIMEOUT;
+                for (int i = 0; i < 32 && reason == Reason.TIMEOUT; i++) {
+                    writeFrame(socket, Frames.encodeKeepalive());
+                    reason = getFailureReason(client.call(slowPeer, bulk, large, Duration.ofMillis(1)));
+                }
+                assertThat(reason).isEqualTo(Reason.OVERLOADED);
+            }
+        }
+    }
+
+    /** Returns when the client has begun to send its proof. */
+    private static void answerHandshake(Socket socket) throws IOException {
+        InputStream input = socket.getInputStream();
+        input.skipNBytes(Frames.HEADER_BYTES);
+        byte[] nonce = input.readNBytes(ClusterSecret.NONCE_BYTES);
+        byte[] proof = new ClusterSecret("secret".getBytes(StandardCharsets.UTF_8))
+                .computeProof(Frames.CHALLENGE, nonce, nonce);
+        ByteString challenge = ByteString.copyFrom(nonce).concat(ByteString.copyFrom(proof));
+        writeFrame(socket, Frames.encode(Frames.CHALLENGE, 0, challenge.toByteArray()));
+        input.skipNBytes(Frames.HEADER_BYTES);
+    }
+
+    private static void writeFrame(Socket socket, ByteBuf frame) throws IOException {
+        frame.readBytes(socket.getOutputStream(), frame.readableBytes()).release();
     }
 
     @Test
