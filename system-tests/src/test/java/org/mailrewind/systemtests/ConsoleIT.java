@@ -7,12 +7,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import jakarta.mail.Flags;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.systemtests.fixture.Browser;
 import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.TestCluster;
@@ -36,8 +38,11 @@ class ConsoleIT {
     @AutoClose
     static final TestCluster CLUSTER = TestCluster.start("--shards", "3", "--frontends", "1");
 
+    @TempDir
+    private static Path browserDirectory;
+
     @AutoClose
-    private final Browser browser = new Browser();
+    private final Browser browser = new Browser(browserDirectory);
 
     @AfterEach
     void checkBrowserAndCloseUndo(TestInfo test) throws IOException {
