@@ -39,7 +39,6 @@ import org.mailrewind.shard.undo.UndoOptions;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.ShardView;
-import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.kv.Database;
 
 /** The real shard state machine, store and undo engine. A crash loses everything that is not in the store. */
@@ -115,7 +114,7 @@ final class SimulatedShard implements AutoCloseable {
         term.stop();
     }
 
-    private final class Term implements ShardContext<List<CutoverOutcome>>, ShardStateMachine.Listener {
+    private final class Term implements ShardContext<List<CutoverOutcome>> {
         final Map<MailboxId, Long> holdEndsMs = new HashMap<>();
         final ShardExtension<List<CutoverOutcome>> extension;
         /** Reads the leader's own store. */
@@ -131,7 +130,7 @@ final class SimulatedShard implements AutoCloseable {
             UndoOptions options = new UndoOptions(2, random.nextBoolean() ? CACHE_BYTES : 0);
             extension = new UndoService(options, workers, new SimpleMeterRegistry()).create(this);
             follower = new UndoService(options, workers, new SimpleMeterRegistry()).create(this);
-            machine = new ShardStateMachine(database, extension, this, Runnable::run);
+            machine = new ShardStateMachine(database, extension, (_, _) -> {}, Runnable::run);
             leader = new CrashingLeader<>(
                     events,
                     machine,
@@ -221,17 +220,5 @@ final class SimulatedShard implements AutoCloseable {
 
         @Override
         public void reportIfCorrupt(Throwable failure) {}
-
-        @Override
-        public void onFolderChanged(MailboxId mailbox, long folderId) {}
-
-        @Override
-        public void onCommit(ShardWriter shard) {}
-
-        @Override
-        public void onLeaderStart(ShardWriter shard) {}
-
-        @Override
-        public void onLeaderStop() {}
     }
 }

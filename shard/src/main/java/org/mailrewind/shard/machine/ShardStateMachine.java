@@ -26,11 +26,11 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     /** Observes the state machine, on the apply thread. */
     public interface Listener extends ChangeListener {
         /** The changes reported so far are visible to new views. */
-        void onCommit(ShardWriter shard);
+        default void onCommit(ShardWriter shard) {}
 
-        void onLeaderStart(ShardWriter shard);
+        default void onLeaderStart(ShardWriter shard) {}
 
-        void onLeaderStop();
+        default void onLeaderStop() {}
     }
 
     private final Database database;

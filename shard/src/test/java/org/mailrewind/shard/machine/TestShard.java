@@ -34,7 +34,6 @@ import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardView;
-import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Database;
@@ -74,7 +73,7 @@ final class TestShard implements AutoCloseable {
 
     private void open() throws IOException {
         database = new Database(engine, directory);
-        machine = new ShardStateMachine(database, new Extension(), new SilentListener(), Runnable::run);
+        machine = new ShardStateMachine(database, new Extension(), (_, _) -> {}, Runnable::run);
     }
 
     void restart() throws IOException {
@@ -262,20 +261,6 @@ final class TestShard implements AutoCloseable {
 
         @Override
         public void onLeaderStart(long term) {}
-
-        @Override
-        public void onLeaderStop() {}
-    }
-
-    private static final class SilentListener implements ShardStateMachine.Listener {
-        @Override
-        public void onFolderChanged(MailboxId mailbox, long folderId) {}
-
-        @Override
-        public void onCommit(ShardWriter shard) {}
-
-        @Override
-        public void onLeaderStart(ShardWriter shard) {}
 
         @Override
         public void onLeaderStop() {}

@@ -13,13 +13,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.bench.cluster.CommandResult;
 import org.mailrewind.cli.api.AdminClient;
@@ -29,30 +25,12 @@ import org.mailrewind.systemtests.fixture.Emails;
 import org.mailrewind.systemtests.fixture.TestCluster;
 
 /** The incidents of docs/undo.md, repaired with the command line. */
-class UndoCommandsIT {
+class UndoCommandsIT extends UserFixture {
     @AutoClose
     static final TestCluster CLUSTER = TestCluster.start("--shards", "3", "--frontends", "1");
 
-    private static final Queue<String> UNUSED_ADDRESSES = new ArrayDeque<>();
-
-    private static ApiOperator operator;
-
-    @AutoClose
-    private ImapUser user;
-
-    private String address;
-
-    @BeforeAll
-    static void createMailboxes() throws IOException {
-        operator = new ApiOperator(CLUSTER);
-        UNUSED_ADDRESSES.addAll(CLUSTER.createMailboxes(16));
-    }
-
-    @BeforeEach
-    void logIn() throws IOException {
-        address = UNUSED_ADDRESSES.remove();
-        user = new ImapUser(CLUSTER, address);
-        user.runCommands("CREATE Work");
+    UndoCommandsIT() {
+        super(CLUSTER);
     }
 
     @Test
@@ -157,7 +135,7 @@ class UndoCommandsIT {
     @Test
     void scopeLimitsTheUndoToMailboxesAndDomains() throws Exception {
         String inDomain = "someone@scope.example";
-        String outside = UNUSED_ADDRESSES.remove();
+        String outside = CLUSTER.takeUnusedMailbox();
         String passwd = inDomain + ":{PLAIN}" + TestCluster.PASSWORD + "\n";
         CLUSTER.run("mailbox", "create", "--passwd-file", CLUSTER.writeFile(passwd));
         String point = operator.setFilter(JUNK);

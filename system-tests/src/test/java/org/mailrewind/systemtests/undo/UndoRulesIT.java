@@ -9,13 +9,9 @@ import static org.mailrewind.systemtests.undo.Scripts.createScript;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,11 +20,10 @@ import org.mailrewind.systemtests.fixture.TestCluster;
 import org.mailrewind.systemtests.undo.ImapUser.Notice;
 
 /** The examples of docs/undo-rules.md, forwarded UIDs and the notice, over SMTP and IMAP. */
-class UndoRulesIT {
+class UndoRulesIT extends UserFixture {
     @AutoClose
     static final TestCluster CLUSTER = TestCluster.start("--shards", "3", "--frontends", "1");
 
-    private static final Queue<String> UNUSED_ADDRESSES = new ArrayDeque<>();
     private static final String OTHER_CLIENT = "127.0.0.2";
 
     private static final String FETCH = "FETCH 1 FLAGS";
@@ -39,26 +34,11 @@ class UndoRulesIT {
     private static final String EXPUNGE = "EXPUNGE";
     private static final String RESTORED = "restored, delete-overridden*";
 
-    private static ApiOperator operator;
-
-    @AutoClose
-    private ImapUser user;
-
-    private String address;
     private String rewindPoint;
     private String undoId;
 
-    @BeforeAll
-    static void createMailboxes() throws IOException {
-        operator = new ApiOperator(CLUSTER);
-        UNUSED_ADDRESSES.addAll(CLUSTER.createMailboxes(24));
-    }
-
-    @BeforeEach
-    void logIn() throws IOException {
-        address = UNUSED_ADDRESSES.remove();
-        user = new ImapUser(CLUSTER, address);
-        user.runCommands("CREATE Work");
+    UndoRulesIT() {
+        super(CLUSTER);
     }
 
     @Test
