@@ -1,10 +1,9 @@
 package org.mailrewind.imap;
 
-import org.mailrewind.client.proto.MailboxRequest;
-import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
@@ -13,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.mime.HeaderField;
 
 /** Emails, folders and commands that need several shard requests. */

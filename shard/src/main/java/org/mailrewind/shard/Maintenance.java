@@ -3,8 +3,10 @@ package org.mailrewind.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,11 +23,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A leader's background work: settling staged cutovers, long follow-up notices and retention. It logs one small
+ * A leader's background work: settling staged cutovers, long follow-up notices, retention and correcting the shard's time. It logs one small
  * command at a time and waits for it, which leaves the apply thread to the clients.
  */
 final class Maintenance {
     private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
+    /** Lets the other steps run while this node's own clock is behind. */
+    private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofSeconds(2);
 
     private final ShardReplica replica;
     private final NodeResources resources;
@@ -33,6 +37,7 @@ final class Maintenance {
     private volatile @Nullable RetentionSchedule retention;
     private volatile boolean overBudget;
     private volatile long retainedBytes;
+    private volatile long nextClockCheckNanos = System.nanoTime();
 
     Maintenance(ShardReplica replica, NodeResources resources) {
         this.replica = replica;
@@ -84,6 +89,13 @@ final class Maintenance {
 
     /** Returns a future that tells whether another step should follow at once. */
     private CompletableFuture<Boolean> startStep(ShardView view) {
+        long shardTimeMs = view.getTimeMs();
+        if (resources.clockQuorum.isAheadOfOwnClock(shardTimeMs) && System.nanoTime() - nextClockCheckNanos >= 0) {
+            return resources
+                    .clockQuorum
+                    .findCorrection(shardTimeMs, replica.getGroup().getStatus().voters())
+                    .thenCompose(correction -> correctTime(shardTimeMs, correction));
+        }
         List<PendingTask> tasks = view.listPendingTasks(1);
         if (tasks.isEmpty()) {
             return startRetentionStep(view);
@@ -92,6 +104,24 @@ final class Maintenance {
         return task.followUpUndo() == 0
                 ? submit(Command.newBuilder().setSettleStage(task.mailbox().value()), true)
                 : deliverFollowUp(view, task);
+    }
+
+    private CompletableFuture<Boolean> correctTime(long shardTimeMs, OptionalLong correction) {
+        if (correction.isEmpty()) {
+            nextClockCheckNanos = System.nanoTime() + CLOCK_CHECK_INTERVAL.toNanos();
+            return completedFuture(true);
+        }
+        return replica.getProposer()
+                .submit(Command.newBuilder().setCorrectTimeMs(correction.getAsLong()))
+                .thenApply(finished -> {
+                    if (finished.equals(true)) {
+                        LOG.warn(
+                                "The time of shard {} was {} ms ahead of most of its replicas' clocks, and has been set back",
+                                replica.getShard(),
+                                shardTimeMs - correction.getAsLong());
+                    }
+                    return true;
+                });
     }
 
     /** Pauses afterwards: a client that is still deleting would otherwise cause one long notice per page. */

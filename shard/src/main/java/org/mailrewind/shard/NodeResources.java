@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.store.kv.StorageEngine;
 
 /** The memory, threads and meters that the replicas of a node share. */
@@ -27,13 +28,15 @@ final class NodeResources implements AutoCloseable {
     /** What remains of the heap that emails and commands may use before they have applied. */
     final AtomicLong availableWriteBytes;
 
+    final ClockQuorum clockQuorum;
     final MeterRegistry registry;
     final Counter appliedVerbs;
     final Counter corruptions;
     final VerdictMetrics verdicts;
 
-    NodeResources(ShardOptions options, RpcClient rpcClient, MeterRegistry registry) {
+    NodeResources(ShardOptions options, RpcServer rpcServer, RpcClient rpcClient, MeterRegistry registry) {
         this.rpcClient = rpcClient;
+        clockQuorum = new ClockQuorum(rpcServer, rpcClient, options.clock());
         this.options = options;
         this.registry = registry;
         int coreCount = Runtime.getRuntime().availableProcessors();

@@ -24,9 +24,9 @@ final class Scrubber {
     /** Bounds the higher rate, because a first pass over a full disk takes days. */
     static final long START_DURATION_SLICES = Duration.ofMinutes(2).dividedBy(SLICE_INTERVAL);
 
-    private static final Comparator<Progress> PRIORITY =
-            Comparator.comparing((Progress progress) -> !progress.firstPass)
-                    .thenComparingLong(progress -> progress.dueSlice);
+    private static final Comparator<Progress> PRIORITY = Comparator.comparing(
+                    (Progress progress) -> !progress.firstPass)
+            .thenComparingLong(progress -> progress.dueSlice);
 
     /** What a scrub needs of a replica. */
     interface Target {

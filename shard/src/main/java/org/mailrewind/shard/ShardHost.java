@@ -1,6 +1,5 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.shard.extension.BackgroundThreads;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -32,6 +31,7 @@ import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
+import org.mailrewind.shard.extension.BackgroundThreads;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.proto.ExtensionMessage;
 import org.mailrewind.store.kv.Database;
@@ -63,7 +63,7 @@ public final class ShardHost implements AutoCloseable {
             MeterRegistry registry) {
         this.raftNode = raftNode;
         this.extensionFactory = extensionFactory;
-        resources = new NodeResources(options, rpcClient, registry);
+        resources = new NodeResources(options, rpcServer, rpcClient, registry);
         rpcServer.register(ShardMethods.MAILBOX, this::handle);
         rpcServer.register(ShardMethods.CONTROL, this::handle);
         rpcServer.register(ExtensionContext.CALL_FOLLOWER, this::handle);

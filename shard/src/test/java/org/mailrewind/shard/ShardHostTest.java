@@ -19,10 +19,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -311,6 +313,25 @@ class ShardHostTest {
                 Requests.start()
                         .setReadEmail(ReadEmail.newBuilder().setEmailId(1).setLength(1)),
                 FailureCode.FAILURE_CODE_NO_SUCH_EMAIL);
+    }
+
+    @Test
+    @Timeout(120)
+    void leaderSetsTheTimeBackOnceTheClockIsCorrected() throws IOException, InterruptedException {
+        Instant now = Instant.now();
+        AtomicReference<Instant> clock = new AtomicReference<>(now.plus(Duration.ofDays(30)));
+        restart(new ShardOptions(directory, 32 << 20, Duration.ofDays(7), Long.MAX_VALUE, 1 << 20, clock::get));
+        call(deliver("ahead"));
+        clock.set(now);
+
+        ControlRequest.Builder resolveNextMillisecond =
+                ControlRequest.newBuilder().setResolvePoint(Point.newBuilder().setTimeMs(now.toEpochMilli() + 1));
+        while (control(resolveNextMillisecond).getPosition() == 0) {
+            Thread.sleep(50);
+        }
+        clock.set(now.plusSeconds(1));
+        call(deliver("corrected"));
+        assertThat(control(resolveNextMillisecond).getPosition()).isEqualTo(1);
     }
 
     @Test

@@ -44,7 +44,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return getCounters().position;
     }
 
-    /** Returns the time of the latest entry. It never decreases. */
+    /** Returns the time of the latest entry. Only {@link ShardWriter#correctTime} decreases it. */
     public long getTimeMs() {
         return getCounters().timeMs;
     }

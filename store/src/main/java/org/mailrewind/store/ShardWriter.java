@@ -17,6 +17,8 @@ import org.mailrewind.store.kv.WriteBuffer;
 /** The latest state of a shard, for its apply thread. Changes become visible to views at {@link #commit}. */
 public final class ShardWriter extends ShardReader implements AutoCloseable {
     private static final byte[] COUNTERS_KEY = Keys.start(Keys.COUNTERS).build();
+    /** Bounds the time that one correction command occupies the apply thread. */
+    private static final int MAX_CORRECTED_ROW_COUNT = 1000;
 
     /** A power of 2, far above the number of mailboxes written between preparing a cutover and applying it. */
     private static final int WRITE_INDEX_SLOT_COUNT = 16_384;
@@ -27,6 +29,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     /** By the low bits of a mailbox id: an applied index after which no commit has changed the mailbox's STATE rows. */
     private final long[] lastWriteIndexes = new long[WRITE_INDEX_SLOT_COUNT];
 
+    private long entryTimeMs;
     private byte[] savedCounters;
 
     /** Takes ownership of {@code buffer}. */
@@ -46,10 +49,40 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
 
     /** Sets the time of the commands that follow, unless the shard has seen a later one. */
     public void advanceTime(long timeMs) {
+        entryTimeMs = timeMs;
         counters.timeMs = Math.max(counters.timeMs, timeMs);
         if (counters.retentionClockMs == 0) {
             counters.retentionClockMs = counters.timeMs;
         }
+    }
+
+    /**
+     * Sets the shard's time back to {@code timeMs}, or to the present entry's time if that is later. Verbs with a later
+     * time happened before now, so the time index merges their rows into one at that time. Returns false if rows
+     * remain; the shard then keeps its time, and the index stays ordered, until a further call.
+     */
+    public boolean correctTime(long timeMs) {
+        long correctedMs = Math.max(timeMs, entryTimeMs);
+        if (correctedMs >= counters.timeMs) {
+            return true;
+        }
+        byte[] mergedKey = Keys.of(Keys.TIME, correctedMs);
+        try (Cursor cursor = buffer.scan(META, mergedKey, Keys.getEnd(Keys.TIME))) {
+            for (int rowCount = 0; cursor.next(); rowCount++) {
+                if (rowCount == MAX_CORRECTED_ROW_COUNT) {
+                    return false;
+                }
+                buffer.delete(META, cursor.getKey());
+                if (rowCount == 0) {
+                    buffer.put(META, mergedKey, cursor.getValue());
+                }
+            }
+        }
+        counters.timeMs = correctedMs;
+        counters.indexedTimeMs = Math.min(counters.indexedTimeMs, correctedMs);
+        counters.retentionClockMs = Math.min(counters.retentionClockMs, correctedMs);
+        counters.horizonMs = Math.min(counters.horizonMs, correctedMs);
+        return true;
     }
 
     /** Marks the state that {@link #rollBack} returns to. */

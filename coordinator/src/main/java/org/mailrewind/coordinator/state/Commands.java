@@ -14,6 +14,9 @@ public final class Commands {
     static final int MAX_AUDIT_ENTRY_COUNT = 10_000;
     static final int MAX_STORED_RESULT_COUNT = 2_000;
 
+    /** The time does not step back by less than this. A larger step means that a leader's clock is or was wrong. */
+    private static final long MAX_CLOCK_SKEW_MS = 1000;
+
     /** The state after a command, and the answer to its sender. */
     public record Outcome(CoordinatorState state, CoordinatorResponse response) {}
 
@@ -31,7 +34,10 @@ public final class Commands {
             return new Outcome(before, createResponse(stored.get().getId()));
         }
 
-        long timeMs = Math.max(before.getTimeMs(), command.getOrigin().getTimeMs());
+        long timeMs = command.getOrigin().getTimeMs();
+        if (before.getTimeMs() - timeMs <= MAX_CLOCK_SKEW_MS) {
+            timeMs = Math.max(before.getTimeMs(), timeMs);
+        }
         Origin origin = command.getOrigin().toBuilder().setTimeMs(timeMs).build();
         CoordinatorState.Builder state = before.toBuilder().setTimeMs(timeMs);
         long id;

@@ -121,6 +121,21 @@ class CommandsTest {
     }
 
     @Test
+    void timeAbsorbsSkewButReturnsFromTheFuture() {
+        submit(Command.newBuilder().setCreateSnapshot("first"));
+        long firstTimeMs = timeMs;
+        timeMs -= 500;
+        submit(Command.newBuilder().setCreateSnapshot("skewed"));
+        assertThat(state.getTimeMs()).isEqualTo(firstTimeMs);
+
+        timeMs += 3_600_000;
+        submit(Command.newBuilder().setCreateSnapshot("ahead"));
+        timeMs = firstTimeMs + 60_000;
+        submit(Command.newBuilder().setCreateSnapshot("corrected"));
+        assertThat(state.getSnapshotsList().getLast().getOrigin().getTimeMs()).isEqualTo(timeMs);
+    }
+
+    @Test
     void boundedOrScopedRepairLeavesTheActiveFilter() {
         runUndo(createOpening(
                 UNDO_GOAL_COMMIT,
@@ -209,7 +224,7 @@ class CommandsTest {
         submit(createChange(UNDO_ACTION_VERIFY));
         UndoDirective verification = createDirective();
         assertThat(verification.getStep()).isEqualTo(UndoStep.UNDO_STEP_VERIFY);
-        timeMs = 0;
+        timeMs = START.getTimeMs();
         submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
         assertThat(createDirective().getSequence()).isGreaterThan(verification.getSequence());
         assertThat(state.getUndos(0).getStepPending()).isFalse();

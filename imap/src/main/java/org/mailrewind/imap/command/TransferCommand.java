@@ -1,9 +1,9 @@
 package org.mailrewind.imap.command;
 
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.StringJoiner;
+import java.util.concurrent.ThreadLocalRandom;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FetchMessages;
@@ -43,7 +43,10 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         }
         Placed.Builder placed = Placed.newBuilder();
         session.getMailbox()
-                .writePages(selection, page -> createRequest(transfer.setSelection(page)), response -> placed.mergeFrom(response.getPlaced()));
+                .writePages(
+                        selection,
+                        page -> createRequest(transfer.setSelection(page)),
+                        response -> placed.mergeFrom(response.getPlaced()));
         if (placed.getUidsCount() == 0) {
             return "None of the messages exist";
         }

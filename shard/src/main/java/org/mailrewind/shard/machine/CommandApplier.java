@@ -72,6 +72,7 @@ final class CommandApplier {
                         .reclaim(command.getReclaim().getCandidatesList());
             case SETTLE_STAGE -> shard.settleStage(new MailboxId(command.getSettleStage()));
             case FOLLOW_UP -> FollowUps.deliver(shard, command.getFollowUp());
+            case CORRECT_TIME_MS -> shard.correctTime(command.getCorrectTimeMs());
             case KIND_NOT_SET -> true;
         };
     }

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.store.QuotaReservations;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +21,7 @@ import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMailbox.Duplicate;
@@ -48,7 +48,8 @@ public final class EmailCommands {
     /** Returns whether an identical anonymous email is in a transaction that may yet be acknowledged. */
     public static boolean isInProgress(StoredMailbox mailbox, DeliverEmail request, long timeMs) {
         Duplicate first = request.getAnonymous() ? findDuplicate(mailbox, request.getFingerprint()) : null;
-        return first != null && timeMs - first.timeMs() < OPEN_TRANSACTION_TIMEOUT_MS;
+        // The difference is negative after a correction of the shard's time.
+        return first != null && Math.abs(timeMs - first.timeMs()) < OPEN_TRANSACTION_TIMEOUT_MS;
     }
 
     static void putUploadChunk(LiveMailbox mailbox, long uploadId, int index, ByteString data) {

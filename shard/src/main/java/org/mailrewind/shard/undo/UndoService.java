@@ -1,11 +1,11 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.shard.extension.BackgroundThreads;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.mailrewind.shard.extension.BackgroundThreads;
 import org.mailrewind.shard.extension.ShardContext;
 import org.mailrewind.shard.extension.ShardExtension;
 
