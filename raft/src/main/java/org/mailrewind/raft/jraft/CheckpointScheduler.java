@@ -49,9 +49,6 @@ final class CheckpointScheduler {
         ticksSinceCheckpoint++;
         // The follower's backlog is proportional to the duration of the transfer, and so is its time to catch up.
         transferHoldTicks = Math.max(0, transferHoldTicks + (transferInProgress ? 1 : -1));
-        if (inProgress) {
-            return;
-        }
         long checkpointIndex = node.getCheckpointIndex();
         boolean followerLags = leadership != null && leadership.getLowestFollowerIndex() < checkpointIndex;
         long limitBytes = context.settings().logBytes();
@@ -65,31 +62,27 @@ final class CheckpointScheduler {
     }
 
     private void enforceLimits(long checkpointIndex, long maxAgeBytes, long maxIntervalTicks) {
+        node.truncateLogPrefix(log.findFirstIndexYoungerThan(maxAgeBytes, checkpointIndex + 1));
+        if (inProgress || node.getFsmCaller().getLastAppliedIndex() <= checkpointIndex) {
+            return;
+        }
         int remainingTicks = delayTicks;
         if (remainingTicks > 0) {
             delayTicks = remainingTicks - 1;
             return;
         }
-        long firstIndexKept = log.findFirstIndexYoungerThan(maxAgeBytes, checkpointIndex + 1);
-        if (firstIndexKept > log.getFirstIndex()) {
-            start(CompletableFuture.runAsync(() -> node.truncateLogPrefix(firstIndexKept), Workers::runBlocking));
-        } else if (node.getFsmCaller().getLastAppliedIndex() > checkpointIndex) {
-            double dueAgeBytes = (checkpointIndex == 0 ? firstAgeFraction : ageFraction) * (double) maxAgeBytes;
-            if ((double) log.getAgeBytes(checkpointIndex + 1) >= dueAgeBytes
-                    || ticksSinceCheckpoint >= ageFraction * (double) maxIntervalTicks) {
-                ticksSinceCheckpoint = 0;
-                ageFraction = drawAgeFraction();
-                start(writeCheckpoint());
-            }
+        double dueAgeBytes = (checkpointIndex == 0 ? firstAgeFraction : ageFraction) * (double) maxAgeBytes;
+        if ((double) log.getAgeBytes(checkpointIndex + 1) >= dueAgeBytes
+                || ticksSinceCheckpoint >= ageFraction * (double) maxIntervalTicks) {
+            inProgress = true;
+            ticksSinceCheckpoint = 0;
+            ageFraction = drawAgeFraction();
+            writeCheckpoint().whenComplete((_, failure) -> {
+                // The next tick may have read the previous checkpoint's index already, so it is skipped.
+                delayTicks = failure != null ? RETRY_TICKS : 1;
+                inProgress = false;
+            });
         }
-    }
-
-    private void start(CompletableFuture<Void> operation) {
-        inProgress = true;
-        operation.whenComplete((_, failure) -> {
-            delayTicks = failure != null ? RETRY_TICKS : 0;
-            inProgress = false;
-        });
     }
 
     /** The library then removes the entries that the previous checkpoint included. */
