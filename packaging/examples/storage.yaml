@@ -39,4 +39,6 @@ tls:
 storage:
   # Outside the Java heap. Leave about half of the machine's memory to the page cache.
   memory: 8GiB
+  # A follower catches up from the log if its leaders have written less than three times this meanwhile.
+  log_size: 4GiB
   retention: 7d
