@@ -70,6 +70,7 @@ final class FollowerWorker {
             if (current == null) {
                 return DECLINED;
             }
+            resources.followerMailboxes().increment(task.getAddressesCount());
             MailboxQueue queue = new MailboxQueue(task.getAddressesList().stream()
                     .map(address -> new MailboxQueue.Entry(MailboxId.of(new Address(address)), address, 0))
                     .toList());

@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
  * @param background runs with the CPU time that live traffic leaves
  * @param urgent runs the short tasks during which a mailbox's writes are held
  * @param ownReplayCount the replay batches of this node's leaders that are queued or running
+ * @param followerMailboxes counts the mailboxes of the tasks that this node has accepted as a follower
  */
 record UndoResources(
         UndoOptions options,
@@ -24,7 +25,8 @@ record UndoResources(
         AtomicInteger ownReplayCount,
         AtomicLong cachedBytes,
         Counter replayedVerbs,
-        Counter cutoverConflicts) {
+        Counter cutoverConflicts,
+        Counter followerMailboxes) {
 
     static UndoResources create(
             UndoOptions options, Executor background, Executor urgent, LongSupplier nanoClock, MeterRegistry registry) {
@@ -39,7 +41,8 @@ record UndoResources(
                 new AtomicInteger(),
                 cachedBytes,
                 registry.counter("mailrewind.undo.verbs.replayed"),
-                registry.counter("mailrewind.undo.cutover.conflicts"));
+                registry.counter("mailrewind.undo.cutover.conflicts"),
+                registry.counter("mailrewind.undo.follower.mailboxes"));
     }
 
     /** Runs a replay batch of a shard that this node leads. */
