@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A lenient single-pass parser for RFC 5322 address lists, including the obsolete forms of section 4.4. */
 final class AddressParser {
     private static final int END = -1;
+    private static final boolean[] ATOM_DELIMITERS = listAtomDelimiters();
 
     private final byte[] bytes;
     private final int end;
@@ -153,10 +154,34 @@ final class AddressParser {
             if (next == '"') {
                 readQuotedString();
             } else {
-                token[tokenLength++] = (byte) next;
+                readAtom();
             }
         }
         return new String(token, 0, tokenLength, UTF_8);
+    }
+
+    /** Appends the previous byte, and those after it up to the next that has a meaning of its own. */
+    private void readAtom() {
+        int start = index - 1;
+        int atomEnd = index;
+        while (atomEnd < end && !isDelimiter(bytes[atomEnd])) {
+            atomEnd++;
+        }
+        System.arraycopy(bytes, start, token, tokenLength, atomEnd - start);
+        tokenLength += atomEnd - start;
+        index = atomEnd;
+    }
+
+    private static boolean isDelimiter(byte value) {
+        return ATOM_DELIMITERS[value & 0xFF];
+    }
+
+    private static boolean[] listAtomDelimiters() {
+        boolean[] delimiters = new boolean[256];
+        for (int value = 0; value < delimiters.length; value++) {
+            delimiters[value] = isSpecial(value) || Bytes.isWhitespace(value) || value == '(' || value == '"';
+        }
+        return delimiters;
     }
 
     private void readQuotedString() {

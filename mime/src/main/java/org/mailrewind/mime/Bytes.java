@@ -27,15 +27,43 @@ public final class Bytes {
 
     /** Returns the first index of the ASCII character {@code target}, or {@code to} if it is absent. */
     public static int find(byte[] bytes, int from, int to, char target) {
+        long pattern = ONE_PER_BYTE * target;
         int index = from;
-        for (; index <= to - Long.BYTES; index += Long.BYTES) {
-            long matches = markMatches(readWord(bytes, index), target);
-            if (matches != 0) {
-                return index + (Long.numberOfTrailingZeros(matches) >>> 3);
+        // A word may extend beyond the range, which saves a bytewise loop except at the end of the array.
+        for (int limit = Math.min(to, bytes.length - (2 * Long.BYTES - 1)); index < limit; index += 2 * Long.BYTES) {
+            long first = markFirstZero(readWord(bytes, index) ^ pattern);
+            long second = markFirstZero(readWord(bytes, index + Long.BYTES) ^ pattern);
+            if ((first | second) != 0) {
+                int firstBits = Long.numberOfTrailingZeros(first);
+                int secondBits = Long.numberOfTrailingZeros(second) & -(firstBits / Long.SIZE);
+                return Math.min(to, index + ((firstBits + secondBits) >>> 3));
             }
         }
         while (index < to && bytes[index] != target) {
             index++;
+        }
+        return Math.min(index, Math.max(from, to));
+    }
+
+    /** Sets the high bit of the lowest zero byte of {@code word}, and no lower bit. Higher bits are unspecified. */
+    private static long markFirstZero(long word) {
+        return (word - ONE_PER_BYTE) & ~word & ~LOW_SEVEN_BITS;
+    }
+
+    /** Returns the first index that holds no whitespace, or {@code to}. */
+    static int skipWhitespace(byte[] bytes, int from, int to) {
+        int index = from;
+        while (index < to && isWhitespace(bytes[index])) {
+            index++;
+        }
+        return index;
+    }
+
+    /** Returns the end of the range without its trailing whitespace. */
+    static int skipTrailingWhitespace(byte[] bytes, int from, int to) {
+        int index = to;
+        while (index > from && isWhitespace(bytes[index - 1])) {
+            index--;
         }
         return index;
     }

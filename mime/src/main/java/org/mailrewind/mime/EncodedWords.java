@@ -13,11 +13,13 @@ final class EncodedWords {
 
     /** Returns UTF-8; a value without encoded words is returned without copying. */
     static ByteRange decode(ByteRange value) {
+        Word word = findWord(value.getArray(), value.getStart(), value.getEnd());
+        return word == null ? value : decodeFrom(word, value);
+    }
+
+    private static ByteRange decodeFrom(Word firstWord, ByteRange value) {
         byte[] input = value.getArray();
-        Word word = findWord(input, value.getStart(), value.getEnd());
-        if (word == null) {
-            return value;
-        }
+        Word word = firstWord;
         ByteArrayOutputStream output = new ByteArrayOutputStream(value.getLength());
         // Senders split multi-byte characters between words, so adjacent words in one charset are converted together.
         ByteArrayOutputStream run = new ByteArrayOutputStream();
@@ -77,12 +79,7 @@ final class EncodedWords {
     }
 
     private static boolean isBlank(byte[] input, int from, int to) {
-        for (int index = from; index < to; index++) {
-            if (!Bytes.isWhitespace(input[index])) {
-                return false;
-            }
-        }
-        return true;
+        return Bytes.skipWhitespace(input, from, to) == to;
     }
 
     private static void append(ByteArrayOutputStream output, ByteRange bytes) {

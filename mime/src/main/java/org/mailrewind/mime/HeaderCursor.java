@@ -10,6 +10,7 @@ public final class HeaderCursor {
     private int fieldStart;
     private int colonIndex;
     private int nameEnd;
+    private int firstLineEnd;
     private int fieldEnd;
 
     HeaderCursor(ByteRange block) {
@@ -22,17 +23,14 @@ public final class HeaderCursor {
     public boolean advance() {
         while (!isBlockEnd(fieldEnd)) {
             fieldStart = fieldEnd;
-            int firstLineEnd = Bytes.find(bytes, fieldStart, limit, '\n');
+            firstLineEnd = Bytes.find(bytes, fieldStart, limit, '\n');
             int next = firstLineEnd + 1;
             while (next < limit && (bytes[next] == ' ' || bytes[next] == '\t')) {
                 next = Bytes.find(bytes, next, limit, '\n') + 1;
             }
             fieldEnd = Math.min(next, limit);
             colonIndex = Bytes.find(bytes, fieldStart, firstLineEnd, ':');
-            nameEnd = colonIndex;
-            while (nameEnd > fieldStart && Bytes.isWhitespace(bytes[nameEnd - 1])) {
-                nameEnd--;
-            }
+            nameEnd = Bytes.skipTrailingWhitespace(bytes, fieldStart, colonIndex);
             if (colonIndex < firstLineEnd && nameEnd > fieldStart) {
                 return true;
             }
@@ -44,6 +42,27 @@ public final class HeaderCursor {
         return index >= limit
                 || bytes[index] == '\n'
                 || (bytes[index] == '\r' && index + 1 < limit && bytes[index + 1] == '\n');
+    }
+
+    int findSlot(HeaderNames names) {
+        return names.findSlot(bytes, fieldStart, nameEnd - fieldStart);
+    }
+
+    byte[] getArray() {
+        return bytes;
+    }
+
+    int getValueStart() {
+        return colonIndex + 1;
+    }
+
+    /** Returns the index of the field's first line feed, or the end of the block. */
+    int getFirstLineEnd() {
+        return firstLineEnd;
+    }
+
+    int getFieldEnd() {
+        return fieldEnd;
     }
 
     public int getNameLength() {

@@ -45,31 +45,27 @@ public final class HeaderField {
      * A single-line value is not copied.
      */
     public ByteRange unfoldValue() {
-        int from = valueStart;
-        int to = end;
-        while (from < to && Bytes.isWhitespace(bytes[from])) {
-            from++;
-        }
-        while (to > from && Bytes.isWhitespace(bytes[to - 1])) {
-            to--;
-        }
-        int lineFeed = Bytes.find(bytes, from, to, '\n');
-        if (lineFeed == to) {
-            return new ByteRange(bytes, from, to);
-        }
-        byte[] unfolded = new byte[to - from];
-        int length = 0;
-        while (from < to) {
-            int lineEnd = lineFeed < to && bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
-            System.arraycopy(bytes, from, unfolded, length, lineEnd - from);
-            if (length > 0) {
-                unfolded[length] = ' ';
+        int from = Bytes.skipWhitespace(bytes, valueStart, end);
+        int to = Bytes.skipTrailingWhitespace(bytes, from, end);
+        return Bytes.find(bytes, from, to, '\n') == to
+                ? new ByteRange(bytes, from, to)
+                : unfold(bytes, from, to, new byte[to - from], 0);
+    }
+
+    /** Unfolds a value that has no surrounding whitespace into {@code target} at {@code offset}, and returns it. */
+    static ByteRange unfold(byte[] source, int from, int to, byte[] target, int offset) {
+        int targetEnd = offset;
+        for (int lineStart = from; lineStart < to; ) {
+            int lineFeed = Bytes.find(source, lineStart, to, '\n');
+            int lineEnd = lineFeed < to && source[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
+            System.arraycopy(source, lineStart, target, targetEnd, lineEnd - lineStart);
+            if (targetEnd > offset) {
+                target[targetEnd] = ' ';
             }
-            length += lineEnd - from;
-            from = lineFeed + 1;
-            lineFeed = Bytes.find(bytes, from, to, '\n');
+            targetEnd += lineEnd - lineStart;
+            lineStart = lineFeed + 1;
         }
-        return new ByteRange(unfolded, 0, length);
+        return new ByteRange(target, offset, targetEnd);
     }
 
     /** Returns a copy of the unfolded value. Encoded words stay encoded. */
@@ -107,11 +103,13 @@ public final class HeaderField {
     }
 
     private ByteRange getStructuredValue() {
-        ByteRange value = unfoldValue();
-        return new ByteRange(
-                value.getArray(),
-                value.getStart(),
-                value.getStart() + Math.min(value.getLength(), MAX_STRUCTURED_VALUE_BYTES));
+        return truncateStructuredValue(unfoldValue());
+    }
+
+    static ByteRange truncateStructuredValue(ByteRange value) {
+        return value.getLength() <= MAX_STRUCTURED_VALUE_BYTES
+                ? value
+                : new ByteRange(value.getArray(), value.getStart(), value.getStart() + MAX_STRUCTURED_VALUE_BYTES);
     }
 
     static boolean equalsIgnoreCase(byte[] bytes, int from, int to, String name) {

@@ -11,15 +11,15 @@ interface BodySource extends ValueSource {
     /** The undecoded body. */
     record Raw() implements BodySource {
         @Override
-        public List<ByteRange> extractValues(Evaluation evaluation) {
-            return List.of(ByteRange.of(evaluation.getParts().getFirst().getBody()));
+        public ByteRange[] extractValues(Evaluation evaluation) {
+            return new ByteRange[] {ByteRange.of(evaluation.getParts().getFirst().getBody())};
         }
     }
 
     /** The decoded text parts, with HTML reduced to its text. */
     record Text() implements BodySource {
         @Override
-        public List<ByteRange> extractValues(Evaluation evaluation) {
+        public ByteRange[] extractValues(Evaluation evaluation) {
             List<ByteRange> values = new ArrayList<>();
             for (MimePart part : evaluation.getParts()) {
                 if (hasType(part, "text/html") || hasType(part, "application/xhtml+xml")) {
@@ -28,14 +28,14 @@ interface BodySource extends ValueSource {
                     values.add(ByteRange.of(part.decodeText()));
                 }
             }
-            return values;
+            return values.toArray(ByteRange[]::new);
         }
     }
 
     /** The decoded parts that have one of the lower-case {@code types}. */
     record Content(List<String> types) implements BodySource {
         @Override
-        public List<ByteRange> extractValues(Evaluation evaluation) {
+        public ByteRange[] extractValues(Evaluation evaluation) {
             List<ByteRange> values = new ArrayList<>();
             for (MimePart part : evaluation.getParts()) {
                 if (types.stream().noneMatch(type -> hasType(part, type))) {
@@ -51,7 +51,7 @@ interface BodySource extends ValueSource {
                     }
                 }
             }
-            return values;
+            return values.toArray(ByteRange[]::new);
         }
     }
 

@@ -82,15 +82,15 @@ final class Conditions {
         return evaluation -> {
             long valueCount = 0;
             for (int sourceId : sourceIds) {
-                valueCount += evaluation.getValues(sourceId).size();
+                valueCount += evaluation.getValues(sourceId).length;
             }
             return matcher.test(ByteRange.of(Long.toString(valueCount)));
         };
     }
 
-    private static boolean matchesAny(List<ByteRange> values, Predicate<ByteRange> matcher) {
-        for (int index = 0; index < values.size(); index++) {
-            if (matcher.test(values.get(index))) {
+    private static boolean matchesAny(ByteRange[] values, Predicate<ByteRange> matcher) {
+        for (ByteRange value : values) {
+            if (matcher.test(value)) {
                 return true;
             }
         }

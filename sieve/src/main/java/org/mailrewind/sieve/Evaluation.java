@@ -1,5 +1,6 @@
 package org.mailrewind.sieve;
 
+import org.mailrewind.mime.HeaderIndex;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,33 +20,39 @@ final class Evaluation {
     private static final List<SieveTarget> KEEP_IN_INBOX =
             List.of(new SieveTarget(FolderNames.INBOX, List.of(), false));
 
+    private static final ThreadLocal<HeaderIndex> HEADER_INDEXES = ThreadLocal.withInitial(HeaderIndex::new);
+
     private final ScanPlan plan;
     private final SieveInput input;
 
-    private final @Nullable List<HeaderField>[] fieldsBySlot;
     private final @Nullable List<Address.Mailbox>[] mailboxesBySlot;
-    private final @Nullable List<ByteRange>[] valuesBySource;
+    private final ByteRange[][] valuesBySource;
     private final long[] searchResults;
     private final boolean[] searchesDone;
-    private boolean headersScanned;
+    private @Nullable HeaderIndex headers;
     private @Nullable List<MimePart> parts;
 
-    private final List<SieveTarget> targets = new ArrayList<>();
+    private final List<SieveTarget> targets = new ArrayList<>(1);
     private FlagSet flags = Flags.NONE;
     private boolean implicitKeep = true;
 
     Evaluation(ScanPlan plan, SieveInput input) {
         this.plan = plan;
         this.input = input;
-        fieldsBySlot = createListArray(plan.getSlotCount());
-        mailboxesBySlot = createListArray(plan.getSlotCount());
-        valuesBySource = createListArray(plan.getSources().size());
+        mailboxesBySlot = createListArray(plan.getHeaderNames().getSlotCount());
+        valuesBySource = new ByteRange[plan.getSources().size()][];
         searchResults = new long[plan.getSearches().size()];
         searchesDone = new boolean[searchResults.length];
     }
 
     List<SieveTarget> computeVerdict(List<Command> script) {
-        runBlock(script);
+        try {
+            runBlock(script);
+        } finally {
+            if (headers != null) {
+                headers.clear();
+            }
+        }
         if (implicitKeep) {
             if (targets.isEmpty() && flags.equals(Flags.NONE)) {
                 return KEEP_IN_INBOX;
@@ -90,7 +97,7 @@ final class Evaluation {
 
     /** A folder that is named again keeps its index and takes the later flags (RFC 5232 section 3). */
     private void addTarget(String folder, FlagSet targetFlags, boolean create) {
-        List<String> flagNames = List.copyOf(Flags.toNames(targetFlags));
+        List<String> flagNames = Flags.isEmpty(targetFlags) ? List.of() : List.copyOf(Flags.toNames(targetFlags));
         for (int index = 0; index < targets.size(); index++) {
             if (targets.get(index).folder().equals(folder)) {
                 targets.set(
@@ -113,42 +120,22 @@ final class Evaluation {
         return flags;
     }
 
-    List<HeaderField> getFields(int slot) {
-        if (!headersScanned) {
-            scanHeaders();
-        }
-        List<HeaderField> fields = fieldsBySlot[slot];
-        return fields == null ? List.of() : fields;
-    }
-
-    private void scanHeaders() {
-        headersScanned = true;
-        ByteBuffer headers = input.headers();
-        if (headers.remaining() > SieveScript.MAX_HEADER_BYTES) {
-            headers = headers.slice(headers.position(), SieveScript.MAX_HEADER_BYTES);
-        }
-        for (HeaderCursor cursor = HeaderBlock.of(headers).openCursor(); cursor.advance(); ) {
-            int slot = plan.findSlot(cursor);
-            if (slot != ScanPlan.NO_SLOT) {
-                List<HeaderField> fields = fieldsBySlot[slot];
-                if (fields == null) {
-                    fields = new ArrayList<>(2);
-                    fieldsBySlot[slot] = fields;
-                }
-                fields.add(cursor.getField());
+    HeaderIndex getHeaders() {
+        if (headers == null) {
+            ByteBuffer block = input.headers();
+            if (block.remaining() > SieveScript.MAX_HEADER_BYTES) {
+                block = block.slice(block.position(), SieveScript.MAX_HEADER_BYTES);
             }
+            headers = HEADER_INDEXES.get();
+            headers.scan(HeaderBlock.of(block), plan.getHeaderNames());
         }
+        return headers;
     }
 
     List<Address.Mailbox> getMailboxes(int slot) {
         List<Address.Mailbox> mailboxes = mailboxesBySlot[slot];
         if (mailboxes == null) {
-            mailboxes = new ArrayList<>();
-            for (HeaderField field : getFields(slot)) {
-                for (Address address : field.parseAddresses()) {
-                    mailboxes.addAll(address.getMailboxes());
-                }
-            }
+            mailboxes = getHeaders().parseMailboxes(slot);
             mailboxesBySlot[slot] = mailboxes;
         }
         return mailboxes;
@@ -162,8 +149,8 @@ final class Evaluation {
         return parts;
     }
 
-    List<ByteRange> getValues(int sourceId) {
-        List<ByteRange> values = valuesBySource[sourceId];
+    ByteRange[] getValues(int sourceId) {
+        ByteRange[] values = valuesBySource[sourceId];
         if (values == null) {
             values = plan.getSources().get(sourceId).extractValues(this);
             valuesBySource[sourceId] = values;

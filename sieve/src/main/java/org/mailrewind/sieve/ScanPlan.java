@@ -1,5 +1,6 @@
 package org.mailrewind.sieve;
 
+import org.mailrewind.mime.HeaderNames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,29 +15,15 @@ import org.mailrewind.mime.HeaderCursor;
  * an id per value source, and one search for the substring tests that share a source and a comparator. Immutable.
  */
 final class ScanPlan {
-    static final int NO_SLOT = -1;
-
-    private static final int NAME_BUCKET_COUNT = 64;
-
     record Search(int sourceId, SubstringSearch automaton) {}
 
-    private final String[] headerNames;
-
-    /** The header slots by name length, modulo the bucket count. */
-    private final int[][] slotsByLength = new int[NAME_BUCKET_COUNT][0];
-
+    private final HeaderNames headerNames;
     private final List<ValueSource> sources;
     private final List<Search> searches;
     private final boolean readsFolders;
 
     private ScanPlan(Builder builder) {
-        headerNames = builder.headerSlots.keySet().toArray(String[]::new);
-        for (int slot = 0; slot < headerNames.length; slot++) {
-            int bucket = headerNames[slot].length() % NAME_BUCKET_COUNT;
-            int[] slots = Arrays.copyOf(slotsByLength[bucket], slotsByLength[bucket].length + 1);
-            slots[slots.length - 1] = slot;
-            slotsByLength[bucket] = slots;
-        }
+        headerNames = new HeaderNames(List.copyOf(builder.headerSlots.keySet()));
         sources = List.copyOf(builder.sourceIds.keySet());
         searches = builder.searches.stream()
                 .map(search -> new Search(
@@ -46,18 +33,8 @@ final class ScanPlan {
         readsFolders = builder.readsFolders;
     }
 
-    /** Returns the slot of the cursor's current field, or {@link #NO_SLOT} if the script never reads it. */
-    int findSlot(HeaderCursor cursor) {
-        for (int slot : slotsByLength[cursor.getNameLength() % NAME_BUCKET_COUNT]) {
-            if (cursor.hasName(headerNames[slot])) {
-                return slot;
-            }
-        }
-        return NO_SLOT;
-    }
-
-    int getSlotCount() {
-        return headerNames.length;
+    HeaderNames getHeaderNames() {
+        return headerNames;
     }
 
     List<ValueSource> getSources() {

@@ -5,7 +5,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * What a script can observe about one delivery. Buffers are read from position to limit and left unchanged.
+ * What a script can observe about one delivery. Buffers are read from position to limit and left unchanged. A callback
+ * must not evaluate a script.
  *
  * @param sender the envelope sender without angle brackets; empty for the null sender
  * @param recipient the envelope recipient as the sender gave it, with any {@code +tag}

@@ -67,10 +67,10 @@ final class SubstringSearch {
     }
 
     /** Returns a bit for each test that holds for at least one of {@code values}. */
-    long search(List<ByteRange> values) {
+    long search(ByteRange... values) {
         long matched = 0;
-        for (int index = 0; index < values.size() && matched != allTests; index++) {
-            matched = scanValue(values.get(index), matched | matchedTests[ROOT]);
+        for (int index = 0; index < values.length && matched != allTests; index++) {
+            matched = scanValue(values[index], matched | matchedTests[ROOT]);
         }
         return matched;
     }

@@ -69,7 +69,7 @@ final class TestCompiler {
     private Condition compileExists() throws SieveSyntaxException {
         List<Condition> conditions = new ArrayList<>();
         for (int slot : readHeaderSlots()) {
-            conditions.add(evaluation -> !evaluation.getFields(slot).isEmpty());
+            conditions.add(evaluation -> evaluation.getHeaders().getFieldCount(slot) > 0);
         }
         return Conditions.allOf(conditions);
     }

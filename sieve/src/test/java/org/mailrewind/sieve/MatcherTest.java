@@ -40,7 +40,7 @@ class MatcherTest {
             SubstringSearch search = new SubstringSearch(
                     keys.stream().map(key -> List.of(ByteRange.of(key))).toList(),
                     ignoresCase ? Collation.ASCII_CASEMAP : Collation.OCTET);
-            assertThat(search.search(List.of(ByteRange.of(value))))
+            assertThat(search.search(ByteRange.of(value)))
                     .as("%s in %s", keys, value)
                     .isEqualTo(expected);
         }

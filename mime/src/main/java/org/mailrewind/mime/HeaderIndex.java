@@ -1,0 +1,123 @@
+package org.mailrewind.mime;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Locates the fields with chosen names in one pass over a header block. One thread reuses an instance for block after
+ * block, so that it allocates little more than the returned views. They are valid until the next {@link #scan}.
+ */
+public final class HeaderIndex {
+    private static final ByteRange[] NO_VALUES = new ByteRange[0];
+    private static final int INITIAL_FIELD_COUNT = 64;
+    private static final int UNFOLD_BUFFER_BYTES = 8192;
+
+    // The offsets within a field's entry.
+    private static final int VALUE_START = 0;
+    private static final int FIRST_LINE_END = 1;
+    private static final int END = 2;
+    private static final int PREVIOUS_ENTRY = 3;
+    private static final int ENTRY_LENGTH = 4;
+
+    private final byte[] unfoldBuffer = new byte[UNFOLD_BUFFER_BYTES];
+    private int unfoldedBytes;
+    private byte[] bytes = ByteRange.EMPTY.getArray();
+    private int[] entries = new int[INITIAL_FIELD_COUNT * ENTRY_LENGTH];
+    private int[] lastEntries = new int[0];
+    private int[] fieldCounts = new int[0];
+
+    /** Indexes the fields of {@code block} that have one of the {@code names}. */
+    public void scan(HeaderBlock block, HeaderNames names) {
+        if (fieldCounts.length != names.getSlotCount()) {
+            fieldCounts = new int[names.getSlotCount()];
+            lastEntries = new int[names.getSlotCount()];
+        }
+        Arrays.fill(fieldCounts, 0);
+        unfoldedBytes = 0;
+        HeaderCursor cursor = block.openCursor();
+        bytes = cursor.getArray();
+        int entry = 0;
+        while (cursor.advance()) {
+            int slot = cursor.findSlot(names);
+            if (slot != HeaderNames.ABSENT) {
+                addEntry(entry, slot, cursor);
+                entry += ENTRY_LENGTH;
+            }
+        }
+    }
+
+    /** Drops the reference to the last block, and the memory that an unusually large one needed. */
+    public void clear() {
+        bytes = ByteRange.EMPTY.getArray();
+        if (entries.length > INITIAL_FIELD_COUNT * ENTRY_LENGTH) {
+            entries = new int[INITIAL_FIELD_COUNT * ENTRY_LENGTH];
+        }
+    }
+
+    public int getFieldCount(int slot) {
+        return fieldCounts[slot];
+    }
+
+    /** Returns {@link HeaderField#decodeValue} of the slot's fields, in order. */
+    public ByteRange[] decodeValues(int slot) {
+        ByteRange[] values = unfoldValues(slot);
+        for (int index = 0; index < values.length; index++) {
+            values[index] = EncodedWords.decode(values[index]);
+        }
+        return values;
+    }
+
+    /** Returns the mailboxes in {@link HeaderField#parseAddresses} of the slot's fields, in order. */
+    public List<Address.Mailbox> parseMailboxes(int slot) {
+        List<Address.Mailbox> mailboxes = new ArrayList<>(1);
+        for (ByteRange value : unfoldValues(slot)) {
+            for (Address address : AddressParser.parse(HeaderField.truncateStructuredValue(value))) {
+                switch (address) {
+                    case Address.Mailbox mailbox -> mailboxes.add(mailbox);
+                    case Address.Group group -> mailboxes.addAll(group.members());
+                }
+            }
+        }
+        return mailboxes;
+    }
+
+    private void addEntry(int entry, int slot, HeaderCursor cursor) {
+        if (entry == entries.length) {
+            entries = Arrays.copyOf(entries, 2 * entry);
+        }
+        entries[entry + VALUE_START] = cursor.getValueStart();
+        entries[entry + FIRST_LINE_END] = cursor.getFirstLineEnd();
+        entries[entry + END] = cursor.getFieldEnd();
+        entries[entry + PREVIOUS_ENTRY] = lastEntries[slot];
+        lastEntries[slot] = entry;
+        fieldCounts[slot]++;
+    }
+
+    private ByteRange[] unfoldValues(int slot) {
+        if (fieldCounts[slot] == 0) {
+            return NO_VALUES;
+        }
+        ByteRange[] values = new ByteRange[fieldCounts[slot]];
+        int entry = lastEntries[slot];
+        for (int index = values.length - 1; index >= 0; index--) {
+            values[index] = unfoldValue(entry);
+            entry = entries[entry + PREVIOUS_ENTRY];
+        }
+        return values;
+    }
+
+    private ByteRange unfoldValue(int entry) {
+        int from = Bytes.skipWhitespace(bytes, entries[entry + VALUE_START], entries[entry + END]);
+        int to = Bytes.skipTrailingWhitespace(bytes, from, entries[entry + END]);
+        if (to <= entries[entry + FIRST_LINE_END]) {
+            return new ByteRange(bytes, from, to);
+        }
+        if (to - from > unfoldBuffer.length - unfoldedBytes) {
+            return HeaderField.unfold(bytes, from, to, new byte[to - from], 0);
+        }
+        ByteRange value = HeaderField.unfold(bytes, from, to, unfoldBuffer, unfoldedBytes);
+        unfoldedBytes = value.getEnd();
+        return value;
+    }
+}
