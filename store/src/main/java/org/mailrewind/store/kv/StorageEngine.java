@@ -102,8 +102,8 @@ public final class StorageEngine implements AutoCloseable {
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 // Only the state is searched for keys that are absent.
                 .setOptimizeFiltersForHits(family != Family.STATE);
-        // The apply thread waits for META and STATE blocks, and LZ4 decompresses them several times faster.
-        if (family != Family.META && family != Family.STATE) {
+        // The apply thread or a replay waits for the other families' blocks, and LZ4 decompresses them faster.
+        if (family == Family.BODIES) {
             options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
                     .setBottommostCompressionOptions(registerNativeObject(new CompressionOptions())
                             .setLevel(1)
