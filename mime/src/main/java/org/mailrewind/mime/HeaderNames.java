@@ -65,8 +65,8 @@ public final class HeaderNames {
         // The last word overlaps the one before it.
         int lastIndex = name.length - Long.BYTES;
         for (int index = 0; difference == 0; index = Math.min(index + Long.BYTES, lastIndex)) {
-            difference = (Bytes.readWord(bytes, start + index) | Bytes.readWord(bits, index))
-                    ^ Bytes.readWord(name, index);
+            difference =
+                    (Bytes.readWord(bytes, start + index) | Bytes.readWord(bits, index)) ^ Bytes.readWord(name, index);
             if (index == lastIndex) {
                 break;
             }

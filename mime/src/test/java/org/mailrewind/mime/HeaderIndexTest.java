@@ -15,8 +15,22 @@ final class HeaderIndexTest {
 
     /** Includes names that differ from an indexed one only in the letter case bit of a character that is no letter. */
     private static final List<String> LINE_STARTS = List.of(
-            "To:", "TO :", "x-A:", "x-`:", "X-@:", "Received:", "RECEIVED-spf:", "Received\rSPF:", "Receivet:",
-            "Authentication-Results:", "Authenticatiom-Results:", "X-[1]-Long-Name:", "X-{1]-Long-Name:", " ", "\t", "");
+            "To:",
+            "TO :",
+            "x-A:",
+            "x-`:",
+            "X-@:",
+            "Received:",
+            "RECEIVED-spf:",
+            "Received\rSPF:",
+            "Receivet:",
+            "Authentication-Results:",
+            "Authenticatiom-Results:",
+            "X-[1]-Long-Name:",
+            "X-{1]-Long-Name:",
+            " ",
+            "\t",
+            "");
 
     private static final List<String> TOKENS = List.of(
             " ", "a@b.example", "<c@d>", ",", "g: e@f;", "=?utf-8?q?=C3=A9?=", "\"q", "ü", "\r", "x".repeat(900));

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.FlagSet;
 
@@ -32,12 +33,23 @@ public final class Flags {
 
     private static final String ATOM_SPECIALS = "(){%*\"\\]";
 
+    /** Every set without keywords, by its system bits. */
+    private static final FlagSet[] SYSTEM_SETS = IntStream.range(0, 1 << SYSTEM_NAMES.size())
+            .mapToObj(bits ->
+                    bits == 0 ? NONE : FlagSet.newBuilder().setSystem(bits).build())
+            .toArray(FlagSet[]::new);
+
     private Flags() {}
 
     public static FlagSet of(int systemBits) {
-        return systemBits == 0
-                ? NONE
+        return systemBits >= 0 && systemBits < SYSTEM_SETS.length
+                ? SYSTEM_SETS[systemBits]
                 : FlagSet.newBuilder().setSystem(systemBits).build();
+    }
+
+    /** Returns an equal set, which is shared if it has no keywords. */
+    public static FlagSet intern(FlagSet flags) {
+        return flags.getKeywordsCount() == 0 ? of(flags.getSystem()) : flags;
     }
 
     /**

@@ -29,6 +29,16 @@ import org.mailrewind.replay.Layout.RepairedFolder;
 final class DiffBuilder {
     private static final Comparator<TrackedMessage> BY_ID = Comparator.comparingLong(message -> message.id);
 
+    /** Which change records a comparison returns, and whether the messages remember them. */
+    enum Mode {
+        /** Returns all records, and remembers none. */
+        WHOLE,
+        /** Returns and remembers all records. */
+        BASE,
+        /** Returns and remembers the records that differ from the remembered ones. */
+        UPDATE
+    }
+
     private final Divergence divergence;
     private final Layout layout;
     private final boolean hasFilter;
@@ -60,9 +70,8 @@ final class DiffBuilder {
      * Compares the timelines.
      *
      * @param candidates the messages to compare, each once
-     * @param revisedOnly whether to leave out the change records that are the same as in the previous result
      */
-    DiffUpdate build(Collection<TrackedMessage> candidates, boolean revisedOnly) {
+    DiffUpdate build(Collection<TrackedMessage> candidates, Mode mode) {
         MailboxDiff.Builder diff = MailboxDiff.newBuilder().setDeleted(layout.repairedDeleted);
         boolean restoresMailbox = layout.liveDeleted && !layout.repairedDeleted;
         List<Long> withdrawnIds = new ArrayList<>();
@@ -78,10 +87,12 @@ final class DiffBuilder {
                 if (restoresMailbox && message.liveFolder != null) {
                     diff.addHiddenChanges(createRecord(message, ChangeKind.CHANGE_KIND_REMOVED));
                 }
-            } else if (!revisedOnly || !Objects.equals(change, message.reportedChange)) {
+            } else if (mode != Mode.UPDATE || !Objects.equals(change, message.reportedChange)) {
                 diff.addChanges(change);
             }
-            message.reportedChange = change;
+            if (mode != Mode.WHOLE) {
+                message.reportedChange = change;
+            }
         }
 
         Set<String> foldersBefore = layout.liveDeleted ? Set.of() : layout.liveFolders.keySet();

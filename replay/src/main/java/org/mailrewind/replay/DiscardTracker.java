@@ -8,8 +8,8 @@ import org.mailrewind.model.proto.MailboxDiff;
 /** Tracks the emails that only one of the two timelines has discarded. */
 final class DiscardTracker {
     // Between records, an email is in at most one set. During a record, one that both have discarded is in both.
-    private final LongSet live = new LongOpenHashSet();
-    private final LongSet repaired = new LongOpenHashSet();
+    private final LongSet live = new LongOpenHashSet(0);
+    private final LongSet repaired = new LongOpenHashSet(0);
 
     boolean isTracked(long emailId) {
         return live.contains(emailId) || repaired.contains(emailId);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.MailboxState;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
@@ -29,7 +30,7 @@ final class Divergence implements MailboxState, RuleListener {
     final Layout layout;
     final DiscardTracker discards = new DiscardTracker();
 
-    private final Long2ObjectMap<TrackedMessage> messages = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<TrackedMessage> messages = new Long2ObjectOpenHashMap<>(4);
     private final List<TrackedMessage> touchedMessages = new ArrayList<>();
     private long lastUndo;
     private boolean countsReasons;
@@ -88,7 +89,7 @@ final class Divergence implements MailboxState, RuleListener {
 
     void setLiveImage(TrackedMessage message, MessageImage image) {
         message.liveFolder = layout.getLiveFolder(image.getFolder());
-        message.liveFlags = image.getFlags();
+        message.liveFlags = Flags.intern(image.getFlags());
         message.liveHandling = image.getHandling();
         message.seen |= image.getSeen();
     }
@@ -136,7 +137,7 @@ final class Divergence implements MailboxState, RuleListener {
             tracked = track(message.id().value(), message.emailId(), null);
         }
         tracked.setRepairedFolder(layout.getRepairedFolder(message.folder()));
-        tracked.repairedFlags = message.flags();
+        tracked.repairedFlags = Flags.intern(message.flags());
         tracked.repairedHandling = message.handling();
         touchedMessages.add(tracked);
     }

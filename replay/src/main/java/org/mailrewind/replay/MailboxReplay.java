@@ -39,8 +39,9 @@ public final class MailboxReplay {
     private final Predicate<String> folderExists;
     private long reasonStartPosition;
     private long lastPosition;
+    private boolean hasBaseDiff;
 
-    /** The messages touched since the last diff, or null if any tracked message may have another record now. */
+    /** The messages touched since the last base diff or update, or null if any tracked message may have another record now. */
     private @Nullable LongSet dirtyIds;
 
     /**
@@ -96,18 +97,34 @@ public final class MailboxReplay {
      * @param live the state just after the last accepted record
      */
     public MailboxDiff computeDiff(LiveMailbox live) {
+        if (diffBuilder.trackDivergentFolders(live)) {
+            dirtyIds = null;
+        }
+        return diffBuilder
+                .build(divergence.getTrackedMessages(), DiffBuilder.Mode.WHOLE)
+                .diff();
+    }
+
+    /** Like {@link #computeDiff}, and keeps the change records in memory as the base of {@link #computeUpdate}. */
+    public MailboxDiff computeBaseDiff(LiveMailbox live) {
         diffBuilder.trackDivergentFolders(live);
         dirtyIds = new LongOpenHashSet();
-        return diffBuilder.build(divergence.getTrackedMessages(), false).diff();
+        hasBaseDiff = true;
+        return diffBuilder
+                .build(divergence.getTrackedMessages(), DiffBuilder.Mode.BASE)
+                .diff();
     }
 
     /**
-     * Returns how the diff has changed since the last diff or update. Unless folders were renamed or deleted in
+     * Returns how the diff has changed since the last base diff or update. Unless folders were renamed or deleted in
      * between, only the messages touched since are compared.
      *
      * @param live the state just after the last accepted record
      */
     public DiffUpdate computeUpdate(LiveMailbox live) {
+        if (!hasBaseDiff) {
+            throw new IllegalStateException("computeUpdate requires an earlier computeBaseDiff");
+        }
         boolean hasNewFolders = diffBuilder.trackDivergentFolders(live);
         Collection<TrackedMessage> candidates = divergence.getTrackedMessages();
         if (dirtyIds != null && !hasNewFolders && !layout.liveDeleted) {
@@ -120,7 +137,7 @@ public final class MailboxReplay {
             }
         }
         dirtyIds = new LongOpenHashSet();
-        return diffBuilder.build(candidates, true);
+        return diffBuilder.build(candidates, DiffBuilder.Mode.UPDATE);
     }
 
     private void replayDelivery(RecordOutline outline) {

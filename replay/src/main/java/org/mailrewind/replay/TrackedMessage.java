@@ -33,7 +33,7 @@ final class TrackedMessage {
     /** The open repair cancels a verb that named or created the message. */
     boolean hasCancelledVerb;
 
-    /** The message's record in the last diff or update. */
+    /** The message's record in the last base diff or update. */
     @Nullable
     ChangeRecord reportedChange;
 

@@ -126,7 +126,7 @@ final class RandomHistory {
     private void checkIncrementalEqualsOnePass(Repair repair) {
         MailboxReplay replay = mailbox.replay(repair);
         Map<Long, ChangeRecord> changes = new TreeMap<>();
-        replay.computeDiff(mailbox).getChangesList().forEach(change -> changes.put(change.getMessageId(), change));
+        replay.computeBaseDiff(mailbox).getChangesList().forEach(change -> changes.put(change.getMessageId(), change));
         for (int remainingRounds = random.nextInt(4); remainingRounds > 0; remainingRounds--) {
             traffic.logVerbs(random.nextInt(4));
             mailbox.catchUp(replay);

@@ -203,7 +203,7 @@ class RuleDetailsTest extends ReplayScenario {
         MessageId flagged = mailbox.deliver("Junk");
         MessageId rescued = mailbox.deliver("Junk");
         MailboxReplay replay = mailbox.replay(mailbox.createFilterRepair(start, "INBOX"));
-        assertThat(replay.computeDiff(mailbox).getChangesCount()).isEqualTo(3);
+        assertThat(replay.computeBaseDiff(mailbox).getChangesCount()).isEqualTo(3);
         mailbox.log(addFlags("\\Flagged"), flagged);
         mailbox.log(moveTo("INBOX"), rescued);
         mailbox.catchUp(replay);

@@ -12,7 +12,9 @@ interface BodySource extends ValueSource {
     record Raw() implements BodySource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
-            return new ByteRange[] {ByteRange.of(evaluation.getParts().getFirst().getBody())};
+            return new ByteRange[] {
+                ByteRange.of(evaluation.getParts().getFirst().getBody())
+            };
         }
     }
 

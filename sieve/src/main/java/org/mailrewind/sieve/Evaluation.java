@@ -1,6 +1,5 @@
 package org.mailrewind.sieve;
 
-import org.mailrewind.mime.HeaderIndex;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.Address;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderBlock;
-import org.mailrewind.mime.HeaderCursor;
-import org.mailrewind.mime.HeaderField;
+import org.mailrewind.mime.HeaderIndex;
 import org.mailrewind.mime.MimePart;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;

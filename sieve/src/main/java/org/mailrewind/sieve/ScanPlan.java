@@ -1,14 +1,12 @@
 package org.mailrewind.sieve;
 
-import org.mailrewind.mime.HeaderNames;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.mailrewind.mime.ByteRange;
-import org.mailrewind.mime.HeaderCursor;
+import org.mailrewind.mime.HeaderNames;
 
 /**
  * Everything that a script reads, numbered so that an {@link Evaluation} caches it in arrays: a slot per header name,

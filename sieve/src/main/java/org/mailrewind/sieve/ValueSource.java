@@ -1,12 +1,10 @@
 package org.mailrewind.sieve;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.Address;
 import org.mailrewind.mime.ByteRange;
-import org.mailrewind.mime.HeaderField;
 
 /** Extracts the UTF-8 values that a test compares with its keys. Equal sources are extracted once per email. */
 interface ValueSource {

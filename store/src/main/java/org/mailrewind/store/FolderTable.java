@@ -109,6 +109,13 @@ public final class FolderTable {
         return List.copyOf(folders.values());
     }
 
+    /** Returns the names of {@link #listAll}. It reads no row if the mailbox has only the permanent folders. */
+    public List<String> listAllNames() {
+        return head.folderCount == FolderNames.PERMANENT.size()
+                ? FolderNames.PERMANENT
+                : listAll().stream().map(Folder::getName).toList();
+    }
+
     /** Returns the names of a folder's descendants, each after its ancestors. */
     public List<String> listDescendantNames(String name) {
         return listNames(getNameKey(Keys.FOLDER_NAME, name + FolderNames.DELIMITER));

@@ -4,14 +4,13 @@ import java.util.Collection;
 import java.util.function.Consumer;
 import org.mailrewind.model.Message;
 import org.mailrewind.replay.LiveMailbox;
-import org.mailrewind.store.Folder;
 import org.mailrewind.store.StoredMailbox;
 
 /** Shows a stored mailbox to the replay module, which knows nothing of the store. */
 record LiveMailboxAdapter(StoredMailbox mailbox) implements LiveMailbox {
     @Override
     public Collection<String> getFolderNames() {
-        return mailbox.getFolders().listAll().stream().map(Folder::getName).toList();
+        return mailbox.getFolders().listAllNames();
     }
 
     @Override

@@ -2,7 +2,11 @@ package org.mailrewind.shard.undo;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
@@ -36,8 +40,8 @@ import org.mailrewind.store.StoredMailbox;
  * One thread uses it at a time. Discard it after an exception.
  */
 final class MailboxReplayer {
-    private static final int BASE_SIZE_BYTES = 3000;
-    private static final int TRACKED_MESSAGE_SIZE_BYTES = 400;
+    private static final int BASE_SIZE_BYTES = 2200;
+    private static final int TRACKED_MESSAGE_SIZE_BYTES = 160;
     private static final int SUBJECT_OVERHEAD_BYTES = 64;
     private static final int VERBS_PER_CANCELLATION_CHECK = 1024;
 
@@ -49,6 +53,12 @@ final class MailboxReplayer {
 
     /** Taken while the filter has the header in hand, which saves the notice a random read per change. */
     private final Long2ObjectMap<String> subjects = new Long2ObjectOpenHashMap<>(4);
+
+    /**
+     * The emails that earlier cutovers in the window changed. Their recorded verdicts no longer tell whether they will
+     * change again. Emptied by the first {@link #catchUp}.
+     */
+    private LongSet previouslyChangedEmailIds;
 
     private long subjectBytes;
     private long verbCount;
@@ -63,11 +73,28 @@ final class MailboxReplayer {
         this.plan = plan;
         this.id = mailbox.getId();
         this.address = address;
+        List<HistoryRecord> layoutEntries = mailbox.getHistory().listLayoutEntries(plan.getStartPosition());
         this.replay = new MailboxReplay(
-                plan.getReplayPlan(),
-                this::evaluateFilter,
-                new LiveMailboxAdapter(mailbox),
-                mailbox.getHistory().listLayoutEntries(plan.getStartPosition()));
+                plan.getReplayPlan(), this::evaluateFilter, new LiveMailboxAdapter(mailbox), layoutEntries);
+        this.previouslyChangedEmailIds = plan.getReplayPlan().getOpenRepair().filterRange() == null
+                ? LongSets.EMPTY_SET
+                : listChangedEmailIds(mailbox, layoutEntries);
+    }
+
+    private static LongSet listChangedEmailIds(StoredMailbox mailbox, List<HistoryRecord> layoutEntries) {
+        LongSet emailIds = new LongOpenHashSet(0);
+        for (HistoryRecord entry : layoutEntries) {
+            HistoryRecord cutover =
+                    entry.getVerb().hasCutover() ? mailbox.getHistory().find(entry.getPosition()) : null;
+            if (cutover != null) {
+                cutover.getVerb()
+                        .getCutover()
+                        .getDiff()
+                        .getChangesList()
+                        .forEach(change -> emailIds.add(change.getEmailId()));
+            }
+        }
+        return emailIds;
     }
 
     /**
@@ -111,6 +138,7 @@ final class MailboxReplayer {
             headers = null;
             bodies = null;
             emails = null;
+            previouslyChangedEmailIds = LongSets.EMPTY_SET;
         }
         return verbCount - previousVerbCount;
     }
@@ -118,6 +146,11 @@ final class MailboxReplayer {
     /** Returns the whole diff. {@code mailbox} must be that of the last {@link #catchUp}. */
     MailboxDiff computeDiff(StoredMailbox mailbox) {
         return replay.computeDiff(new LiveMailboxAdapter(mailbox));
+    }
+
+    /** Like {@link #computeDiff}, and keeps the diff as the base of {@link #computeUpdate}. */
+    MailboxDiff computeBaseDiff(StoredMailbox mailbox) {
+        return replay.computeBaseDiff(new LiveMailboxAdapter(mailbox));
     }
 
     /** Returns how the diff has changed. {@code mailbox} must be that of the last {@link #catchUp}. */
@@ -196,7 +229,7 @@ final class MailboxReplayer {
                 folderExists);
         if (undo == plan.getUndo()) {
             verdicts.add(deliver.getVerdict(), verdict);
-            if (!verdict.equals(deliver.getVerdict())) {
+            if (!verdict.equals(deliver.getVerdict()) || previouslyChangedEmailIds.contains(emailId.value())) {
                 keepSubject(emailId, parseSubject(header));
             }
         }

@@ -58,7 +58,7 @@ final class StageBuilder {
         this.undo = undo;
         this.replayer = replayer;
         notice = new PagedNotice(undo, replayer.getAddress(), timeMs, EmailUploader.CHUNK_SIZE_BYTES);
-        MailboxDiff diff = replayer.computeDiff(mailbox);
+        MailboxDiff diff = replayer.computeBaseDiff(mailbox);
         queueUpdate(new DiffUpdate(diff, List.of()), mailbox);
         diff.getHiddenChangesList()
                 .forEach(change ->

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.client.proto.VerdictChange;
+import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.shard.machine.FilterEvaluator;
 
@@ -41,7 +42,12 @@ final class VerdictTally {
                 return row;
             }
         }
-        rows.add(new Row(oldFolder, newFolder));
+        rows.add(new Row(sharePermanentName(oldFolder), sharePermanentName(newFolder)));
         return rows.getLast();
+    }
+
+    private static String sharePermanentName(String folder) {
+        int index = FolderNames.PERMANENT.indexOf(folder);
+        return index < 0 ? folder : FolderNames.PERMANENT.get(index);
     }
 }

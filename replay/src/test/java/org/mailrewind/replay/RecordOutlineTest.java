@@ -1,0 +1,97 @@
+package org.mailrewind.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.model.proto.FollowUp;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.LayoutEvent;
+import org.mailrewind.model.proto.MessageImage;
+import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.model.proto.Move;
+import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.Verb;
+
+final class RecordOutlineTest {
+    /** The first two share a cache slot. The next two have equal lengths in characters and in bytes respectively. */
+    private static final List<String> FOLDERS = List.of("Junk", "Work", "Ã©", "é", "受信箱", "a/".repeat(200), "Junk");
+
+    private final RecordOutline outline = new RecordOutline();
+
+    @Test
+    void readsEveryMessageAndFolder() {
+        HistoryRecord record = createMove();
+        read(record);
+
+        assertThat(outline.getPosition()).isEqualTo(record.getPosition());
+        assertThat(outline.getOperationId()).isEqualTo(-1);
+        assertThat(outline.getClientAddress()).isEqualTo(record.getClientAddress());
+        assertThat(outline.getActionNumber()).isEqualTo(Verb.MOVE_FIELD_NUMBER);
+        assertThat(outline.hasSkippedMessage()).isTrue();
+        assertThat(outline.hasLayoutEvents()).isTrue();
+        assertThat(IntStream.range(0, outline.getMessageCount()).mapToObj(outline::getMessageId))
+                .isEqualTo(record.getImagesList().stream()
+                        .map(MessageImages::getMessageId)
+                        .toList());
+        assertThat(IntStream.range(0, outline.getFolderCount()).mapToObj(outline::getFolder))
+                .startsWith(FOLDERS.toArray(String[]::new));
+        assertThat(outline.parseRecord()).isEqualTo(record);
+    }
+
+    @Test
+    void keepsNothingOfThePreviousRecord() {
+        read(createMove());
+        read(HistoryRecord.newBuilder()
+                .setPosition(7)
+                .setVerb(Verb.newBuilder().setFollowUp(FollowUp.getDefaultInstance()))
+                .build());
+
+        assertThat(outline.getActionNumber()).isEqualTo(Verb.FOLLOW_UP_FIELD_NUMBER);
+        assertThat(outline.getOperationId()).isZero();
+        assertThat(outline.getClientAddress()).isEmpty();
+        assertThat(outline.hasSkippedMessage()).isFalse();
+        assertThat(outline.hasLayoutEvents()).isFalse();
+        assertThat(outline.getMessageCount()).isZero();
+        assertThat(outline.getFolderCount()).isZero();
+    }
+
+    @Test
+    void rejectsAFieldThatExceedsTheRecord() {
+        byte[] bytes = createMove().toByteArray();
+
+        assertThatThrownBy(() -> outline.read(bytes, 0, 12)).hasMessageContaining("is malformed");
+    }
+
+    private void read(HistoryRecord record) {
+        byte[] bytes = ByteString.copyFromUtf8("prefix")
+                .concat(record.toByteString())
+                .concat(ByteString.copyFromUtf8("suffix"))
+                .toByteArray();
+        outline.read(bytes, 6, bytes.length - 6);
+    }
+
+    private static HistoryRecord createMove() {
+        HistoryRecord.Builder record = HistoryRecord.newBuilder()
+                .setPosition(1L << 39)
+                .setOperationId(-1)
+                .setClientAddress(ByteString.copyFrom(new byte[] {10, 0, 0, 1}))
+                .setVerb(Verb.newBuilder()
+                        .addMessages(NamedMessage.newBuilder().setSkipped(true))
+                        .addMessages(NamedMessage.newBuilder().setMessageId(1))
+                        .setMove(Move.newBuilder().setDestination("Work")))
+                .addLayoutEvents(LayoutEvent.getDefaultInstance());
+        for (int index = 0; index < 20; index += 2) {
+            record.addImages(MessageImages.newBuilder()
+                    .setMessageId(Long.MAX_VALUE - index)
+                    .setBefore(MessageImage.newBuilder()
+                            .setFolder(FOLDERS.get(index % FOLDERS.size()))
+                            .setSeen(true))
+                    .setAfter(MessageImage.newBuilder().setFolder(FOLDERS.get((index + 1) % FOLDERS.size()))));
+        }
+        return record.build();
+    }
+}
