@@ -136,19 +136,17 @@ final class MailboxService {
         return addChanges(id, request, result.thenApply(MailboxResponse.class::cast));
     }
 
-    /** The write's own entry confirms the leader, so this read needs no barrier. */
+    /** The write's own entry confirms the leader, so no barrier is needed. Most responses have their changes already. */
     private CompletableFuture<MailboxResponse> addChanges(
             MailboxId id, MailboxRequest request, CompletableFuture<MailboxResponse> result) {
         if (!request.hasSync()) {
             return result;
         }
-        return result.thenApplyAsync(
-                response -> response.hasFailure()
-                        ? response
-                        : replica.read(view -> response.toBuilder()
-                                .setChanges(ChangeQuery.read(view.findMailbox(id), request.getSync()))
-                                .build()),
-                pool);
+        return result.thenCompose(response -> response.hasFailure() || response.hasChanges()
+                ? completedFuture(response)
+                : readAfter(result, view -> response.toBuilder()
+                        .setChanges(ChangeQuery.read(view.findMailbox(id), request.getSync()))
+                        .build()));
     }
 
     private static void truncateSelection(MailboxCommand.Builder command) {

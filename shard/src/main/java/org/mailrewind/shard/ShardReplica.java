@@ -1,5 +1,10 @@
 package org.mailrewind.shard;
 
+import org.mailrewind.shard.query.ChangeQuery;
+import org.mailrewind.client.proto.FolderChanges;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.store.ShardReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -197,6 +202,14 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
             if (leading) {
                 changes.add(new Watches.Change(mailbox, folderId));
             }
+        }
+
+        @Override
+        public MailboxResponse extendResponse(ShardReader state, MailboxCommand command, MailboxResponse response) {
+            FolderChanges changes = command.getRequest().hasSync() && !response.hasFailure()
+                    ? ChangeQuery.readOwnChange(state, new MailboxId(command.getMailboxId()), command.getRequest().getSync())
+                    : null;
+            return changes == null ? response : response.toBuilder().setChanges(changes).build();
         }
 
         @Override

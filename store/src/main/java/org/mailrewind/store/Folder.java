@@ -60,6 +60,11 @@ public final class Folder {
         return uidNext;
     }
 
+    /** Returns the position of the last verb that raised the MODSEQ. */
+    public long getLastChangePosition() {
+        return lastChangePosition;
+    }
+
     public long getHighestModseq() {
         return highestModseq;
     }

@@ -21,6 +21,8 @@ import org.mailrewind.store.StoredEmail;
 
 /** An email that is not stored yet: inline bytes, or an upload. */
 public final class IncomingEmail {
+    private static final int TYPICAL_MAX_HEADER_BYTES = 8 * 1024;
+
     private final EmailContent content;
     private final Supplier<EmailTable> emails;
     private final byte[] header;
@@ -35,7 +37,7 @@ public final class IncomingEmail {
         this.content = content;
         this.emails = emails;
         int sizeBytes = getSizeBytes(content);
-        int length = Math.min(sizeBytes, CHUNK_SIZE_BYTES);
+        int length = Math.min(sizeBytes, content.hasUploadId() ? CHUNK_SIZE_BYTES : TYPICAL_MAX_HEADER_BYTES);
         byte[] prefix = read(length).toByteArray();
         int end = HeaderBlock.findEnd(ByteBuffer.wrap(prefix));
         while (end == length && length < sizeBytes) {

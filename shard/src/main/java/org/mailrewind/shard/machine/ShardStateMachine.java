@@ -1,5 +1,8 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.store.ShardReader;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -25,6 +28,11 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     /** Observes the state machine, on the apply thread. */
     public interface Listener extends ChangeListener {
+        /** Returns the result that the proposer gets, given the state right after the command. It must not write. */
+        default MailboxResponse extendResponse(ShardReader shard, MailboxCommand command, MailboxResponse response) {
+            return response;
+        }
+
         /** The changes reported so far are visible to new views. */
         default void onCommit(ShardWriter shard) {}
 
@@ -61,7 +69,10 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         shard.advanceTime(entry.getTimeMs());
         List<Object> results = new ArrayList<>(entry.getCommandsCount());
         for (Command command : entry.getCommandsList()) {
-            results.add(applier.apply(command));
+            Object result = applier.apply(command);
+            results.add(attachment != null && command.hasMailbox() && result instanceof MailboxResponse response
+                    ? listener.extendResponse(shard, command.getMailbox(), response)
+                    : result);
         }
         if (shard.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
             shard.commit(index);

@@ -1,5 +1,7 @@
 package org.mailrewind.shard.query;
 
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.store.ShardReader;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FolderChanges;
@@ -54,6 +56,23 @@ public final class ChangeQuery {
                             .toProto());
         }
         return changes.build();
+    }
+
+    /**
+     * Like {@link #read}, for the apply thread right after a client's write. Returns null if the session has missed
+     * more than the shard's last verb, because the older rows may have to come from the disk.
+     */
+    public static @Nullable FolderChanges readOwnChange(ShardReader shard, MailboxId id, FolderSync sync) {
+        StoredMailbox mailbox = shard.findMailbox(id);
+        Folder folder = mailbox == null ? null : mailbox.getFolders().find(sync.getFolderId());
+        if (folder == null || sync.getListExisting() || sync.getUid() != 0) {
+            return null;
+        }
+        long missedCount = folder.getHighestModseq() - sync.getModseq();
+        boolean missedOnlyLastVerb = missedCount == 1
+                && folder.getLastChangePosition() == shard.getPosition()
+                && folder.findStageAfter(sync.getModseq()) == null;
+        return missedCount == 0 || missedOnlyLastVerb ? read(mailbox, sync) : null;
     }
 
     /** Returns a superset of the existing UIDs that changed, or null if the folder must be scanned instead. */
