@@ -35,6 +35,8 @@ import org.mailrewind.smtp.SmtpServer;
 /** Assembles a front-end. On stop it reports itself as not ready and lets the commands in progress finish. */
 final class FrontendNode {
     private static final int MAX_EVENT_LOOP_THREADS = 8;
+    /** The sessions' threads need the other cores, and a busier event loop handles more sockets per wake-up. */
+    private static final int CORES_PER_EVENT_LOOP = 3;
 
     private FrontendNode() {}
 
@@ -59,7 +61,7 @@ final class FrontendNode {
         Protocol lmtp = new SmtpServer(SmtpDialect.LMTP, shardClient, smtpOptions, context.registry);
 
         EventLoopGroup eventLoops =
-                context.createEventLoops("mail-io", Math.min(context.coreCount, MAX_EVENT_LOOP_THREADS));
+                context.createEventLoops("mail-io", Math.clamp(context.coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOP_THREADS));
         List<Listener> listeners = new ArrayList<>();
         for (ListenerSettings settings : configuration.listeners()) {
             Protocol protocol = switch (settings.protocol()) {
