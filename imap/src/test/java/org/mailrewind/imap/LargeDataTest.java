@@ -12,6 +12,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.mime.HeaderField;
 
@@ -80,6 +82,26 @@ class LargeDataTest {
                     .contains("\"first\"")
                     .doesNotContain("\"last\"");
             assertThat(client.run("SEARCH TO last")).contains("* SEARCH 1");
+        }
+    }
+
+    /** The shard selects the fields of the short header block, and the front-end those of the long one. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 600_000})
+    void headerFieldsAreSelectedFromAnyHeaderBlock(int paddingBytes) throws IOException {
+        String header = "subject: one\r\n two\r\nX-Padding: " + "x".repeat(paddingBytes) + "\r\nFrom: a@b\n\r\n";
+        try (TestClient client = SERVER.logIn(address)) {
+            client.append("INBOX", (header + "From: body\r\n").getBytes(UTF_8));
+            client.run("EXAMINE INBOX");
+            assertThat(client.fetchLiteral("FETCH 1 BODY[HEADER.FIELDS (From Subject)]"))
+                    .asString(UTF_8)
+                    .isEqualTo("subject: one\r\n two\r\nFrom: a@b\n\r\n");
+            assertThat(client.fetchLiteral("FETCH 1 BODY[HEADER.FIELDS (Absent)]"))
+                    .asString(UTF_8)
+                    .isEqualTo("\r\n");
+            assertThat(client.fetchLiteral("FETCH 1 BODY[HEADER.FIELDS.NOT (X-Padding Subject)]"))
+                    .asString(UTF_8)
+                    .isEqualTo("From: a@b\n\r\n");
         }
     }
 

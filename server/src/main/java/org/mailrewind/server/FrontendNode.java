@@ -60,8 +60,8 @@ final class FrontendNode {
         Protocol smtp = new SmtpServer(SmtpDialect.SMTP, shardClient, smtpOptions, context.registry);
         Protocol lmtp = new SmtpServer(SmtpDialect.LMTP, shardClient, smtpOptions, context.registry);
 
-        EventLoopGroup eventLoops =
-                context.createEventLoops("mail-io", Math.clamp(context.coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOP_THREADS));
+        EventLoopGroup eventLoops = context.createEventLoops(
+                "mail-io", Math.clamp(context.coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOP_THREADS));
         List<Listener> listeners = new ArrayList<>();
         for (ListenerSettings settings : configuration.listeners()) {
             Protocol protocol = switch (settings.protocol()) {

@@ -1,5 +1,6 @@
 package org.mailrewind.shard;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -21,9 +22,10 @@ import org.mailrewind.shard.machine.IncomingEmail;
 import org.mailrewind.shard.machine.Retry;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.store.BodyCompression;
 import org.mailrewind.store.StoredMailbox;
 
-/** Prepares deliveries and appends on the leader, off the apply thread: it parses the header and runs the filter. */
+/** Prepares deliveries and appends on the leader, off the apply thread: it parses the header, runs the filter and compresses the body. */
 final class EmailIntake {
     private static final long RETRY_DELAY_MS = 5;
     private static final int MAX_ATTEMPT_COUNT = 200;
@@ -100,6 +102,9 @@ final class EmailIntake {
                 return CompletableFuture.completedFuture(Retry.DELIVERY_IN_PROGRESS);
             }
         }
+        if (command.hasEmail()) {
+            compressBody(command);
+        }
         if (command.hasVerdict()) {
             resources.verdicts.recordVerdict(command.getVerdict());
         }
@@ -123,6 +128,20 @@ final class EmailIntake {
                             ByteBuffer.wrap(email.getHeader()),
                             email::readWhole,
                             name -> mailbox.get().getFolders().find(FolderNames.normalize(name)) != null));
+        }
+    }
+
+    private static void compressBody(MailboxCommand.Builder command) {
+        ByteString email = getContent(command.getRequest()).getData();
+        ByteString compressed =
+                BodyCompression.compressBody(email, command.getEmail().getHeaderSizeBytes());
+        if (compressed.size() < email.size()) {
+            command.getEmailBuilder().setSavedBytes(email.size() - compressed.size());
+            MailboxRequest.Builder request = command.getRequestBuilder();
+            EmailContent.Builder content = request.hasDeliver()
+                    ? request.getDeliverBuilder().getContentBuilder()
+                    : request.getAppendBuilder().getContentBuilder();
+            content.setData(compressed);
         }
     }
 

@@ -144,9 +144,11 @@ final class MailboxService {
         }
         return result.thenCompose(response -> response.hasFailure() || response.hasChanges()
                 ? completedFuture(response)
-                : readAfter(result, view -> response.toBuilder()
-                        .setChanges(ChangeQuery.read(view.findMailbox(id), request.getSync()))
-                        .build()));
+                : readAfter(
+                        result,
+                        view -> response.toBuilder()
+                                .setChanges(ChangeQuery.read(view.findMailbox(id), request.getSync()))
+                                .build()));
     }
 
     private static void truncateSelection(MailboxCommand.Builder command) {

@@ -1,16 +1,13 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.shard.query.ChangeQuery;
-import org.mailrewind.client.proto.FolderChanges;
-import org.mailrewind.client.proto.MailboxResponse;
-import org.mailrewind.shard.proto.MailboxCommand;
-import org.mailrewind.store.ShardReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.mailrewind.client.proto.FolderChanges;
+import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
@@ -19,6 +16,9 @@ import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.machine.ShardStateMachine;
 import org.mailrewind.shard.proto.Entry;
+import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.shard.query.ChangeQuery;
+import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.kv.Database;
@@ -207,9 +207,14 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         @Override
         public MailboxResponse extendResponse(ShardReader state, MailboxCommand command, MailboxResponse response) {
             FolderChanges changes = command.getRequest().hasSync() && !response.hasFailure()
-                    ? ChangeQuery.readOwnChange(state, new MailboxId(command.getMailboxId()), command.getRequest().getSync())
+                    ? ChangeQuery.readOwnChange(
+                            state,
+                            new MailboxId(command.getMailboxId()),
+                            command.getRequest().getSync())
                     : null;
-            return changes == null ? response : response.toBuilder().setChanges(changes).build();
+            return changes == null
+                    ? response
+                    : response.toBuilder().setChanges(changes).build();
         }
 
         @Override

@@ -122,6 +122,20 @@ class ShardHostTest {
         assertThat(countMessages("Junk")).isEqualTo(300 - position);
     }
 
+    @Test
+    void compressedBodyKeepsItsSizeAndBytes() {
+        ByteString email = ByteString.copyFromUtf8("Subject: text\r\n\r\n" + "some text\r\n".repeat(5000));
+        MailboxRequest.Builder delivery = deliver("compressed");
+        delivery.getDeliverBuilder().getContentBuilder().setData(email);
+        call(delivery);
+
+        MailboxRequest.Builder request = fetch(INBOX, UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY);
+        request.getFetchMessagesBuilder().setContent(ContentScope.CONTENT_SCOPE_WHOLE);
+        MessageInfo message = call(request).getMessages().getMessages(0);
+        assertThat(message.getSizeBytes()).isEqualTo(email.size());
+        assertThat(message.getContent()).isEqualTo(email);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 30_000})
     void largeEmailIsFilteredAndReadBackUnchanged(int paddingFieldCount) {

@@ -7,6 +7,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
@@ -96,16 +97,23 @@ public final class EmailTable {
         header.get(header.position(), target, 0, headerSizeBytes);
         if (email.sizeBytes() > headerSizeBytes) {
             byte[] key = Keys.of(mailbox, Keys.BODY, id.value());
-            readBodyRow(key, target, headerSizeBytes, email.sizeBytes() - headerSizeBytes);
+            int bodyBytes = email.sizeBytes() - headerSizeBytes;
+            int rowBytes = readBodyRow(key, target, headerSizeBytes, 1);
+            if (rowBytes < bodyBytes) {
+                byte[] frame = Arrays.copyOfRange(target, headerSizeBytes, headerSizeBytes + rowBytes);
+                BodyCompression.decompress(frame, target, headerSizeBytes, bodyBytes);
+            }
         }
     }
 
-    private void readBodyRow(byte[] key, byte[] target, int offset, int expectedSizeBytes) {
+    /** Returns the size of the row. */
+    private int readBodyRow(byte[] key, byte[] target, int offset, int minSizeBytes) {
         int sizeBytes = rows.readInto(BODIES, key, target, offset);
-        if (sizeBytes < expectedSizeBytes) {
-            throw new IllegalStateException("a body row of mailbox " + mailbox + " is absent or has fewer than "
-                    + expectedSizeBytes + " bytes");
+        if (sizeBytes < minSizeBytes) {
+            throw new IllegalStateException(
+                    "a body row of mailbox " + mailbox + " is absent or has fewer than " + minSizeBytes + " bytes");
         }
+        return sizeBytes;
     }
 
     public ByteString readWhole(EmailId id) {
@@ -125,9 +133,19 @@ public final class EmailTable {
         if (email.chunkSizeBytes() != 0) {
             return readUpload(email.uploadId(), email.chunkSizeBytes(), start, end);
         }
-        ByteString body = UnsafeByteOperations.unsafeWrap(getRequired(BODIES, Keys.of(mailbox, Keys.BODY, id.value())));
+        ByteString body = UnsafeByteOperations.unsafeWrap(readBody(id, email.sizeBytes() - headerSize));
         return read(id, email, start, headerSize)
                 .concat(body.substring(Math.max(0, start - headerSize), end - headerSize));
+    }
+
+    private byte[] readBody(EmailId id, int bodyBytes) {
+        byte[] row = getRequired(BODIES, Keys.of(mailbox, Keys.BODY, id.value()));
+        if (row.length == bodyBytes) {
+            return row;
+        }
+        byte[] body = new byte[bodyBytes];
+        BodyCompression.decompress(row, body, 0, bodyBytes);
+        return body;
     }
 
     public @Nullable Upload findUpload(long uploadId) {
@@ -178,7 +196,7 @@ public final class EmailTable {
         putUpload(uploadId, new Upload(timeMs, Math.max(upload.chunkCount(), index + 1), sizeBytes, false));
     }
 
-    /** Stores an email from {@code data}, or from its complete upload. */
+    /** Stores an email from {@code data}, whose body may be {@linkplain BodyCompression compressed}, or from its complete upload. */
     void create(EmailId id, StoredEmail email, ByteString data) {
         ByteString header;
         if (email.chunkSizeBytes() == 0) {

@@ -81,7 +81,7 @@ public final class EmailCommands {
         }
         Deliver.Builder deliver = Deliver.newBuilder()
                 .setEnvelope(request.getEnvelope())
-                .setSizeBytes(IncomingEmail.getSizeBytes(request.getContent()))
+                .setSizeBytes(IncomingEmail.getSizeBytes(request.getContent(), summary))
                 .setVerdict(command.getVerdict())
                 .setFilterVersion(command.getFilterVersion())
                 .setRepeatOf(first == null ? 0 : emailId.value());
@@ -121,7 +121,7 @@ public final class EmailCommands {
     private StoredMessage appendEmail(AppendEmail request, EmailSummary summary, Folder folder) {
         if (mailbox.getQuotaBytes() != 0) {
             long reservedBytes = new QuotaReservations(shard, mailbox.getId()).getTotalBytes();
-            Refusals.checkQuota(mailbox, IncomingEmail.getSizeBytes(request.getContent()), reservedBytes);
+            Refusals.checkQuota(mailbox, IncomingEmail.getSizeBytes(request.getContent(), summary), reservedBytes);
         }
         Refusals.checkLimit(request.getFlags().getKeywordsCount(), Flags.MAX_KEYWORD_COUNT, "keywords of a message");
         List<Selected> source = findSource(summary.getMessageIdHash());

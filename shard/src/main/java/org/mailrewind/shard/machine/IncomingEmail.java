@@ -55,6 +55,11 @@ public final class IncomingEmail {
                 : content.getData().size();
     }
 
+    /** Returns the size of an email in the log, whose body may be compressed. */
+    static int getSizeBytes(EmailContent content, EmailSummary summary) {
+        return getSizeBytes(content) + summary.getSavedBytes();
+    }
+
     /** Returns whether the content is inline, or an upload that has all its bytes and belongs to no email. */
     public static boolean isComplete(EmailContent content, EmailTable emails) {
         if (!content.hasUploadId()) {
@@ -88,7 +93,7 @@ public final class IncomingEmail {
             throw createIncompleteRefusal();
         }
         StoredEmail email = new StoredEmail(
-                getSizeBytes(content),
+                getSizeBytes(content, summary),
                 summary.getHeaderSizeBytes(),
                 internalDateMs,
                 summary.getMessageIdHash(),

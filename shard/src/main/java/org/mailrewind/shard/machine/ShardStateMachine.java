@@ -1,8 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.client.proto.MailboxResponse;
-import org.mailrewind.shard.proto.MailboxCommand;
-import org.mailrewind.store.ShardReader;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -13,11 +10,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
+import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.ChangeListener;
+import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.kv.Database;
 
@@ -70,9 +70,10 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         List<Object> results = new ArrayList<>(entry.getCommandsCount());
         for (Command command : entry.getCommandsList()) {
             Object result = applier.apply(command);
-            results.add(attachment != null && command.hasMailbox() && result instanceof MailboxResponse response
-                    ? listener.extendResponse(shard, command.getMailbox(), response)
-                    : result);
+            results.add(
+                    attachment != null && command.hasMailbox() && result instanceof MailboxResponse response
+                            ? listener.extendResponse(shard, command.getMailbox(), response)
+                            : result);
         }
         if (shard.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
             shard.commit(index);

@@ -1,13 +1,13 @@
 package org.mailrewind.shard.query;
 
-import org.mailrewind.model.MailboxId;
-import org.mailrewind.store.ShardReader;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.FolderSync;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.machine.Responses;
 import org.mailrewind.store.Folder;
+import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StageSummary;
 import org.mailrewind.store.StageSummary.UidSpan;
 import org.mailrewind.store.StoredMailbox;
