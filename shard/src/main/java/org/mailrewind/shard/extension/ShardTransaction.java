@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
-import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 
@@ -51,7 +51,7 @@ public interface ShardTransaction {
      * @param notice inline, or an upload from {@link #putUploadChunk}
      * @return the verb's position
      */
-    long cutOver(MailboxId mailbox, long undo, MailboxDiff diff, @Nullable EmailContent notice);
+    long cutOver(MailboxId mailbox, long undo, MailboxDiff diff, @Nullable CutoverNotice notice);
 
     /**
      * Writes part of a large diff as invisible rows. A record replaces an earlier one of the same message. Any other
@@ -80,7 +80,7 @@ public interface ShardTransaction {
      * @param rest the folder records and {@code deleted}
      * @return false, with nothing published, if the stage is lost or live writes have used up its reserved UIDs
      */
-    boolean publishStage(MailboxId mailbox, long stageId, MailboxDiff rest, @Nullable EmailContent notice);
+    boolean publishStage(MailboxId mailbox, long stageId, MailboxDiff rest, @Nullable CutoverNotice notice);
 
     /** Discards the mailbox's unpublished stage, if it has one. */
     void discardStage(MailboxId mailbox);

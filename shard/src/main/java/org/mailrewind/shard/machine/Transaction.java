@@ -3,7 +3,6 @@ package org.mailrewind.shard.machine;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.model.MailboxId;
@@ -11,6 +10,7 @@ import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.extension.ShardTransaction;
+import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.store.LiveMailbox;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
@@ -64,7 +64,7 @@ final class Transaction implements ShardTransaction {
     }
 
     @Override
-    public long cutOver(MailboxId id, long undo, MailboxDiff diff, @Nullable EmailContent notice) {
+    public long cutOver(MailboxId id, long undo, MailboxDiff diff, @Nullable CutoverNotice notice) {
         LiveMailbox mailbox = getMailbox(id);
         mailbox.discardStage();
         return VerbLog.ofSystem(shard, mailbox)
@@ -89,7 +89,7 @@ final class Transaction implements ShardTransaction {
     }
 
     @Override
-    public boolean publishStage(MailboxId id, long stageId, MailboxDiff rest, @Nullable EmailContent notice) {
+    public boolean publishStage(MailboxId id, long stageId, MailboxDiff rest, @Nullable CutoverNotice notice) {
         LiveMailbox mailbox = getMailbox(id);
         long undo = mailbox.getStage().findPublishableUndo(stageId);
         if (undo != 0) {
@@ -109,9 +109,12 @@ final class Transaction implements ShardTransaction {
     }
 
     private Verb.Builder prepareCutover(
-            LiveMailbox mailbox, long undo, MailboxDiff diff, @Nullable EmailContent notice) {
-        if (notice != null) {
-            IncomingEmail.storeNotice(mailbox, notice, shard.getTimeMs());
+            LiveMailbox mailbox, long undo, MailboxDiff diff, @Nullable CutoverNotice notice) {
+        if (notice != null && notice.hasSummary()) {
+            IncomingEmail.store(
+                    mailbox, mailbox.getNextEmailId(), notice.getContent(), notice.getSummary(), shard.getTimeMs());
+        } else if (notice != null) {
+            IncomingEmail.storeNotice(mailbox, notice.getContent(), shard.getTimeMs());
         }
         return Verb.newBuilder()
                 .setCutover(Cutover.newBuilder().setUndo(undo).setDiff(diff).setHasNotice(notice != null));

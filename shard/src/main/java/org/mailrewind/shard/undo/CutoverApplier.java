@@ -7,7 +7,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UndoTotalsBuilder;
-import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.MailboxId;
@@ -16,6 +15,7 @@ import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.shard.extension.ShardTransaction;
 import org.mailrewind.shard.proto.CutoverBatch;
+import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.shard.proto.MailboxCutover;
 import org.mailrewind.shard.proto.NoticePage;
 import org.mailrewind.shard.proto.StageCutover;
@@ -88,7 +88,7 @@ final class CutoverApplier {
         if (mailbox.getVersion() != cutover.getVersion() && hasConflict(cutover, mailbox, transaction)) {
             return CutoverOutcome.CONFLICT;
         }
-        EmailContent notice = cutover.hasNotice() ? cutover.getNotice() : null;
+        CutoverNotice notice = cutover.hasNotice() ? cutover.getNotice() : null;
         if (!cutover.hasStageId()) {
             transaction.cutOver(mailbox.getId(), undo, cutover.getDiff(), notice);
             return CutoverOutcome.APPLIED;

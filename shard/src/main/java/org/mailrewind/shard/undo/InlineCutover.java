@@ -8,6 +8,8 @@ import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.replay.Notice;
+import org.mailrewind.shard.machine.IncomingEmail;
+import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.shard.proto.MailboxCutover;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
@@ -41,9 +43,13 @@ final class InlineCutover {
                             replayer.getSubjects(mailbox),
                             false)
                     .toBytes();
-            cutover.setNotice(EmailContent.newBuilder()
+            EmailContent content = EmailContent.newBuilder()
                     .setData(UnsafeByteOperations.unsafeWrap(notice))
-                    .setSizeBytes(notice.length));
+                    .setSizeBytes(notice.length)
+                    .build();
+            cutover.setNotice(CutoverNotice.newBuilder()
+                    .setContent(content)
+                    .setSummary(new IncomingEmail(content, mailbox::getEmails).summarize()));
         }
         MailboxCutover built = cutover.build();
         return built.getSerializedSize() <= MAX_SIZE_BYTES ? built : null;

@@ -30,7 +30,7 @@ final class StageBuilder {
     /** Staging this many records occupies the apply thread for about 2 ms. */
     private static final int PART_RECORD_COUNT = 128;
 
-    private static final int PART_SIZE_BYTES = 96 * 1024;
+    private static final int PART_SIZE_BYTES = 24 * 1024;
 
     private enum DiscardMark {
         DISCARDED,
@@ -126,7 +126,8 @@ final class StageBuilder {
                 .setDiff(rest)
                 .setTotals(replayer.getTotals(tally, rest.getFoldersCount()));
         if (!changes.isEmpty() || Diffs.needsNotice(rest)) {
-            cutover.setNotice(EmailContent.newBuilder().setUploadId(stageId).setSizeBytes(notice.getSizeBytes()));
+            cutover.getNoticeBuilder()
+                    .setContent(EmailContent.newBuilder().setUploadId(stageId).setSizeBytes(notice.getSizeBytes()));
         }
         return cutover.build();
     }

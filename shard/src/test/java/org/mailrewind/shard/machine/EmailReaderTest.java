@@ -22,6 +22,7 @@ import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.BodyCompression;
+import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.store.EmailReader;
 import org.mailrewind.store.EmailTable;
 
@@ -98,7 +99,11 @@ class EmailReaderTest {
                 .setUploadId(1)
                 .setSizeBytes(email.size())
                 .build();
-        shard.execute(transaction -> transaction.cutOver(MAILBOX, 1, MailboxDiff.getDefaultInstance(), content));
+        shard.execute(transaction -> transaction.cutOver(
+                MAILBOX,
+                1,
+                MailboxDiff.getDefaultInstance(),
+                CutoverNotice.newBuilder().setContent(content).build()));
     }
 
     private static ByteString generateEmail(int bodySizeBytes) {

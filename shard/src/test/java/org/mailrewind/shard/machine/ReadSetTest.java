@@ -94,7 +94,7 @@ class ReadSetTest {
             }
             shard.execute(transaction -> {
                 transaction.offerReadSet(readSet);
-                transaction.cutOver(MAILBOX, 1, diff, Requests.createEmail("notice"));
+                transaction.cutOver(MAILBOX, 1, diff, Requests.createNotice());
             });
             assertThat(shard.readMailbox(IndexChecker::check)).hasSize(4);
             return shard.dumpRows(Family.STATE);

@@ -20,6 +20,7 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.shard.proto.CutoverNotice;
 
 /** Builds requests for the test mailbox. */
 public final class Requests {
@@ -36,6 +37,10 @@ public final class Requests {
         String text = "Message-ID: <" + subject + "@example.net>\r\nSubject: " + subject + "\r\n\r\nAbout " + subject
                 + "\r\n";
         return EmailContent.newBuilder().setData(ByteString.copyFromUtf8(text)).build();
+    }
+
+    public static CutoverNotice createNotice() {
+        return CutoverNotice.newBuilder().setContent(createEmail("notice")).build();
     }
 
     public static MailboxRequest.Builder deliver(String subject) {

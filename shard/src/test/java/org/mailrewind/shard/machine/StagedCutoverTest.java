@@ -3,7 +3,6 @@ package org.mailrewind.shard.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.addFlags;
 import static org.mailrewind.shard.machine.Requests.append;
-import static org.mailrewind.shard.machine.Requests.createEmail;
 import static org.mailrewind.shard.machine.Requests.createFolder;
 import static org.mailrewind.shard.machine.Requests.deliver;
 import static org.mailrewind.shard.machine.Requests.move;
@@ -93,7 +92,7 @@ class StagedCutoverTest extends ShardFixture {
                     .build();
             assertThat(publish(STAGE_ID, rest)).isTrue();
             twin.execute(transaction -> transaction.cutOver(
-                    MAILBOX, 1, rest.toBuilder().addAllChanges(changes.values()).build(), createEmail("notice")));
+                    MAILBOX, 1, rest.toBuilder().addAllChanges(changes.values()).build(), Requests.createNotice()));
 
             assertThat(describe(shard, emailCount)).isEqualTo(describe(twin, emailCount));
             assertThat(shard.listHistory()).isEqualTo(twin.listHistory());
@@ -329,6 +328,6 @@ class StagedCutoverTest extends ShardFixture {
     }
 
     private boolean publish(long stageId, MailboxDiff rest) {
-        return shard.transact(transaction -> transaction.publishStage(MAILBOX, stageId, rest, createEmail("notice")));
+        return shard.transact(transaction -> transaction.publishStage(MAILBOX, stageId, rest, Requests.createNotice()));
     }
 }

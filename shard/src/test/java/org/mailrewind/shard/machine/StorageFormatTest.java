@@ -49,7 +49,7 @@ class StorageFormatTest {
                     .build();
             shard.execute(transaction -> {
                 transaction.stageChanges(MAILBOX, 1, 1, part, List.of(), List.of());
-                transaction.publishStage(MAILBOX, 1, MailboxDiff.getDefaultInstance(), createEmail("notice"));
+                transaction.publishStage(MAILBOX, 1, MailboxDiff.getDefaultInstance(), Requests.createNotice());
             });
             shard.getDatabase().writeCheckpoint(Path.of(arguments[0]));
         } finally {
