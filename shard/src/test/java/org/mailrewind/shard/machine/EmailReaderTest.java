@@ -19,10 +19,10 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.BodyCompression;
-import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.store.EmailReader;
 import org.mailrewind.store.EmailTable;
 
