@@ -73,7 +73,7 @@ One run at d2390c1 still got stuck. A table file of one shard, shared with its c
 node restarted twice and was reported healthy, and noticed the damage 42 s later, 160 ms after a second node lost power.
 The damaged replica must not vote without its data, so the shard rightly waited for the second node, which the runner
 keeps off until service resumes. That round's record was not checked. The check was left as it is and the seed was not
-run again. Verifying a replica's files soon after a start would shorten the window; it was not built.
+run again. A replica's files are now verified as soon as it starts ([third review](review.md#third-review-known-defects-and-netty)).
 
 ## Seeded bugs
 

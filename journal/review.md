@@ -91,7 +91,7 @@ shard was rejected because nothing would bound its time on the apply thread.
 
 ## A clock that is far ahead
 
-This is [documented](../docs/storage.md#time), not fixed. The state machine cannot tell a jump from an outage, so any
+This review left it unfixed; see the third. The state machine cannot tell a jump from an outage, so any
 bound on the step between entries would make the time lag after a real outage. A bound from the leader's monotonic clock
 misses a process that starts with a wrong clock. Letting time decrease would break the time index and the horizon.
 
@@ -110,8 +110,82 @@ Two duplicates were merged: the front-end's HTTP server into `AdminServer`, and 
 
 ## Left
 
-- A COPY's total omits forwarded UIDs, and concurrent COPYs are checked separately, so a mailbox can exceed its quota.
-- A session that stays in `IDLE` after a password change receives counts and flags until its next command.
 - An email that is all header is copied into the heap once per delivery and per fetch that parses it.
 - Importing a single message through the API, without the folder request that the command line sends first, is in the
   mailbox's history but not in the audit log.
+
+# Third review: known defects and Netty
+
+A third model that wrote none of the code fixed the defects that the earlier reviews and the fault campaign had left, and
+read the channel handlers of `rpc`, `security`, `imap`, `smtp` and `admin` against Netty's source.
+
+## Fixed
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| A leader with a clock in the future froze its shard's time, so all later time points resolved to one position. | If most voters' clocks are behind the shard's time, the leader logs a correction. | `ClockQuorumTest`, `TimeCorrectionTest`, `ShardHostTest` |
+| The coordinator's time froze in the same way, which made a purge's rewind point too late. | It follows its leader's clock back by more than 1 s. | `CommandsTest` |
+| `undo commit` could commit a repair that someone else had set since the report. The console compared first, in a separate request. | The commit's log command carries the reviewed revision. | `CommandsTest`, `ConsoleIT` |
+| Concurrent paged COPYs could exceed a quota. | The first page reserves the total on the shard. | `QuotaReservationTest`, `LargeDataTest` |
+| A session in `IDLE` outlived a password change. | It checks the password before it reports a change. | `ConnectionTest` |
+| The first scrub began 30 s after the node, and a replica that started after it waited for up to an hour. | Each replica is read as soon as it starts, first and faster. | `ScrubberTest` |
+| A call that timed out returned its budget, but its frame stayed in Netty's outbound buffer. A peer that stayed live and read too slowly made that grow without bound. | Above 128 MiB of unsent frames, calls are refused. | `NettyTransportTest` |
+| The lock around a campaign had no test. | None needed: the test pauses the log writer, which holds a campaign where the library has released its lock. | `CampaignTest` |
+
+The `IDLE`, RPC and campaign tests were run without their fixes, and failed. `fault-tests/run campaign --seed 26001
+--minutes 5 --faults CLOCK_SKEW,CORRUPT_FILE,LARGE_CLOCK_SKEW` at 2cc4517 had 18 clock jumps and 3 damaged files, and no
+violation. Shards logged 18 corrections, after forward jumps of a leader's clock, and none for a backward jump. None of
+the damaged files was a table file, so only the unit test exercises the scrub's change.
+
+## Choices
+
+**Time.** Following every leader's clock backwards was rejected: one leader with a slow clock would merge hours of the
+time index into one row, for good. Keeping each run of increasing times in the index loses nothing, but where two runs
+overlap, nothing says which was right. Other clocks are the only evidence. Stamping every entry with their median would
+also prevent the wrong dates, but needs continuous polling and still needs a correction when all clocks were wrong. The
+chosen check sends nothing while the time is right.
+
+**Revision.** Requiring `--revision` always would break the plain `undo commit` of the initial design and every script.
+So it may be omitted by the token and address that set the repair. Revisions count across undos, so one number also
+detects an abort followed by a new undo.
+
+**Quota.** Checking each page alone stops a COPY halfway, which RFC 9051 forbids. A reservation in the leader's memory is
+lost at a failover. The stored row costs one read per COPY and APPEND, only in a mailbox with a quota.
+
+## Netty
+
+`transport`, `buffer` and `codec-haproxy` were read at 4.2.21. That version's source of `handler` and `codec-base` was not
+available, so those were read at a commit between 4.2.7 and 4.2.8. The protocol, listener and RPC tests also ran with
+`-Dio.netty.leakDetection.level=paranoid`, and reported no leak.
+
+| Assumption, found correct | Where |
+| --- | --- |
+| A write from a session's thread counts against writability when it is submitted, so a slow reader blocks the session. | `AbstractChannelHandlerContext.WriteTask` |
+| Turning `autoRead` off from another thread takes effect later. Sessions only turn it on, which can cost one extra read. | `DefaultChannelConfig`, `AbstractNioChannel.clearReadPending` |
+| `SslHandler` reads despite `autoRead` only during the handshake or while it has emitted nothing. | `readIfNeeded` |
+| The STARTTLS reply is written, the input discarded and the handler added in one event-loop task, so plaintext that arrives later fails the handshake. | `NioByteUnsafe.read`, `SslHandler.flush` |
+| The PROXY decoder emits only the header, and passes on the remaining bytes after the TLS handler has been added. | `HAProxyMessageDecoder`, `ByteToMessageDecoder.handlerRemoved` |
+| The cumulator releases its input on every path, and an empty cumulation. | `MERGE_CUMULATOR` |
+| `nioBuffer` of a pooled frame shares its memory. | `AdaptivePoolingAllocator` |
+| With half-closure, a reset arrives as an exception before the shutdown event, so IMAP closes. | `handleReadException`, `closeOnRead` |
+| Pipelined HTTP requests are held while one executes. | `FlowControlHandler` |
+| A TLS client verifies the host name by default. | `SslUtils` |
+
+No pipeline has a flush consolidation handler; `BatchingQueue` flushes once per batch.
+
+## Structure
+
+The set-up of `UndoCommandsIT` and `UndoRulesIT` is now one class, and the two test shards need no empty listener. The
+nine lines that `InMemoryNetwork` shares with `NettyTransport` only delegate an interface, and stay.
+
+## Left
+
+- Verbs that were logged while a clock was wrong keep the wrong date. A leader whose clock is behind holds its shard's
+  time still until the clock is corrected.
+- Two operators who share a token and an address are protected only if they pass `--revision`.
+- A delivery ignores reservations, and can still take a mailbox over its quota. A COPY's reservation omits forwarded UIDs,
+  so a later page with such UIDs can be refused, and the command then ends with `BYE`.
+- A session in `IDLE` with no selected folder receives nothing, and ends only at its next command.
+- The scrub reads the database, not the files that exist only in a checkpoint. On a full node its first pass takes days.
+- SMTP's event loop writes large emails to the spool file, and each TLS handshake reads the modification times of the
+  certificate files there, so a stalled disk delays the other connections of that loop.
