@@ -44,6 +44,15 @@ public interface RaftGroup<A, R> {
      */
     CompletableFuture<Void> readBarrier();
 
+    /**
+     * Like {@link #readBarrier}, but does not wait for entries of this term that are committed and not yet applied. The
+     * local state then contains every entry whose proposal has completed, and all that any leader has shown to a read.
+     * That is linearizable for clients that learn nothing from a follower's state.
+     */
+    default CompletableFuture<Void> confirmLeadership() {
+        return readBarrier();
+    }
+
     /** Returns whether this replica believes that it is the serving leader. Only {@link #readBarrier} proves it. */
     boolean isLeader();
 

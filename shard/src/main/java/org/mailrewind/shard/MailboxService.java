@@ -55,7 +55,7 @@ final class MailboxService {
     }
 
     private CompletableFuture<MailboxResponse> read(MailboxId id, MailboxRequest request) {
-        return readAfter(replica.readBarrier(), view -> MailboxQueries.answer(view, id, request));
+        return readAfter(replica.getGroup().confirmLeadership(), view -> MailboxQueries.answer(view, id, request));
     }
 
     private <T> CompletableFuture<T> readAfter(CompletableFuture<?> condition, Function<ShardView, T> reader) {
@@ -88,7 +88,7 @@ final class MailboxService {
     }
 
     private CompletableFuture<MailboxResponse> fetch(MailboxId id, MailboxRequest request) {
-        return readAfter(replica.readBarrier(), view -> {
+        return readAfter(replica.getGroup().confirmLeadership(), view -> {
                     StoredMailbox mailbox = Refusals.requireMailbox(view.findMailbox(id), request.getAddress());
                     FetchPage page = FetchPage.select(mailbox, request.getFetchMessages());
                     return page.getUnshownUids().isEmpty()

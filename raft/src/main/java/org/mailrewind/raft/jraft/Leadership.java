@@ -1,5 +1,6 @@
 package org.mailrewind.raft.jraft;
 
+import java.util.function.Function;
 import com.alipay.sofa.jraft.core.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class Leadership {
     }
 
     private static final class Round {
+        final CompletableFuture<Void> confirmation = new CompletableFuture<>();
         final CompletableFuture<Void> barrier = new CompletableFuture<>();
         final long requestNanos = System.nanoTime();
         long number;
@@ -139,6 +141,15 @@ final class Leadership {
     }
 
     CompletableFuture<Void> requestBarrier() {
+        return joinRound(round -> round.barrier);
+    }
+
+    /** Completes once a quorum has acknowledged the round, whatever has been applied. */
+    CompletableFuture<Void> requestConfirmation() {
+        return joinRound(round -> round.confirmation);
+    }
+
+    private CompletableFuture<Void> joinRound(Function<Round, CompletableFuture<Void>> getFuture) {
         Round round;
         List<NodeAddress> targets;
         synchronized (this) {
@@ -148,7 +159,7 @@ final class Leadership {
             Round oldest = unconfirmedRounds.isEmpty() ? nextRound : unconfirmedRounds.getFirst();
             boolean slow = oldest != null && System.nanoTime() - oldest.requestNanos > latency.getHedgeDelayNanos();
             if (nextRound != null && (nextRound.hedged || !slow)) {
-                return nextRound.barrier.copy();
+                return getFuture.apply(nextRound).copy();
             }
             round = nextRound != null ? nextRound : new Round();
             round.hedged = slow || fastestVoters.isEmpty();
@@ -162,7 +173,7 @@ final class Leadership {
         for (NodeAddress peer : targets) {
             context.heartbeats().requestConfirmation(peer, this);
         }
-        return round.barrier.copy();
+        return getFuture.apply(round).copy();
     }
 
     /** Returns the round number of a heartbeat that is about to be sent. */
@@ -197,6 +208,7 @@ final class Leadership {
     }
 
     private void confirmRounds() {
+        List<Round> confirmed = new ArrayList<>();
         synchronized (this) {
             if (unconfirmedRounds.isEmpty() || node.getTerm() != term) {
                 return;
@@ -210,6 +222,7 @@ final class Leadership {
                 }
                 latency.record(System.nanoTime() - round.requestNanos);
                 unappliedRounds.add(unconfirmedRounds.removeFirst());
+                confirmed.add(round);
                 confirmedNumber = round.hedged ? number : confirmedNumber;
             }
             if (confirmedNumber > 0) {
@@ -219,6 +232,7 @@ final class Leadership {
                         .toList();
             }
         }
+        confirmed.forEach(round -> round.confirmation.complete(null));
         releaseAppliedRounds();
     }
 
@@ -251,7 +265,10 @@ final class Leadership {
             unappliedRounds.clear();
             unconfirmedRounds.clear();
         }
-        Workers.runBlocking(() -> failed.forEach(round -> round.barrier.completeExceptionally(createEndedException())));
+        Workers.runBlocking(() -> failed.forEach(round -> {
+            round.confirmation.completeExceptionally(createEndedException());
+            round.barrier.completeExceptionally(createEndedException());
+        }));
     }
 
     private RaftException createEndedException() {

@@ -76,6 +76,11 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
+    public CompletableFuture<Void> confirmLeadership() {
+        return runIfInService(running -> running.runAsLeader(Leadership::requestConfirmation));
+    }
+
+    @Override
     public boolean isLeader() {
         Incarnation<A, R> running = supervisor.getRunning();
         return running != null && running.getServingLeadership() != null;

@@ -80,13 +80,15 @@ class RandomFaultTest {
                 }
             });
             int minimumSize = acknowledgedSize.get();
-            node.group.readBarrier().thenRun(() -> {
+            Runnable read = () -> {
                 int size = node.state.values.size();
                 if (size < minimumSize) {
                     staleReads.add(
                             node.address + " read " + size + " values after " + minimumSize + " were acknowledged");
                 }
-            });
+            };
+            node.group.readBarrier().thenRun(read);
+            node.group.confirmLeadership().thenRun(read);
             LockSupport.parkNanos(Duration.ofMillis(3).toNanos());
         }
     }

@@ -95,8 +95,10 @@ class ReplicationTest {
             Node deposed = cluster.waitForLeader();
             cluster.network.isolate(deposed.address);
             CompletableFuture<Void> read = deposed.group.readBarrier();
+            CompletableFuture<Void> confirmation = deposed.group.confirmLeadership();
             CompletableFuture<Integer> write = deposed.propose("lost");
             cluster.append("b");
+            assertThat(getFailureReason(confirmation)).isEqualTo(Reason.NOT_LEADER);
             assertThat(getFailureReason(read)).isEqualTo(Reason.NOT_LEADER);
             assertThat(getFailureReason(write)).isIn(Reason.OUTCOME_UNKNOWN, Reason.NOT_LEADER);
             cluster.network.heal();
