@@ -1,6 +1,5 @@
 package org.mailrewind.raft.jraft;
 
-import java.util.function.Function;
 import com.alipay.sofa.jraft.core.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.proto.HeartbeatRequest;
