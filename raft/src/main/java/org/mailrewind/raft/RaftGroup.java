@@ -70,7 +70,10 @@ public interface RaftGroup<A, R> {
     /** Returns a point-in-time description of this replica. */
     GroupStatus getStatus();
 
-    /** Hands leadership to the voter {@code target}. Leader only. Completes when {@code target} is the leader. */
+    /**
+     * Hands leadership to the voter {@code target}. Leader only. Completes when {@code target} is the leader, and fails
+     * with {@code OVERLOADED} while any replica on {@code target} is applying a backlog.
+     */
     CompletableFuture<Void> transferLeadership(NodeAddress target);
 
     /**

@@ -54,7 +54,7 @@ final class HeartbeatSender {
         return client.call(peer, LibraryProtocol.HEARTBEAT, request.build(), TIMEOUT)
                 .thenAccept(response -> {
                     for (int i = 0; i < rounds.length; i++) {
-                        leaderships.get(i).onResponse(peer, rounds[i], response.getGroups(i), response.getDiskLow());
+                        leaderships.get(i).onResponse(peer, rounds[i], response.getGroups(i), response);
                     }
                 });
     }

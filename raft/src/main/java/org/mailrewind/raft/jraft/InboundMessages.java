@@ -169,8 +169,9 @@ final class InboundMessages {
 
     private CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request) {
         NodeAddress leader = NodeAddress.parse(request.getLeader());
-        HeartbeatResponse.Builder response =
-                HeartbeatResponse.newBuilder().setDiskLow(context.disk().isLow());
+        HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
+                .setDiskLow(context.disk().isLow())
+                .setApplyBacklog(context.applyMonitor().hasBacklog());
         for (HeartbeatRequest.Group group : request.getGroupsList()) {
             HeartbeatResponse.Group.Builder answer = HeartbeatResponse.Group.newBuilder();
             Incarnation<?, ?> replica = findRunning(group.getId(), true);

@@ -43,6 +43,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     private final Proposals<A, R> proposals;
     private final MembershipChanges membershipChanges;
     private final CheckpointScheduler checkpoints;
+    private final ApplyMonitor.Probe applyProbe;
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
     private volatile boolean inService = true;
@@ -76,6 +77,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
         this.outbound = new OutboundMessages(context, executor, replicationPacer);
         this.proposals = new Proposals<>(node, executor);
         this.membershipChanges = new MembershipChanges(context, node);
+        this.applyProbe = context.applyMonitor().new Probe();
         this.checkpoints = new CheckpointScheduler(context, node, log);
     }
 
@@ -161,6 +163,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     Leadership onTick() {
         Leadership current = refreshLeadership();
         elector.onTick();
+        applyProbe.onTick(node.getCommitIndex(), node.getFsmCaller().getLastAppliedIndex());
         if (current != null) {
             current.onTick();
         }

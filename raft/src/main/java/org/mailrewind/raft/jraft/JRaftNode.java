@@ -83,6 +83,7 @@ public final class JRaftNode implements RaftNode {
                 new HeartbeatSender(server.getAddress(), client),
                 new LogWriter(log),
                 new DiskMonitor(freeBytes, settings.diskReserveBytes()),
+                new ApplyMonitor(),
                 new TransferThrottle(settings.transferBytesPerSecond()),
                 registry);
         JRaftNode node = new JRaftNode(context, groupsDirectory, log);
@@ -112,6 +113,7 @@ public final class JRaftNode implements RaftNode {
     }
 
     private void tick() {
+        context.applyMonitor().onTick();
         List<Leadership> leaderships = new ArrayList<>();
         replicas.forEach((groupId, replica) -> {
             try {

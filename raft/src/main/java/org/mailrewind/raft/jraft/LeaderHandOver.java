@@ -35,6 +35,11 @@ final class LeaderHandOver {
             throw new RaftException(
                     Reason.OVERLOADED, target + " is not a caught-up voter with free disk space in " + group);
         }
+        if (leadership.getFollower(target).applyBacklog()) {
+            throw new RaftException(
+                    Reason.OVERLOADED,
+                    target + " is still applying a backlog of entries, so it cannot take over " + group);
+        }
         if (!transfer(replica, target)) {
             throw new RaftException(Reason.OUTCOME_UNKNOWN, target + " has not become the leader of " + group);
         }

@@ -32,8 +32,9 @@ final class Leadership {
             long lagEntries,
             long unappliedEntries,
             boolean fenced,
-            boolean diskLow) {
-        static final FollowerState UNKNOWN = new FollowerState(0, 0, 0, Long.MAX_VALUE, 0, true, false);
+            boolean diskLow,
+            boolean applyBacklog) {
+        static final FollowerState UNKNOWN = new FollowerState(0, 0, 0, Long.MAX_VALUE, 0, true, false, false);
 
         /** Returns how many entries the follower would have to receive or apply before it could serve as the leader. */
         long getBacklogEntries() {
@@ -124,7 +125,8 @@ final class Leadership {
                         old.lagEntries(),
                         old.unappliedEntries(),
                         old.fenced(),
-                        old.diskLow());
+                        old.diskLow(),
+                        old.applyBacklog());
             });
         }
         int timeoutTicks = context.getElectionTicks();
@@ -187,7 +189,7 @@ final class Leadership {
         return lastRoundNumber;
     }
 
-    void onResponse(NodeAddress peer, long round, HeartbeatResponse.Group response, boolean diskLow) {
+    void onResponse(NodeAddress peer, long round, HeartbeatResponse.Group response, HeartbeatResponse nodeState) {
         if (response.getTerm() > term && node.getTerm() == term) {
             Workers.runBlocking(() -> node.stepDownTo(term, peer + " has seen a later term"));
         } else if (response.getAcknowledged()) {
@@ -201,7 +203,8 @@ final class Leadership {
                         lagEntries,
                         response.getUnappliedEntries(),
                         response.getFenced(),
-                        diskLow);
+                        nodeState.getDiskLow(),
+                        nodeState.getApplyBacklog());
             });
             confirmRounds();
         }

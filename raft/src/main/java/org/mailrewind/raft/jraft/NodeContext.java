@@ -15,6 +15,7 @@ record NodeContext(
         HeartbeatSender heartbeats,
         LogWriter logWriter,
         DiskMonitor disk,
+        ApplyMonitor applyMonitor,
         TransferThrottle transferThrottle,
         MeterRegistry registry) {
 

@@ -43,27 +43,27 @@ class ReplicationTest {
     }
 
     /** In one of the two rounds or in both, the lost follower is the one that got each entry at once. */
-@Test
-void commitsThroughEitherFollower() throws IOException {
-try (TestCluster cluster = new TestCluster(root, 3, NO_DEMOTION)) {
-List<String> values = new ArrayList<>(List.of("first"));
-cluster.append("first");
-cluster.waitForValues("first");
-for (int followerIndex = 0; followerIndex < 2; followerIndex++) {
-Node leader = cluster.waitForLeader();
-cluster.network.block(leader.address, cluster.listOthers(leader).get(followerIndex).address);
-for (int i = 0; i < 5; i++) {
-values.add("value" + values.size());
-cluster.append(values.getLast());
-}
-cluster.network.heal();
-cluster.waitForValues(values.toArray(String[]::new));
-}
-}
-}
+    @Test
+    void commitsThroughEitherFollower() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3, NO_DEMOTION)) {
+            List<String> values = new ArrayList<>(List.of("first"));
+            cluster.append("first");
+            cluster.waitForValues("first");
+            for (int followerIndex = 0; followerIndex < 2; followerIndex++) {
+                Node leader = cluster.waitForLeader();
+                cluster.network.block(leader.address, cluster.listOthers(leader).get(followerIndex).address);
+                for (int i = 0; i < 5; i++) {
+                    values.add("value" + values.size());
+                    cluster.append(values.getLast());
+                }
+                cluster.network.heal();
+                cluster.waitForValues(values.toArray(String[]::new));
+            }
+        }
+    }
 
-@Test
-void singleVoterRestartsFromCheckpointAndLog() throws IOException {
+    @Test
+    void singleVoterRestartsFromCheckpointAndLog() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 1, NO_DEMOTION)) {
             Node node = cluster.waitForLeader();
             assertThat(node.propose("a").join()).isEqualTo(1);

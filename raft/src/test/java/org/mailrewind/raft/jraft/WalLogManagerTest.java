@@ -118,8 +118,9 @@ class WalLogManagerTest implements WalLogManager.Listener {
 
     private List<String> readPayloads() {
         return LongStream.rangeClosed(manager.getFirstLogIndex(), manager.getLastLogIndex())
-                .mapToObj(index ->
-                        UTF_8.decode(manager.getEntry(index).getData().duplicate()).toString())
+                .mapToObj(
+                        index -> UTF_8.decode(manager.getEntry(index).getData().duplicate())
+                                .toString())
                 .toList();
     }
 
