@@ -9,17 +9,25 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.mailrewind.raft.proto.HeartbeatRequest;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 
 /**
  * Sends one heartbeat per peer node for all groups that this node leads, periodically and whenever read barriers wait.
- * While a read heartbeat to a peer is in flight, the groups that need the next one accumulate.
+ * While the limit of read heartbeats to a peer is in flight, the groups that need the next one accumulate.
  */
 final class HeartbeatSender {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+    private static final long NEARBY_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int MAX_READS_IN_FLIGHT_TO_DISTANT_PEER = 16;
+
+    /** Slow enough that the estimate follows the network, and not the queues of a saturated node. */
+    private static final int ROUND_TRIP_RISE_DIVISOR = 1024;
+
+    private final Map<NodeAddress, Long> minRoundTripNanos = new ConcurrentHashMap<>();
     private final String self;
     private final RpcClient client;
     private final Map<NodeAddress, ReadQueue> readQueues = new ConcurrentHashMap<>();
@@ -27,6 +35,19 @@ final class HeartbeatSender {
     HeartbeatSender(NodeAddress self, RpcClient client) {
         this.self = self.toString();
         this.client = client;
+    }
+
+    /**
+     * Returns whether the round trip to {@code peer} is short enough to trade latency for fewer messages. Over a slower
+     * network, waiting for an earlier message or relying on one follower costs milliseconds (journal/raft-round-cost.md).
+     */
+    boolean isNearby(NodeAddress peer) {
+        return minRoundTripNanos.getOrDefault(peer, Long.MAX_VALUE) < NEARBY_ROUND_TRIP_NANOS;
+    }
+
+    private void recordRoundTrip(NodeAddress peer, long nanos) {
+        minRoundTripNanos.merge(
+                peer, nanos, (old, latest) -> Math.min(latest, old + (latest - old) / ROUND_TRIP_RISE_DIVISOR));
     }
 
     void broadcast(List<Leadership> leaderships) {
@@ -51,8 +72,10 @@ final class HeartbeatSender {
             rounds[i] = leaderships.get(i).startRound();
             request.addGroups(leaderships.get(i).getHeartbeat());
         }
+        long sendNanos = System.nanoTime();
         return client.call(peer, LibraryProtocol.HEARTBEAT, request.build(), TIMEOUT)
                 .thenAccept(response -> {
+                    recordRoundTrip(peer, System.nanoTime() - sendNanos);
                     for (int i = 0; i < rounds.length; i++) {
                         leaderships.get(i).onResponse(peer, rounds[i], response.getGroups(i), response);
                     }
@@ -62,7 +85,7 @@ final class HeartbeatSender {
     private final class ReadQueue {
         private final NodeAddress peer;
         private final Set<Leadership> waiting = new LinkedHashSet<>();
-        private boolean inFlight;
+        private int inFlightCount;
 
         ReadQueue(NodeAddress peer) {
             this.peer = peer;
@@ -71,10 +94,6 @@ final class HeartbeatSender {
         void add(Leadership leadership) {
             synchronized (this) {
                 waiting.add(leadership);
-                if (inFlight) {
-                    return;
-                }
-                inFlight = true;
             }
             sendWaiting();
         }
@@ -82,14 +101,19 @@ final class HeartbeatSender {
         private void sendWaiting() {
             List<Leadership> batch;
             synchronized (this) {
-                inFlight = !waiting.isEmpty();
-                if (!inFlight) {
+                if (waiting.isEmpty() || inFlightCount >= (isNearby(peer) ? 1 : MAX_READS_IN_FLIGHT_TO_DISTANT_PEER)) {
                     return;
                 }
+                inFlightCount++;
                 batch = List.copyOf(waiting);
                 waiting.clear();
             }
-            send(peer, batch).whenComplete((_, _) -> sendWaiting());
+            send(peer, batch).whenComplete((_, _) -> {
+                synchronized (this) {
+                    inFlightCount--;
+                }
+                sendWaiting();
+            });
         }
     }
 }

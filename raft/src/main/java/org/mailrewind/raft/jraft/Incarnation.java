@@ -72,7 +72,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
         this.elector = new Elector(context, node, this::isStorageComplete);
         this.storedEntries = new StoredEntries(log, this);
         this.executor = new GroupExecutor(groupId);
-        this.replicationPacer = new ReplicationPacer(node, executor);
+        this.replicationPacer = new ReplicationPacer(node, executor, context.heartbeats());
         this.voteStorage = new WalVoteStorage(log, context.address(), elector::mayCampaign, this::getDataTerm, this);
         this.outbound = new OutboundMessages(context, executor, replicationPacer);
         this.proposals = new Proposals<>(node, executor);

@@ -59,7 +59,7 @@ final class Leadership {
     private final Deque<Round> unconfirmedRounds = new ArrayDeque<>();
     private final Deque<Round> unappliedRounds = new ArrayDeque<>();
 
-    /** Barriers ask only as many followers as a quorum needs, and all of them once a round is late. */
+    /** Barriers ask only as many nearby followers as a quorum needs, and all of them once a round is late. */
     private final LatencyEstimate latency = new LatencyEstimate();
 
     private @Nullable Round nextRound;
@@ -164,7 +164,8 @@ final class Leadership {
                 return getFuture.apply(nextRound).copy();
             }
             round = nextRound != null ? nextRound : new Round();
-            round.hedged = slow || fastestVoters.isEmpty();
+            round.hedged =
+                    slow || fastestVoters.isEmpty() || !context.heartbeats().isNearby(fastestVoters.getFirst());
             nextRound = round;
             targets = round.hedged ? excludeSelf(node.getMembership().listAllVoters()) : fastestVoters;
         }

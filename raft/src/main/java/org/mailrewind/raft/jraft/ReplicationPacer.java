@@ -14,9 +14,9 @@ import org.mailrewind.rpc.NodeAddress;
  * Decides when, and on which thread, a leader's replicators run.
  *
  * <p>Of three voters, a commit needs the leader and one follower. The follower that last acknowledged an entry first
- * gets each entry at once. The other is deferred: it gets the entries in batches, every 50 ms or as soon as a commit
- * is late. This only delays messages, so it cannot affect safety. A replicator sends whenever it is woken or has a
- * response, so both are withheld.
+ * gets each entry at once. If it is {@linkplain HeartbeatSender#isNearby nearby}, the other is deferred: it gets the
+ * entries in batches, every 50 ms or as soon as a commit is late. This only delays messages, so it cannot affect safety.
+ * A replicator sends whenever it is woken or has a response, so both are withheld.
  */
 final class ReplicationPacer implements WalLogManager.Listener {
     /** A batch of this size, counted as in {@link LogTail}, gains nothing from growing. */
@@ -42,6 +42,7 @@ final class ReplicationPacer implements WalLogManager.Listener {
 
     private final LibraryNode node;
     private final GroupExecutor executor;
+    private final HeartbeatSender heartbeats;
     private final Map<Endpoint, Follower> followers = new HashMap<>();
     private final LatencyEstimate latency = new LatencyEstimate();
 
@@ -57,7 +58,8 @@ final class ReplicationPacer implements WalLogManager.Listener {
 
     private long watchedSinceNanos;
 
-    ReplicationPacer(LibraryNode node, GroupExecutor executor) {
+    ReplicationPacer(LibraryNode node, GroupExecutor executor, HeartbeatSender heartbeats) {
+        this.heartbeats = heartbeats;
         this.node = node;
         this.executor = executor;
     }
@@ -177,6 +179,7 @@ final class ReplicationPacer implements WalLogManager.Listener {
         if (suspended
                 || other == null
                 || other.equals(step.follower())
+                || !heartbeats.isNearby(other.address)
                 || other.matchIndex < 0
                 || step.follower().matchIndex < 0
                 || node.getNodeState() != State.STATE_LEADER) {
