@@ -70,6 +70,10 @@ public final class Bytes {
 
     /** Returns the first index of the ASCII character {@code target}, or {@code to} if it is absent. */
     public static int find(ByteBuffer bytes, int from, int to, char target) {
+        if (bytes.hasArray()) {
+            int offset = bytes.arrayOffset();
+            return find(bytes.array(), offset + from, offset + to, target) - offset;
+        }
         int index = from;
         for (; index <= to - Long.BYTES; index += Long.BYTES) {
             long matches = markMatches((long) BUFFER_WORD.get(bytes, index), target);
@@ -81,24 +85,6 @@ public final class Bytes {
             index++;
         }
         return index;
-    }
-
-    /** Returns the first index of {@code first} directly followed by {@code second}, or {@code to}. */
-    static int findPair(ByteBuffer bytes, int from, int to, char first, char second) {
-        int index = from;
-        for (; index < to - Long.BYTES; index += Long.BYTES) {
-            long matches = markMatches((long) BUFFER_WORD.get(bytes, index), first)
-                    & markMatches((long) BUFFER_WORD.get(bytes, index + 1), second);
-            if (matches != 0) {
-                return index + (Long.numberOfTrailingZeros(matches) >>> 3);
-            }
-        }
-        for (; index < to - 1; index++) {
-            if (bytes.get(index) == first && bytes.get(index + 1) == second) {
-                return index;
-            }
-        }
-        return to;
     }
 
     static int count(ByteBuffer bytes, int from, int to, char target) {

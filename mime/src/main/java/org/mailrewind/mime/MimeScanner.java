@@ -105,11 +105,23 @@ final class MimeScanner {
                 int lineBreakLength = lineStart - 2 >= start && email.get(lineStart - 2) == '\r' ? 2 : 1;
                 return Math.max(start, lineStart - lineBreakLength);
             }
-            lineStart = Bytes.findPair(email, lineStart, limit, '\n', '-') + 1;
+            lineStart = findHyphenLine(lineStart);
         }
         stopLevel = NO_DELIMITER;
         stopIndex = limit;
         return limit;
+    }
+
+    /**
+     * Returns the start of the first line after the one at {@code index} that begins with a hyphen, or {@code limit}.
+     * Base64 has no hyphen, so one search passes a whole attachment.
+     */
+    private int findHyphenLine(int index) {
+        int hyphen = index;
+        do {
+            hyphen = Bytes.find(email, findNextLine(hyphen), limit, '-');
+        } while (hyphen < limit && email.get(hyphen - 1) != '\n');
+        return hyphen;
     }
 
     /** Returns the level of the longest boundary that the line starts with; the innermost wins a tie. */

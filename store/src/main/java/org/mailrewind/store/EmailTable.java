@@ -6,8 +6,6 @@ import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
@@ -84,36 +82,15 @@ public final class EmailTable {
         return new EmailReader(this);
     }
 
-    /** Copies an email to the start of {@code target}, given its stored {@code header}. */
-    void readInto(EmailId id, StoredEmail email, ByteBuffer header, byte[] target) {
-        if (email.chunkSizeBytes() != 0) {
-            for (int offset = 0; offset < email.sizeBytes(); offset += email.chunkSizeBytes()) {
-                byte[] key = getChunkKey(email.uploadId(), offset / email.chunkSizeBytes());
-                readBodyRow(key, target, offset, Math.min(email.chunkSizeBytes(), email.sizeBytes() - offset));
-            }
-            return;
-        }
-        int headerSizeBytes = header.remaining();
-        header.get(header.position(), target, 0, headerSizeBytes);
-        if (email.sizeBytes() > headerSizeBytes) {
-            byte[] key = Keys.of(mailbox, Keys.BODY, id.value());
-            int bodyBytes = email.sizeBytes() - headerSizeBytes;
-            int rowBytes = readBodyRow(key, target, headerSizeBytes, 1);
-            if (rowBytes < bodyBytes) {
-                byte[] frame = Arrays.copyOfRange(target, headerSizeBytes, headerSizeBytes + rowBytes);
-                BodyCompression.decompress(frame, target, headerSizeBytes, bodyBytes);
-            }
-        }
+    /** Scans a small email's body row, which is absent if the body is empty. */
+    Cursor scanBody(EmailId id) {
+        return rows.scan(BODIES, Keys.of(mailbox, Keys.BODY, id.value()), Keys.of(mailbox, Keys.BODY, id.value() + 1));
     }
 
-    /** Returns the size of the row. */
-    private int readBodyRow(byte[] key, byte[] target, int offset, int minSizeBytes) {
-        int sizeBytes = rows.readInto(BODIES, key, target, offset);
-        if (sizeBytes < minSizeBytes) {
-            throw new IllegalStateException(
-                    "a body row of mailbox " + mailbox + " is absent or has fewer than " + minSizeBytes + " bytes");
-        }
-        return sizeBytes;
+    /** Scans a large email's chunks in order. */
+    Cursor scanChunks(StoredEmail email) {
+        int chunkCount = Math.ceilDiv(email.sizeBytes(), email.chunkSizeBytes());
+        return rows.scan(BODIES, getChunkKey(email.uploadId(), 0), getChunkKey(email.uploadId(), chunkCount));
     }
 
     public ByteString readWhole(EmailId id) {

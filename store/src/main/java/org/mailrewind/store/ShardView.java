@@ -44,11 +44,6 @@ public final class ShardView extends ShardReader implements AutoCloseable {
         }
 
         @Override
-        public int readInto(Family family, byte[] key, byte[] target, int offset) {
-            return snapshot.readInto(family, key, target, offset);
-        }
-
-        @Override
         public Cursor scan(Family family, byte[] from, byte[] to) {
             return snapshot.scan(family, from, to);
         }

@@ -12,10 +12,10 @@ final class ValueBuffer {
 
     /** Copies the cursor's value to the start of {@link #getArray}, and returns its size. */
     int read(Cursor cursor) {
-        int sizeBytes = cursor.readValue(bytes);
+        int sizeBytes = cursor.readValue(bytes, 0);
         if (sizeBytes > bytes.length) {
             bytes = new byte[Math.max(sizeBytes, 2 * bytes.length)];
-            cursor.readValue(bytes);
+            cursor.readValue(bytes, 0);
         }
         return sizeBytes;
     }

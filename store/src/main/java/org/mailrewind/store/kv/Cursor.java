@@ -9,10 +9,10 @@ public interface Cursor extends AutoCloseable {
 
     byte[] getValue();
 
-    /** Copies as much of the value as fits to the start of {@code target}, and returns the value's size. */
-    default int readValue(byte[] target) {
+    /** Copies as much of the value as fits to {@code target} at {@code offset}, and returns the value's size. */
+    default int readValue(byte[] target, int offset) {
         byte[] value = getValue();
-        System.arraycopy(value, 0, target, 0, Math.min(value.length, target.length));
+        System.arraycopy(value, 0, target, offset, Math.min(value.length, target.length - offset));
         return value.length;
     }
 

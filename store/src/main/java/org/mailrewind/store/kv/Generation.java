@@ -139,15 +139,6 @@ final class Generation {
         }
     }
 
-    int readInto(ReadOptions options, Family family, byte[] key, byte[] target, int offset) {
-        checkInService();
-        try {
-            return rocks.get(getHandle(family), options, key, 0, key.length, target, offset, target.length - offset);
-        } catch (RocksDBException e) {
-            throw StorageException.of(e);
-        }
-    }
-
     /** Returns the size of the family's table and blob files. */
     long getFileSizeBytes(Family family) {
         return callWithReference(() -> rocks.getLongProperty(getHandle(family), "rocksdb.live-sst-files-size")

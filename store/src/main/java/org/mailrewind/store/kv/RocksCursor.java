@@ -61,9 +61,9 @@ final class RocksCursor implements Cursor {
     }
 
     @Override
-    public int readValue(byte[] target) {
+    public int readValue(byte[] target, int offset) {
         checkValid();
-        return iterator.value(target);
+        return iterator.value(target, offset, target.length - offset);
     }
 
     private void checkValid() {

@@ -18,16 +18,6 @@ public interface RowReader {
         return values;
     }
 
-    /** Copies as much of a value as fits to {@code target}, and returns the value's size, or -1 if it is absent. */
-    default int readInto(Family family, byte[] key, byte[] target, int offset) {
-        byte[] value = get(family, key);
-        if (value == null) {
-            return -1;
-        }
-        System.arraycopy(value, 0, target, offset, Math.min(value.length, target.length - offset));
-        return value.length;
-    }
-
     /** Scans the keys from {@code from} inclusive to {@code to} exclusive. */
     Cursor scan(Family family, byte[] from, byte[] to);
 

@@ -44,12 +44,6 @@ public final class Snapshot implements RowReader, AutoCloseable {
         return generation.getAll(getPointReadOptions(family), family, keys);
     }
 
-    @Override
-    public int readInto(Family family, byte[] key, byte[] target, int offset) {
-        checkOpen();
-        return generation.readInto(getPointReadOptions(family), family, key, target, offset);
-    }
-
     private ReadOptions getPointReadOptions(Family family) {
         return family == Family.BODIES ? scanOptions : cachedOptions;
     }
