@@ -28,6 +28,9 @@ final class Proposer {
     private static final int MAX_ENTRY_COMMAND_COUNT = 256;
     private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 2;
 
+    /** At most one per millisecond, so that a long round trip delays no command and a saturated shard still batches. */
+    private static final int MAX_SPACED_ENTRIES_IN_FLIGHT = 8;
+
     /** The heap that a pending command uses beyond its bytes. It makes the byte bounds limit the count too. */
     private static final int COMMAND_OVERHEAD_BYTES = 1024;
 
@@ -58,6 +61,7 @@ final class Proposer {
     private long queuedBytes;
     private long pendingBytes;
     private int entriesInFlight;
+    private long lastEntryTimeMs;
     private boolean draining;
 
     /** @param nodeAvailableBytes the budget that the proposers of a node share */
@@ -150,7 +154,10 @@ final class Proposer {
             return null;
         }
         boolean full = queuedBytes >= MAX_ENTRY_BYTES || queue.size() >= MAX_ENTRY_COMMAND_COUNT;
-        draining = !queue.isEmpty() && (full || entriesInFlight < MAX_PARTIAL_ENTRIES_IN_FLIGHT);
+        long nowMs = clock.millis();
+        int maxEntriesInFlight =
+                nowMs == lastEntryTimeMs ? MAX_PARTIAL_ENTRIES_IN_FLIGHT : MAX_SPACED_ENTRIES_IN_FLIGHT;
+        draining = !queue.isEmpty() && (full || entriesInFlight < maxEntriesInFlight);
         if (!draining) {
             return null;
         }
@@ -164,6 +171,7 @@ final class Proposer {
                 && batchBytes + queue.element().sizeBytes() <= MAX_ENTRY_BYTES);
         queuedBytes -= batchBytes;
         entriesInFlight++;
+        lastEntryTimeMs = nowMs;
         return batch;
     }
 

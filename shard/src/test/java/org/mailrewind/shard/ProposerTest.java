@@ -6,7 +6,7 @@ import static org.mailrewind.shard.machine.Requests.fetch;
 import com.google.protobuf.ByteString;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,8 +30,24 @@ class ProposerTest {
 
     private final Queue<Proposal> proposals = new ArrayDeque<>();
     private final AtomicLong availableBytes = new AtomicLong(NODE_BUDGET_BYTES);
-    private final Proposer proposer = new Proposer(this::createGroup, InstantSource.system(), availableBytes);
+    private Instant now = Instant.EPOCH;
+    private final Proposer proposer = new Proposer(this::createGroup, () -> now, availableBytes);
     private boolean diskFull;
+
+    @Test
+    void proposesOneEntryPerMillisecondDuringALongRoundTrip() {
+        for (int i = 0; i < 5; i++) {
+            now = now.plusMillis(1);
+            proposer.submit(Command.newBuilder());
+            proposer.submit(Command.newBuilder());
+        }
+        assertThat(proposals).hasSize(6);
+        for (int i = 0; i < 5; i++) {
+            now = now.plusMillis(1);
+            proposer.submit(Command.newBuilder());
+        }
+        assertThat(proposals).hasSize(8);
+    }
 
     @Test
     void commandsWaitForAnEntryInFlightAndThenShareOne() {

@@ -23,7 +23,9 @@ final class LibraryOptions extends NodeOptions {
     /** The library's heartbeats (every 312 ms) only carry the commit index to idle followers and pace its retries. */
     private static final int HEARTBEATS_PER_TIMEOUT = 16;
 
-    private static final int MAX_APPENDS_IN_FLIGHT = 4;
+    /** Enough for every entry that a shard proposes during one round trip to leave at once. */
+    private static final int MAX_APPENDS_IN_FLIGHT = 8;
+
     private static final Duration CHECKPOINT_TRANSFER_TIMEOUT = Duration.ofHours(24);
 
     private final OutboundMessages outbound;
