@@ -76,9 +76,12 @@ public final class UidSet {
     }
 
     public boolean contains(long uid) {
+        return countBoundsUpTo(uid) % 2 == 1;
+    }
+
+    private int countBoundsUpTo(long uid) {
         int index = Arrays.binarySearch(bounds, uid);
-        int boundsAtOrBelow = index >= 0 ? index + 1 : -index - 1;
-        return boundsAtOrBelow % 2 == 1;
+        return index >= 0 ? index + 1 : -index - 1;
     }
 
     public LongStream stream() {
@@ -89,7 +92,20 @@ public final class UidSet {
 
     /** Returns the UIDs that are not below {@code firstUid}. */
     public UidSet startingAt(long firstUid) {
-        return intersect(ofRange(Math.max(1, firstUid), MAX_UID));
+        return between(firstUid, MAX_UID);
+    }
+
+    /** Returns the UIDs from {@code first} to {@code last} inclusive. The cost follows the size of the result. */
+    public UidSet between(long first, long last) {
+        int start = countBoundsUpTo(first) & ~1;
+        int end = (countBoundsUpTo(last) + 1) & ~1;
+        if (first > last || start >= end) {
+            return EMPTY;
+        }
+        long[] result = Arrays.copyOfRange(bounds, start, end);
+        result[0] = Math.max(result[0], first);
+        result[result.length - 1] = Math.min(result[result.length - 1], last + 1);
+        return new UidSet(result);
     }
 
     public UidSet union(UidSet other) {

@@ -23,6 +23,9 @@ class UidSetTest {
             assertMembers(left.union(right), uid -> left.contains(uid) || right.contains(uid));
             assertMembers(left.intersect(right), uid -> left.contains(uid) && right.contains(uid));
             assertMembers(left.subtract(right), uid -> left.contains(uid) && !right.contains(uid));
+            long first = random.nextInt(UID_LIMIT);
+            long last = random.nextInt(UID_LIMIT);
+            assertMembers(left.between(first, last), uid -> left.contains(uid) && uid >= first && uid <= last);
         }
     }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.UnavailableException;
 import org.mailrewind.mime.HeaderField;
 
 /** Emails, folders and commands that need several shard requests. */
@@ -29,7 +31,7 @@ class LargeDataTest {
     @Test
     void pagedCopyOverQuotaCopiesNothing() throws IOException {
         try (TestClient client = SERVER.logIn(address)) {
-            fillInboxWith1024Messages(client);
+            fillInbox(client, 1024);
             SERVER.setQuota(address, 2L * 1024 * SMALL_EMAIL.length - 1);
             assertThat(client.exchange("COPY 1:* Archive").getLast()).startsWith("t NO [OVERQUOTA]");
             assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 0)");
@@ -43,7 +45,7 @@ class LargeDataTest {
     @Test
     void pagedCopyReservesItsWholeSizeWithItsFirstPage() throws IOException {
         try (TestClient client = SERVER.logIn(address)) {
-            fillInboxWith1024Messages(client);
+            fillInbox(client, 1024);
             SERVER.setQuota(address, 2L * 1024 * SMALL_EMAIL.length);
             MailboxRequest.Builder append = MailboxRequest.newBuilder().setAddress(address);
             append.getAppendBuilder().setFolder("Sent").getContentBuilder().setData(ByteString.copyFrom(SMALL_EMAIL));
@@ -57,7 +59,7 @@ class LargeDataTest {
     @Test
     void pagedCopyCompletesIfMailboxFillsBetweenPages() throws IOException {
         try (TestClient client = SERVER.logIn(address)) {
-            fillInboxWith1024Messages(client);
+            fillInbox(client, 1024);
             SERVER.failRequests(
                     request -> {
                         if (request.getAddress().equals(address)
@@ -163,6 +165,79 @@ class LargeDataTest {
     }
 
     @Test
+    void flagSearchesAgreeWithAScanOfEveryMessage() throws IOException {
+        Random random = new Random(1);
+        try (TestClient client = SERVER.logIn(address)) {
+            fillInbox(client, 32_768);
+            // Alternating UIDs give the bitmaps more ranges than one page holds.
+            for (int firstUid = 1; firstUid < 32_768; firstUid += 8192) {
+                client.run("UID STORE "
+                        + joinUids(IntStream.range(firstUid, firstUid + 8192).filter(uid -> uid % 2 == 1))
+                        + " +FLAGS.SILENT \\Seen");
+            }
+            client.run("UID STORE " + joinUids(random.ints(1000, 1, 32_768)) + " +FLAGS.SILENT \\Deleted");
+            client.run("EXPUNGE");
+            client.run("UID STORE " + joinUids(random.ints(1000, 1, 32_768)) + " +FLAGS.SILENT \\Deleted");
+            client.run("UID STORE " + joinUids(random.ints(5000, 1, 32_768)) + " +FLAGS.SILENT \\Flagged");
+            for (String keys : List.of(
+                    "ALL",
+                    "SEEN",
+                    "UNSEEN",
+                    "DELETED",
+                    "UNDELETED SEEN",
+                    "DELETED UNSEEN",
+                    "FLAGGED DELETED",
+                    "UNFLAGGED UNSEEN",
+                    "SEEN UNSEEN",
+                    "UID 5,900:20000,32768 SEEN",
+                    "UNSEEN LARGER 1")) {
+                for (String command : List.of(
+                        "SEARCH RETURN (ALL) ", "UID SEARCH RETURN (COUNT) ", "UID SEARCH RETURN (MIN MAX ALL) ")) {
+                    // The front-end evaluates an OR on each message.
+                    assertThat(client.run(command + keys))
+                            .as(command + keys)
+                            .isEqualTo(client.run(command + "OR (" + keys + ") NOT ALL"));
+                }
+            }
+        }
+    }
+
+    @Test
+    void longFetchShowsEveryMessageOnceAndInOrder() throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            client.append("Archive", SMALL_EMAIL);
+            client.run("SELECT Archive");
+            for (int count = 1; count < 4096; count *= 2) {
+                client.run("COPY 1:* Archive");
+            }
+            client.run("COPY 1:* INBOX");
+            client.run("EXAMINE INBOX");
+            assertThat(client.run("FETCH 1:* UID"))
+                    .filteredOn(line -> line.startsWith("*"))
+                    .isEqualTo(IntStream.rangeClosed(1, 4096)
+                            .mapToObj(uid -> "* " + uid + " FETCH (UID " + uid + ")")
+                            .toList());
+            assertThat(SERVER.describeShownLevels(address)).doesNotContain("NONE");
+        }
+    }
+
+    @Test
+    void failedLongFetchStatesTheModseqToResumeFrom() throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            fillInbox(client, 16_384);
+            client.run("ENABLE CONDSTORE");
+            SERVER.failRequests(
+                    request -> request.getAddress().equals(address)
+                            && request.hasFetchMessages()
+                            && request.getFetchMessages().getUids().getBounds(0) > 8192,
+                    new UnavailableException("no leader", false));
+            List<String> lines = client.exchange("FETCH 1:* MODSEQ");
+            assertThat(lines.getLast()).startsWith("t NO");
+            assertThat(lines).anyMatch(line -> line.contains("[HIGHESTMODSEQ "));
+        }
+    }
+
+    @Test
     void pipelinedCommandsAreAnsweredAfterClientShutsDownOutput() throws IOException {
         try (TestClient client = SERVER.logIn(address)) {
             client.send("t NOOP\r\n".repeat(10_000).getBytes(UTF_8));
@@ -171,10 +246,15 @@ class LargeDataTest {
         }
     }
 
-    private static void fillInboxWith1024Messages(TestClient client) throws IOException {
+    private static String joinUids(IntStream uids) {
+        return uids.mapToObj(Integer::toString).collect(Collectors.joining(","));
+    }
+
+    /** {@code messageCount} must be a power of two. */
+    private static void fillInbox(TestClient client, int messageCount) throws IOException {
         client.append("INBOX", SMALL_EMAIL);
         client.run("SELECT INBOX");
-        for (int count = 1; count < 1024; count *= 2) {
+        for (int count = 1; count < messageCount; count *= 2) {
             client.run("COPY 1:* INBOX");
         }
     }

@@ -110,6 +110,10 @@ public final class CommandDispatcher {
             session.close(failure.getText());
             return;
         }
+        SelectedFolder folder = session.findSelectedFolder();
+        if (folder != null && folder.hasReadBeyondCursor() && folder.needsHighestModseq()) {
+            folder.writeHighestModseq();
+        }
         session.getWriter().writeStatus(reader.getTag(), failure.getStatus().name(), failure.getText());
         session.getWriter().flush();
         // Twice the limit, so that an email that is somewhat too large costs the client no connection.

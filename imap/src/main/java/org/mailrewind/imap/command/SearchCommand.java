@@ -19,7 +19,7 @@ import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.ResponseWriter;
 
-/** SEARCH and UID SEARCH, with ESEARCH (RFC 4731) and SEARCHRES (RFC 5182). The front-end evaluates the keys. */
+/** SEARCH and UID SEARCH, with ESEARCH (RFC 4731) and SEARCHRES (RFC 5182). */
 record SearchCommand(
         String tag,
         boolean byUid,
@@ -73,10 +73,11 @@ record SearchCommand(
             // A search that fails leaves the saved result empty.
             view.saveResult(UidSet.EMPTY);
         }
-        search.findMatches();
         boolean returnsAll = options.isEmpty() || options.contains(ReturnOption.ALL);
         boolean returnsBound = options.contains(ReturnOption.MIN) || options.contains(ReturnOption.MAX);
-        if (byUid && (returnsAll || returnsBound)) {
+        boolean showsUids = byUid && (returnsAll || returnsBound);
+        search.findMatches(showsUids);
+        if (showsUids) {
             search.showMatches(returnsAll ? UnaryOperator.identity() : this::selectBounds);
         }
         UidSet matches = search.getMatches();

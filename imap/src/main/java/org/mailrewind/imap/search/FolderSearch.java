@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.FindMessages;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.imap.fetch.EmailReader;
 import org.mailrewind.imap.session.FolderView;
@@ -19,7 +20,7 @@ import org.mailrewind.model.proto.ShownLevel;
 
 /**
  * One search of the selected folder. Sets narrow the candidates before anything is read, and metadata keys narrow them
- * before any email is. Reading for a search shows nothing to the client, so it logs no verb.
+ * before any email is. The shard evaluates system flags. Reading for a search shows nothing to the client, so it logs no verb.
  */
 public final class FolderSearch {
     private final Session session;
@@ -29,6 +30,9 @@ public final class FolderSearch {
     private final List<Pass> passes = new ArrayList<>();
     private final Long2LongMap modseqsByUid = new Long2LongOpenHashMap();
     private final UidBitmap unshownUids = new UidBitmap();
+    private final FindMessages.Builder flagKeys = FindMessages.newBuilder();
+    private final List<SearchKey> metadataKeys = new ArrayList<>();
+    private final List<SearchKey> contentKeys = new ArrayList<>();
     private final boolean listsFolder;
     private UidSet candidates;
 
@@ -42,17 +46,9 @@ public final class FolderSearch {
         this.tracksModseqs = tracksModseqs;
         FolderView view = folder.getView();
         candidates = includeNewMessages ? UidSet.ALL : UidSet.ofRange(1, view.getUidNext() - 1);
-        List<SearchKey> metadataKeys = new ArrayList<>();
-        List<SearchKey> contentKeys = new ArrayList<>();
-        for (SearchKey key : keys) {
-            if (key instanceof SearchKey.InSet inSet) {
-                candidates = candidates.intersect(view.resolveForRead(inSet.set(), inSet.byUid()));
-            } else {
-                (key.getScope() == ContentScope.CONTENT_SCOPE_NONE ? metadataKeys : contentKeys).add(key);
-            }
-        }
+        keys.forEach(this::addKey);
         listsFolder = contentKeys.isEmpty() && view.isCoveredBy(candidates);
-        if (!metadataKeys.isEmpty() || contentKeys.isEmpty()) {
+        if (!metadataKeys.isEmpty() || (tracksModseqs && contentKeys.isEmpty())) {
             addPass(new SearchKey.And(metadataKeys));
         }
         if (!contentKeys.isEmpty()) {
@@ -60,7 +56,23 @@ public final class FolderSearch {
         }
     }
 
-    public void findMatches() {
+    private void addKey(SearchKey key) {
+        switch (key) {
+            case SearchKey.And and -> and.operands().forEach(this::addKey);
+            case SearchKey.InSet inSet ->
+                candidates = candidates.intersect(folder.getView().resolveForRead(inSet.set(), inSet.byUid()));
+            case SearchKey.HasFlag(int flag) -> flagKeys.setRequiredFlags(flagKeys.getRequiredFlags() | flag);
+            case SearchKey.Not(SearchKey.HasFlag(int flag)) ->
+                flagKeys.setExcludedFlags(flagKeys.getExcludedFlags() | flag);
+            default -> (key.getScope() == ContentScope.CONTENT_SCOPE_NONE ? metadataKeys : contentKeys).add(key);
+        }
+    }
+
+    /** Evaluates the keys. {@link #showMatches} may follow only if {@code showsUids} is true. */
+    public void findMatches(boolean showsUids) {
+        if (passes.isEmpty() || flagKeys.getRequiredFlags() != 0 || flagKeys.getExcludedFlags() != 0) {
+            applyFlagKeys(showsUids && passes.isEmpty());
+        }
         for (Pass pass : passes) {
             UidSet.Builder matches = new UidSet.Builder();
             folder.fetchPages(FetchMessages.newBuilder().setContent(pass.scope()), candidates, (page, _) -> {
@@ -73,6 +85,21 @@ public final class FolderSearch {
             });
             candidates = matches.build();
         }
+    }
+
+    private void applyFlagKeys(boolean listUnshown) {
+        UidSet.Builder matches = new UidSet.Builder();
+        folder.findMessages(flagKeys.setListUnshown(listUnshown), candidates, page -> {
+            UidSet uids = UidSet.fromProto(page.getUids());
+            for (int i = 0; i < uids.getRangeCount(); i++) {
+                matches.addRange(uids.getFirst(i), uids.getLast(i));
+            }
+            unshownUids.addAll(UidSet.fromProto(page.getUnshown()));
+        });
+        if (includeNewMessages) {
+            folder.announceNewMessages();
+        }
+        candidates = folder.getView().intersect(matches.build());
     }
 
     /** Leaves out a message that has been expunged since it matched, even if the client has not been told. */

@@ -10,6 +10,7 @@ import org.mailrewind.imap.fetch.EmailReader;
 import org.mailrewind.imap.session.FolderView;
 import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.syntax.SequenceSet;
+import org.mailrewind.model.Flags;
 
 /** A SEARCH key (RFC 9051 section 6.4.4), as parsed. */
 public sealed interface SearchKey {
@@ -28,6 +29,9 @@ public sealed interface SearchKey {
     /** Matches the messages that are recent in this session. */
     record Recent() implements SearchKey {}
 
+    /** Matches the messages that have a system flag, given as its bit. */
+    record HasFlag(int flag) implements SearchKey {}
+
     /** Tests a message, reading no more of its email than {@code scope}. */
     record Condition(ContentScope scope, Predicate<EmailReader> predicate) implements SearchKey {}
 
@@ -38,7 +42,7 @@ public sealed interface SearchKey {
             case Or or -> getWidestScope(Stream.of(or.left(), or.right()));
             case Not not -> not.operand().getScope();
             case Condition condition -> condition.scope();
-            case InSet _, Recent _ -> ContentScope.CONTENT_SCOPE_NONE;
+            case InSet _, Recent _, HasFlag _ -> ContentScope.CONTENT_SCOPE_NONE;
         };
     }
 
@@ -48,11 +52,14 @@ public sealed interface SearchKey {
             case And and -> {
                 List<Predicate<EmailReader>> tests =
                         and.operands().stream().map(key -> key.bind(view)).toList();
-                yield email -> tests.stream().allMatch(test -> test.test(email));
+                yield tests.size() == 1
+                        ? tests.getFirst()
+                        : email -> tests.stream().allMatch(test -> test.test(email));
             }
             case Or or -> or.left().bind(view).or(or.right().bind(view));
             case Not not -> not.operand().bind(view).negate();
             case Condition condition -> condition.predicate();
+            case HasFlag key -> email -> Flags.hasAny(email.getMessage().getFlags(), key.flag());
             case Recent _ -> email -> view.isRecent(SelectedFolder.getUid(email.getMessage()));
             case InSet inSet -> {
                 UidSet uids = view.resolveForRead(inSet.set(), inSet.byUid());

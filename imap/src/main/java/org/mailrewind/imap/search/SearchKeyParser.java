@@ -164,8 +164,7 @@ public final class SearchKeyParser {
     }
 
     private static SearchKey matchFlag(String name) {
-        int bit = Flags.parse(List.of("\\" + name)).getSystem();
-        return matchMetadata(message -> Flags.hasAny(message.getFlags(), bit));
+        return new SearchKey.HasFlag(Flags.parse(List.of("\\" + name)).getSystem());
     }
 
     private static SearchKey matchKeyword(String keyword) {

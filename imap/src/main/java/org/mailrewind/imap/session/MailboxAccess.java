@@ -204,7 +204,7 @@ public final class MailboxAccess {
 
     /** Returns the leading part of {@code uids} that fits one request. */
     static UidSet takeBatch(UidSet uids) {
-        return uids.intersect(UidSet.ofRange(1, getBatchEnd(uids)));
+        return uids.between(1, getBatchEnd(uids));
     }
 
     private static long getBatchEnd(UidSet uids) {
@@ -240,7 +240,11 @@ public final class MailboxAccess {
     }
 
     private MailboxResponse call(MailboxRequest.Builder request) {
-        return awaitResult(client.call(
-                request.setAddress(address).setClientAddress(clientAddress).build()));
+        return awaitResult(startCall(request));
+    }
+
+    CompletableFuture<MailboxResponse> startCall(MailboxRequest.Builder request) {
+        return client.call(
+                request.setAddress(address).setClientAddress(clientAddress).build());
     }
 }

@@ -26,6 +26,7 @@ final class PendingChanges {
     private FolderSync cursor;
     private boolean complete = true;
     private boolean folderDeleted;
+    private boolean behind;
 
     PendingChanges(FolderView view, FolderStatus status) {
         this.view = view;
@@ -57,12 +58,21 @@ final class PendingChanges {
         return complete;
     }
 
+    /** Records that the client may be sent a MODSEQ beyond the cursor, so changes count as pending until the next page. */
+    void markBehind() {
+        behind = true;
+    }
+
+    boolean isBehind() {
+        return behind;
+    }
+
     boolean isFolderDeleted() {
         return folderDeleted;
     }
 
     boolean isEmpty() {
-        return complete && addedUids.isEmpty() && expungedUids.isEmpty() && changedUids.isEmpty();
+        return complete && !behind && addedUids.isEmpty() && expungedUids.isEmpty() && changedUids.isEmpty();
     }
 
     boolean isExpunged(long uid) {
@@ -76,6 +86,7 @@ final class PendingChanges {
     /** A deleted folder, which a cutover can cause, looks like an empty one: its sessions stay connected. */
     void addPage(FolderChanges page) {
         complete = !page.hasNextPage();
+        behind = false;
         if (!page.hasStatus()) {
             folderDeleted = true;
             addVanished(UidSet.ALL);

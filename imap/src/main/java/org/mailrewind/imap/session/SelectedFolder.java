@@ -3,17 +3,23 @@ package org.mailrewind.imap.session;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.FindMessages;
 import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.FolderSync;
+import org.mailrewind.client.proto.FoundMessages;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.client.proto.OpenedFolder;
+import org.mailrewind.client.proto.UidRanges;
 import org.mailrewind.imap.syntax.FlagSyntax;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.ResponseWriter;
@@ -210,6 +216,11 @@ public final class SelectedFolder {
         return session.isEnabled(Extension.CONDSTORE) && !pending.isEmpty();
     }
 
+    /** Whether a fetch has failed after it sent messages whose changes it had not yet received. */
+    public boolean hasReadBeyondCursor() {
+        return pending.isBehind();
+    }
+
     /** Sends VANISHED (EARLIER) for those of {@code uids} that were expunged after {@code modseq}. */
     public void reportVanishedSince(long modseq, UidSet uids) {
         UidSet vanished = UidSet.EMPTY;
@@ -228,27 +239,61 @@ public final class SelectedFolder {
         }
     }
 
-    /** Reads {@code request} in pages. Each page is passed on after the changes that came with it were received. */
+    /** Reads {@code request} in pages. The last is passed on after every change up to its state was received. */
     public void fetchPages(FetchMessages.Builder request, UidSet uids, PageConsumer consumer) {
         request.setFolderId(view.getFolderId());
+        // A body that is read ahead would count as shown, though the client may never receive it.
+        boolean readsAhead = request.getChangedSince() == 0 && request.getShow() != ShownLevel.SHOWN_LEVEL_BODY;
+        readPages(
+                uids,
+                batch -> MailboxRequest.newBuilder().setFetchMessages(request.setUids(batch)),
+                (response, rest) -> {
+                    List<MessageInfo> messages = response.getMessages().getMessagesList();
+                    consumer.accept(messages, rest.isEmpty());
+                    return readsAhead && !rest.isEmpty() && !messages.isEmpty()
+                            ? readAhead(request.build(), rest, messages.size(), consumer)
+                            : rest;
+                });
+    }
+
+    /** Passes on each page of {@code request} after the changes that came with it were received. */
+    public void findMessages(FindMessages.Builder request, UidSet uids, Consumer<FoundMessages> consumer) {
+        request.setFolderId(view.getFolderId());
+        readPages(
+                uids,
+                batch -> MailboxRequest.newBuilder().setFindMessages(request.setUids(batch)),
+                (response, rest) -> {
+                    consumer.accept(response.getFoundMessages());
+                    return rest;
+                });
+    }
+
+    /** {@code pageHandler} receives a response and the UIDs after it, and returns those that are still to be read. */
+    private void readPages(
+            UidSet uids,
+            Function<UidRanges, MailboxRequest.Builder> requestFactory,
+            BiFunction<MailboxResponse, UidSet, UidSet> pageHandler) {
         UidSet remaining = uids;
-        do {
-            UidSet batch = MailboxAccess.takeBatch(remaining);
-            MailboxResponse response;
-            try {
-                response = session.getMailbox()
-                        .read(MailboxRequest.newBuilder().setFetchMessages(request.setUids(batch.toProto())));
-            } catch (RefusedException e) {
-                if (e.getCode() != FailureCode.FAILURE_CODE_NO_SUCH_FOLDER) {
-                    throw e;
-                }
-                // A refusal carries no changes. The poll reports every message as expunged.
-                session.getMailbox().poll();
-                return;
+        try {
+            do {
+                UidSet batch = MailboxAccess.takeBatch(remaining);
+                MailboxResponse response = session.getMailbox().read(requestFactory.apply(batch.toProto()));
+                remaining =
+                        pageHandler.apply(response, remaining.startingAt(MailboxAccess.getResumeUid(response, batch)));
+            } while (!remaining.isEmpty());
+        } catch (RefusedException e) {
+            if (e.getCode() != FailureCode.FAILURE_CODE_NO_SUCH_FOLDER) {
+                throw e;
             }
-            remaining = remaining.startingAt(MailboxAccess.getResumeUid(response, batch));
-            consumer.accept(response.getMessages().getMessagesList(), remaining.isEmpty());
-        } while (!remaining.isEmpty());
+            // A refusal carries no changes. The poll reports every message as expunged.
+            session.getMailbox().poll();
+        }
+    }
+
+    private UidSet readAhead(FetchMessages request, UidSet uids, int pageMessageCount, PageConsumer consumer) {
+        pending.markBehind();
+        return new ReadAhead(session.getMailbox(), view, request, uids, pageMessageCount)
+                .readPages(messages -> consumer.accept(messages, false));
     }
 
     /** Receives the pages of a read. */

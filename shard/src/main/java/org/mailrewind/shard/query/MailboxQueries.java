@@ -44,6 +44,7 @@ public final class MailboxQueries {
                 response.setOpenedFolder(
                         openFolder(mailbox.getFolders(), request.getOpenFolder().getName()));
             case READ_EMAIL -> response.setEmailBytes(readEmail(mailbox, request.getReadEmail()));
+            case FIND_MESSAGES -> FlagSearch.run(mailbox, request.getFindMessages(), response);
             case POLL, WATCH -> {}
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a known read");
         }
