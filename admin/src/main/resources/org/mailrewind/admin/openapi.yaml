@@ -167,6 +167,20 @@ paths:
         - {name: uid, in: query, schema: {type: integer}}
       requestBody: {content: {message/rfc822: {}}}
       responses: {"200": {description: OK, content: {application/json: {schema: {properties: {uid: {type: [integer, "null"]}}}}}}}
+  /api/v1/mailboxes/{address}/emails:
+    get:
+      summary: "Export (admin token): the emails of several messages. It leaves out any over 512 KiB, and stops at 1 MiB."
+      parameters:
+        - {name: folder, in: query, required: true, schema: {type: string}}
+        - {name: uids, in: query, required: true, schema: {type: string}, description: "Up to 256 UIDs, separated by commas"}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                properties:
+                  emails: {type: array, items: {properties: {email_id: {type: string}, content: {type: string, contentEncoding: base64}}}}
   /api/v1/mailboxes/{address}/emails/{email_id}:
     get:
       summary: "Export (admin token): an email's bytes"

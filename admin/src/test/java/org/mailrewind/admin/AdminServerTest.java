@@ -135,7 +135,7 @@ class AdminServerTest {
             String request = route.replaceAll("\\{\\w+}", "x");
             assertThat(send(request, "", "").statusCode()).as(route).isEqualTo(401);
             assertThat(send(request, ADMIN + "x", "").statusCode()).as(route).isEqualTo(401);
-            boolean readsMail = route.matches(".*/(messages|emails/.*)");
+            boolean readsMail = route.matches(".*/(messages|emails.*)");
             if (readsMail || !(route.startsWith("GET") || route.matches(".*/filters/(check|test)"))) {
                 assertThat(send(request, READER, "").statusCode()).as(route).isEqualTo(403);
             }

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.mime.HeaderField;
 
 /** Emails, folders and commands that need several shard requests. */

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.InMemoryMailbox;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.UndoRules;
@@ -62,6 +63,21 @@ final class RandomHistory {
                 expected,
                 MailboxContents.of(MailboxTimelines.rewind(mailbox, mailbox.listHistory(position))),
                 "snapshot " + position));
+        snapshots.keySet().forEach(this::checkSampleKeepsFolderSizes);
+    }
+
+    private void checkSampleKeepsFolderSizes(long position) {
+        List<HistoryRecord> records = mailbox.listHistory(position);
+        SampledMailbox sample = new SampledMailbox(mailbox, records, MailboxDiff.getDefaultInstance(), 1);
+        InMemoryMailbox complete = MailboxTimelines.rewind(mailbox, records);
+        InMemoryMailbox sampled = MailboxTimelines.rewind(sample, records);
+        for (String folder : complete.getFolderNames()) {
+            List<Message> messages = sampled.listMessages().stream()
+                    .filter(message -> message.folder().equals(folder))
+                    .toList();
+            assertEquals(
+                    complete.listMessageIds(folder).size(), sample.countMessages(messages), folder + " at " + position);
+        }
     }
 
     /** Invariant 3. Messages are compared without their ids, because ordinals follow the live verdict. */

@@ -44,8 +44,13 @@ final class ControlService {
             case CREATE_SNAPSHOT, RESOLVE_POINT, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX -> logCommand(request);
             case CREATE_MAILBOXES -> createMailboxes(request.getCreateMailboxes());
             case PURGE -> purge(request);
-            case GET_RETENTION, LIST_ACCOUNTS, GET_HISTORY, TRACE_MESSAGES, GET_DELIVERY_COUNTS, TEST_FILTER ->
-                scan(view -> ControlQueries.answer(view, request));
+            case GET_RETENTION,
+                    LIST_ACCOUNTS,
+                    GET_HISTORY,
+                    FIND_DELIVERIES,
+                    TRACE_MESSAGES,
+                    GET_DELIVERY_COUNTS,
+                    TEST_FILTER -> scan(view -> ControlQueries.answer(view, request));
             case OPERATION_NOT_SET -> throw new IllegalArgumentException("the request has no known operation");
         };
     }

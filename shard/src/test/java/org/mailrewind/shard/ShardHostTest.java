@@ -43,8 +43,10 @@ import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.DeliveryCount;
+import org.mailrewind.client.proto.DeliveryKey;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.FindDeliveries;
 import org.mailrewind.client.proto.GetAccount;
 import org.mailrewind.client.proto.GetDeliveryCounts;
 import org.mailrewind.client.proto.GetHistory;
@@ -245,8 +247,10 @@ class ShardHostTest {
         call(copy(select(JUNK, UidSet.ALL), "Archive"));
         call(move(select(JUNK, UidSet.ALL), "Trash"));
 
+        List<DeliveryKey> keys = findDeliveries(
+                FindDeliveries.newBuilder().setMessageId("offer@example.net").setLimit(10));
         List<MessageTrace> traces = control(ControlRequest.newBuilder()
-                        .setTraceMessages(TraceMessages.newBuilder().setMessageId("offer@example.net")))
+                        .setTraceMessages(TraceMessages.newBuilder().addAllDeliveries(keys)))
                 .getTracesList();
         assertThat(traces)
                 .extracting(MessageTrace::getSubject, MessageTrace::getFilterVersion)
@@ -259,18 +263,26 @@ class ShardHostTest {
 
     @Test
     void pagedReportsCoverEveryDeliveryOnce() {
-        deliverMany(2500);
+        deliverMany(6000);
 
-        assertThat(readPages(ControlRequest.newBuilder()
-                        .setTraceMessages(TraceMessages.newBuilder().setSender("BOB@example.net"))))
-                .flatExtracting(ControlResponse::getTracesList)
-                .extracting(MessageTrace::getEmailId)
-                .hasSize(2500)
-                .doesNotHaveDuplicates();
-        assertThat(readPages(ControlRequest.newBuilder()
-                        .setGetHistory(GetHistory.newBuilder().setAddress(ADDRESS))))
-                .flatExtracting(ControlResponse::getHistoryList)
-                .hasSize(2500);
+        List<ControlResponse> pages = readPages(ControlRequest.newBuilder()
+                .setGetHistory(GetHistory.newBuilder().setAddress(ADDRESS)));
+        List<Long> positions = pages.stream()
+                .flatMap(page -> page.getHistoryList().stream())
+                .map(HistoryEntry::getPosition)
+                .toList();
+        assertThat(pages).hasSizeGreaterThan(1);
+        assertThat(positions).hasSize(6000).doesNotHaveDuplicates().isSorted();
+        assertThat(findDeliveries(
+                        FindDeliveries.newBuilder().setSender("BOB@example.net").setLimit(100)))
+                .extracting(DeliveryKey::getPosition)
+                .containsExactlyInAnyOrderElementsOf(positions.subList(5900, 6000));
+    }
+
+    private List<DeliveryKey> findDeliveries(FindDeliveries.Builder criteria) {
+        return readPages(ControlRequest.newBuilder().setFindDeliveries(criteria)).stream()
+                .flatMap(page -> page.getDeliveriesList().stream())
+                .toList();
     }
 
     @Test

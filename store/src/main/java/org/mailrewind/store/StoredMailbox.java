@@ -5,6 +5,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
@@ -103,8 +104,16 @@ public sealed class StoredMailbox permits LiveMailbox {
     /** Returns every message of an existing folder, in UID order. */
     public List<Message> listMessages(String folder) {
         List<Message> list = new ArrayList<>();
-        messages.visit(folders.get(folder).id, 1, Folder.MAX_UID, message -> list.add(message.toMessage(folder)));
+        forEachMessage(folder, list::add);
         return list;
+    }
+
+    /** Like {@link #listMessages}, in constant memory. */
+    public void forEachMessage(String folder, Consumer<Message> visitor) {
+        messages.visit(folders.get(folder).id, 1, Folder.MAX_UID, message -> {
+            visitor.accept(message.toMessage(folder));
+            return true;
+        });
     }
 
     public Message toMessage(StoredMessage message) {

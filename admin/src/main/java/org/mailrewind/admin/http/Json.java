@@ -35,7 +35,11 @@ public final class Json {
         ArrayNode array = MAPPER.createArrayNode();
         for (T item : items) {
             Object value = converter.apply(item);
-            array.add(value instanceof JsonNode tree ? tree : MAPPER.valueToTree(value));
+            switch (value) {
+                case JsonNode tree -> array.add(tree);
+                case String text -> array.add(text);
+                case null, default -> array.add(MAPPER.<JsonNode>valueToTree(value));
+            }
         }
         return array;
     }

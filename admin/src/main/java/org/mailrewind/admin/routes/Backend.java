@@ -7,7 +7,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.mailrewind.admin.http.Request;
 import org.mailrewind.client.EmailUploader;
@@ -120,33 +119,26 @@ public final class Backend {
 
     /**
      * Reads {@code shardNumbers} in parallel, page by page. {@code pageConsumer} runs on the calling thread, and
-     * returns false to stop the scan. Returns whether every page was read.
+     * may change {@code request} for the pages that follow.
      */
-    boolean scanShards(
-            IntStream shardNumbers, ControlRequest.Builder request, Predicate<ControlResponse> pageConsumer) {
+    void scanShards(IntStream shardNumbers, ControlRequest.Builder request, Consumer<ControlResponse> pageConsumer) {
         record Call(int shard, CompletableFuture<ControlResponse> response) {}
         Deque<Call> calls = new ArrayDeque<>();
         shardNumbers.forEach(shard -> calls.add(new Call(shard, startCall(shard, request, SHARD_TIMEOUT))));
         while (!calls.isEmpty()) {
             Call call = calls.remove();
             ControlResponse page = call.response().join();
-            if (!pageConsumer.test(page)) {
-                return false;
-            }
+            pageConsumer.accept(page);
             if (!page.getNextPage().isEmpty()) {
                 calls.add(new Call(
                         call.shard(),
                         startCall(call.shard(), request.clone().setPage(page.getNextPage()), SHARD_TIMEOUT)));
             }
         }
-        return true;
     }
 
     void scanEveryShard(ControlRequest.Builder request, Consumer<ControlResponse> pageConsumer) {
-        scanShards(IntStream.range(0, getShardCount()), request, page -> {
-            pageConsumer.accept(page);
-            return true;
-        });
+        scanShards(IntStream.range(0, getShardCount()), request, pageConsumer);
     }
 
     private CoordinatorResponse callCoordinator(CoordinatorRequest.Builder request) throws InterruptedException {

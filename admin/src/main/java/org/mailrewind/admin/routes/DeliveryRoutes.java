@@ -1,19 +1,29 @@
 package org.mailrewind.admin.routes;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
 import org.mailrewind.admin.http.Router;
+import org.mailrewind.client.DeliveryKeys;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.DeliveryKey;
+import org.mailrewind.client.proto.FindDeliveries;
 import org.mailrewind.client.proto.GetDeliveryCounts;
 import org.mailrewind.client.proto.MessageTrace;
 import org.mailrewind.client.proto.TraceMessages;
@@ -23,6 +33,9 @@ import org.mailrewind.coordinator.state.Names;
 public record DeliveryRoutes(Backend backend) {
     private static final int MAX_BUCKET_COUNT = 10_080;
     private static final int MAX_TRACE_COUNT = 10_000;
+    private static final int MAX_TRACE_COUNT_PER_CALL = 500;
+    /** Such a call has no pages, and may read a mailbox's whole history. */
+    private static final Duration TRACE_TIMEOUT = Duration.ofMinutes(1);
 
     private record CountKey(long timeMs, long filterVersion, String folder) {}
 
@@ -77,7 +90,8 @@ public record DeliveryRoutes(Backend backend) {
     private JsonNode traceMessages(Request request) {
         long nowMs = System.currentTimeMillis();
         long limit = request.getNumber("limit", 100, MAX_TRACE_COUNT);
-        TraceMessages.Builder criteria = TraceMessages.newBuilder();
+        // The additional match tells whether the result is truncated.
+        FindDeliveries.Builder criteria = FindDeliveries.newBuilder().setLimit((int) limit + 1);
         request.findParameter("message_id").map(String::strip).ifPresent(criteria::setMessageId);
         request.findParameter("sender").map(String::strip).ifPresent(criteria::setSender);
         request.findParameter("recipient").map(this::resolveRecipient).ifPresent(criteria::setAddress);
@@ -85,20 +99,49 @@ public record DeliveryRoutes(Backend backend) {
                 .ifPresent(text -> criteria.setSinceMs(Arguments.parseTimeMs("since", text, nowMs)));
         findUntilMs(request, nowMs).ifPresent(criteria::setUntilMs);
 
-        List<MessageTrace> traces = new ArrayList<>();
+        List<DeliveryKey> newest = findNewestDeliveries(criteria);
+        List<MessageTrace> traces = traceDeliveries(newest.stream().limit(limit).toList());
+        return Json.createObject("messages", Json.toArray(traces, MailJson::describeTrace))
+                .put("truncated", newest.size() > limit);
+    }
+
+    private List<DeliveryKey> findNewestDeliveries(FindDeliveries.Builder criteria) {
         IntStream shards = criteria.getAddress().isEmpty()
                 ? IntStream.range(0, backend.getShardCount())
                 : IntStream.of(backend.findShard(criteria.getAddress()));
-        backend.scanShards(shards, ControlRequest.newBuilder().setTraceMessages(criteria), page -> {
-            traces.addAll(page.getTracesList());
-            return traces.size() <= MAX_TRACE_COUNT;
+        NavigableSet<DeliveryKey> newest = new TreeSet<>(DeliveryKeys.OLDEST_FIRST.reversed());
+        ControlRequest.Builder request = ControlRequest.newBuilder().setFindDeliveries(criteria);
+        backend.scanShards(shards, request, page -> {
+            newest.addAll(page.getDeliveriesList());
+            while (newest.size() > criteria.getLimit()) {
+                newest.removeLast();
+            }
+            if (newest.size() == criteria.getLimit()) {
+                // Later pages skip the history that cannot enter the result.
+                request.setFindDeliveries(criteria.setSinceMs(newest.getLast().getTimeMs()));
+            }
         });
-        List<MessageTrace> newest = traces.stream()
-                .sorted(Comparator.comparingLong(MessageTrace::getTimeMs).reversed())
-                .limit(limit)
-                .toList();
-        return Json.createObject("messages", Json.toArray(newest, MailJson::describeTrace))
-                .put("truncated", traces.size() > limit);
+        return List.copyOf(newest);
+    }
+
+    /** Returns the traces newest first. The shards work in parallel, each on one call at a time. */
+    private List<MessageTrace> traceDeliveries(List<DeliveryKey> keys) {
+        List<MessageTrace> traces = new ArrayList<>();
+        for (List<DeliveryKey> batch : keys.stream()
+                .gather(Gatherers.windowFixed(MAX_TRACE_COUNT_PER_CALL))
+                .toList()) {
+            List<CompletableFuture<ControlResponse>> calls = new ArrayList<>();
+            batch.stream()
+                    .collect(Collectors.groupingBy(key -> backend.findShard(key.getAddress())))
+                    .forEach((shard, shardKeys) -> calls.add(backend.startCall(
+                            shard,
+                            ControlRequest.newBuilder()
+                                    .setTraceMessages(TraceMessages.newBuilder().addAllDeliveries(shardKeys)),
+                            TRACE_TIMEOUT)));
+            calls.forEach(call -> traces.addAll(call.join().getTracesList()));
+        }
+        traces.sort(Comparator.comparing(MessageTrace::getKey, DeliveryKeys.OLDEST_FIRST.reversed()));
+        return traces;
     }
 
     private String resolveRecipient(String text) {

@@ -49,6 +49,12 @@ final class MailJson {
                 .set("flags", Json.toArray(Flags.toNames(message.getFlags())));
     }
 
+    static ObjectNode describeEmail(MessageInfo message) {
+        return Json.createObject()
+                .put("email_id", formatEmailId(message.getEmailId()))
+                .put("content", message.getContent().toByteArray());
+    }
+
     static ObjectNode describeVerb(HistoryEntry entry) {
         return Json.createObject()
                 .put("position", entry.getPosition())
@@ -62,9 +68,9 @@ final class MailJson {
 
     static ObjectNode describeTrace(MessageTrace trace) {
         ObjectNode json = Json.createObject()
-                .put("mailbox", trace.getAddress())
+                .put("mailbox", trace.getKey().getAddress())
                 .put("email_id", formatEmailId(trace.getEmailId()))
-                .put("time", Names.formatTime(trace.getTimeMs()))
+                .put("time", Names.formatTime(trace.getKey().getTimeMs()))
                 .put("sender", trace.getEnvelope().getSender())
                 .put("recipient", trace.getEnvelope().getRecipient())
                 .put("message_id", trace.getMessageId())

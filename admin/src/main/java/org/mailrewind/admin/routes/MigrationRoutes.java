@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -19,6 +20,7 @@ import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.AppendEmail;
+import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.CreateFolderRequest;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FetchMessages;
@@ -27,6 +29,7 @@ import org.mailrewind.client.proto.ImportOptions;
 import org.mailrewind.client.proto.ListFolders;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.client.proto.SubscribeRequest;
 import org.mailrewind.model.EmailId;
@@ -36,6 +39,7 @@ import org.mailrewind.model.FolderNames;
 /** The requests behind {@code mailbox import} and {@code mailbox export}. Reading here marks nothing as shown. */
 public final class MigrationRoutes {
     private static final int MAX_RECORDED_KEY_COUNT = 10_000;
+    private static final int MAX_REQUESTED_UID_COUNT = 256;
 
     private final Backend backend;
 
@@ -50,6 +54,7 @@ public final class MigrationRoutes {
         router.addAction("POST", "/mailboxes/{address}/folders", this::importFolder);
         router.addAction("POST", "/mailboxes/{address}/messages", this::importMessage);
         router.addAction("GET", "/mailboxes/{address}/messages", this::listMessages);
+        router.addAction("GET", "/mailboxes/{address}/emails", this::readSmallEmails);
         router.addRoute(
                 "GET",
                 Router.API_PREFIX + "/mailboxes/{address}/emails/{email_id}",
@@ -126,6 +131,37 @@ public final class MigrationRoutes {
                 .put(
                         "next_page",
                         response.getResumeUid() == 0 ? null : Integer.toUnsignedString(response.getResumeUid()));
+    }
+
+    /** Answers with one shard page, so it leaves out large emails and whatever exceeds the page. */
+    private JsonNode readSmallEmails(Request request) throws InterruptedException {
+        String address = MailboxRoutes.getAddress(request);
+        UidSet uids = parseUids(request.getParameter("uids"));
+        FolderStatus folder = getFolder(address, FolderNames.validate(request.getParameter("folder")));
+        recordOncePerHour(request, "mailbox export", address);
+        FetchMessages.Builder fetch = FetchMessages.newBuilder()
+                .setFolderId(folder.getId())
+                .setUids(uids.toProto())
+                .setContent(ContentScope.CONTENT_SCOPE_WHOLE);
+        List<MessageInfo> complete = backend
+                .callMailbox(address, MailboxRequest.newBuilder().setFetchMessages(fetch))
+                .getMessages()
+                .getMessagesList()
+                .stream()
+                .filter(message -> message.getContent().size() == message.getSizeBytes())
+                .toList();
+        return Json.createObject("emails", Json.toArray(complete, MailJson::describeEmail));
+    }
+
+    private static UidSet parseUids(String text) {
+        String[] words = text.split(",", -1);
+        if (words.length > MAX_REQUESTED_UID_COUNT
+                || !Arrays.stream(words)
+                        .allMatch(word -> word.matches("[1-9][0-9]{0,9}") && Long.parseLong(word) <= UidSet.MAX_UID)) {
+            throw ApiException.invalid("the query parameter 'uids' must be up to " + MAX_REQUESTED_UID_COUNT
+                    + " integers from 1 to " + UidSet.MAX_UID + ", separated by commas");
+        }
+        return UidSet.of(Arrays.stream(words).mapToLong(Long::parseLong).toArray());
     }
 
     private Response readEmail(Request request) throws InterruptedException {

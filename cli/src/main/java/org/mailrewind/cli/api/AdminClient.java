@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -82,15 +84,39 @@ public final class AdminClient {
         return Json.parseObject(download(resource));
     }
 
-    /** Follows {@code next_page} and returns the first page with the arrays named {@code field} concatenated. */
-    public ObjectNode getAllPages(Resource resource, String field) throws IOException, InterruptedException {
-        ObjectNode result = get(resource);
-        ArrayNode items = result.withArrayProperty(field);
-        for (ObjectNode page = result; page.hasNonNull("next_page"); ) {
-            page = get(resource.with("page", page.get("next_page").asText()));
-            items.addAll(page.withArrayProperty(field));
+    /** Receives the pages of a listing, in order. */
+    public interface PageConsumer {
+        void accept(ArrayNode items) throws IOException, InterruptedException;
+    }
+
+    /** Follows {@code next_page}, and passes on each array {@code field} while the next page is being read. */
+    public void readPages(Resource resource, String field, PageConsumer consumer)
+            throws IOException, InterruptedException {
+        ObjectNode page = get(resource);
+        while (page.hasNonNull("next_page")) {
+            Resource nextResource = resource.with("page", page.get("next_page").asText());
+            FutureTask<ObjectNode> nextPage = new FutureTask<>(() -> get(nextResource));
+            Thread.startVirtualThread(nextPage);
+            consumer.accept(page.withArrayProperty(field));
+            page = awaitResult(nextPage);
         }
-        return result.without("next_page");
+        consumer.accept(page.withArrayProperty(field));
+    }
+
+    /** Returns an object whose array {@code field} holds the items of all pages. */
+    public ObjectNode getAllPages(Resource resource, String field) throws IOException, InterruptedException {
+        ObjectNode result = Json.createObject();
+        readPages(resource, field, result.putArray(field)::addAll);
+        return result;
+    }
+
+    /** Waits for a task that makes requests, and throws its failure unwrapped. */
+    public static <T> T awaitResult(Future<T> task) throws IOException, InterruptedException {
+        try {
+            return task.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        }
     }
 
     public ObjectNode post(Resource resource, ObjectNode body) throws IOException, InterruptedException {

@@ -1,17 +1,20 @@
 package org.mailrewind.cli.api;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Creates and parses JSON trees. */
 public final class Json {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final ObjectMapper MAPPER = new ObjectMapper().disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
 
     private Json() {}
 
@@ -39,6 +42,10 @@ public final class Json {
             return object;
         }
         throw new IOException("expected a JSON object");
+    }
+
+    public static JsonGenerator createGenerator(Writer output) throws IOException {
+        return MAPPER.createGenerator(output);
     }
 
     /** Removes the fields whose value is null, which stand for options that were not given. */

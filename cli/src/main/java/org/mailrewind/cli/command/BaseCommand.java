@@ -1,15 +1,20 @@
 package org.mailrewind.cli.command;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
+import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.local.ClusterDirectory;
+import org.mailrewind.cli.output.Table;
 import org.mailrewind.cli.output.Text;
 import org.mailrewind.server.config.ClientConfiguration;
 import org.mailrewind.server.config.ConfigurationReader;
@@ -61,6 +66,44 @@ abstract class BaseCommand {
     /** Prints {@code result} as JSON, or the one line {@code message}. */
     final void printResult(JsonNode result, String message) {
         printResult(result, _ -> Text.escapeText(message));
+    }
+
+    /** Prints the array {@code field} of a paged listing, as JSON or as a table of {@code columns}, in constant memory. */
+    final void printPages(Resource resource, String field, String... columns) throws IOException, InterruptedException {
+        PrintWriter output = spec.commandLine().getOut();
+        if (getRoot().json) {
+            printJsonPages(resource, field, output);
+        } else {
+            Table table = new Table(columns);
+            getClient()
+                    .readPages(
+                            resource,
+                            field,
+                            rows -> output.append(table.formatRows(rows)).flush());
+            output.append(table.formatEnd()).flush();
+        }
+    }
+
+    /** The pages wait in a temporary file, because after a failure the output must be the error object alone. */
+    private void printJsonPages(Resource resource, String field, PrintWriter output)
+            throws IOException, InterruptedException {
+        Path file = Files.createTempFile("mailrewind-", ".json");
+        file.toFile().deleteOnExit();
+        try (JsonGenerator json = Json.createGenerator(Files.newBufferedWriter(file))) {
+            json.writeStartObject();
+            json.writeArrayFieldStart(field);
+            getClient().readPages(resource, field, items -> {
+                for (JsonNode item : items) {
+                    json.writeTree(item);
+                }
+            });
+            json.writeEndArray();
+            json.writeEndObject();
+        }
+        try (Reader spooled = Files.newBufferedReader(file)) {
+            spooled.transferTo(output);
+        }
+        output.println();
     }
 
     final ParameterException createUsageError(String message) {

@@ -136,16 +136,15 @@ final class MailboxCommands extends BaseCommand {
     @Command(name = "history", description = "List the mailbox's retained verbs, oldest first.")
     void showHistory(@Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address)
             throws IOException, InterruptedException {
-        printResult(
-                getClient().getAllPages(Resource.of("mailboxes", address, "history"), "verbs"),
-                result -> formatTable(
-                        result.path("verbs"),
-                        "position",
-                        "time",
-                        "verb",
-                        "client_address",
-                        "operation_id",
-                        "description"));
+        printPages(
+                Resource.of("mailboxes", address, "history"),
+                "verbs",
+                "position",
+                "time",
+                "verb",
+                "client_address",
+                "operation_id",
+                "description");
     }
 
     @Command(

@@ -13,16 +13,13 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Collectors;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
@@ -35,16 +32,13 @@ import org.mailrewind.model.FolderNames;
  * it appears only once complete, so a repeated run downloads only what is missing and updates the flags of the rest.
  */
 public final class MaildirExporter {
-    private static final int MAX_BATCH_EMAIL_COUNT = 32;
-    private static final long MAX_BATCH_BYTES = 32 << 20;
     private static final int MAX_FILE_NAME_BYTES = 255;
+    private static final int PROGRESS_INTERVAL_MESSAGES = 32;
 
     private final AdminClient client;
     private final String address;
     private final ProgressBar progress;
-    private final ArrayNode warnings = Json.createArray(List.of());
-    private final List<Callable<Void>> pendingDownloads = new ArrayList<>();
-    private long pendingBytes;
+    private final Set<String> warnings = new LinkedHashSet<>();
     private final ArrayNode failures = Json.createArray(List.of());
     private long totalCount;
     private long exportedCount;
@@ -81,7 +75,7 @@ public final class MaildirExporter {
                 .put("folders", mailbox.path("folders").size())
                 .put("exported", exportedCount)
                 .put("existing", existingCount)
-                .<ObjectNode>set("warnings", warnings)
+                .<ObjectNode>set("warnings", Json.createArray(List.copyOf(warnings)))
                 .set("failures", failures);
     }
 
@@ -92,75 +86,65 @@ public final class MaildirExporter {
                     directory.resolve(subdirectory),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         }
-        JsonNode messages = client.getAllPages(
-                        Resource.of("mailboxes", address, "messages").with("folder", name), "messages")
-                .path("messages");
-        SortedMap<Character, String> flagsByLetter = assignKeywordLetters(directory, name, messages);
         Map<String, Path> existingFiles = new HashMap<>();
         MaildirFormat.listMessageFiles(directory)
                 .forEach(file -> existingFiles.put(
                         MaildirFormat.getBaseName(file.getFileName().toString()), file));
 
         StringBuilder uidEntries = new StringBuilder();
-        long uidNext = folder.path("uid_next").asLong();
-        for (JsonNode message : messages) {
-            long uid = message.path("uid").asLong();
-            String emailId = message.path("email_id").asText();
-            Instant date = Instant.parse(message.path("internal_date").asText());
-            String baseName = date.getEpochSecond() + "." + emailId + "U" + uid + ".mailrewind,S="
-                    + message.path("size_bytes").asLong();
-            Path file = directory.resolve(
-                    "cur", baseName + MaildirFormat.FLAGS_SEPARATOR + formatLetters(message, flagsByLetter));
-            Path existing = existingFiles.get(baseName);
-            if (existing == null) {
-                addDownload(
-                        () -> {
-                            byte[] email = client.download(Resource.of("mailboxes", address, "emails", emailId));
-                            writeFile(directory, file, email, date);
-                            return null;
-                        },
-                        message.path("size_bytes").asLong());
-            } else {
-                Files.move(existing, file);
-                existingCount++;
-            }
-            uidEntries.append(uid + " :" + baseName + "\n");
-            uidNext = Math.max(uidNext, uid + 1);
-            progress.updateCount("exporting", exportedCount + existingCount, totalCount);
+        LongAccumulator uidNext =
+                new LongAccumulator(Math::max, folder.path("uid_next").asLong());
+        try (EmailDownloader downloader = new EmailDownloader(client, address, name)) {
+            client.readPages(Resource.of("mailboxes", address, "messages").with("folder", name), "messages", page -> {
+                SortedMap<Character, String> flagsByLetter = assignKeywordLetters(directory, name, page);
+                for (JsonNode message : page) {
+                    long uid = message.path("uid").asLong();
+                    String baseName = exportMessage(message, directory, flagsByLetter, existingFiles, downloader);
+                    uidEntries.append(uid).append(" :").append(baseName).append('\n');
+                    uidNext.accumulate(uid + 1);
+                }
+            });
+            downloader.finishDownloads();
         }
-        runDownloads();
         writeControlFile(
                 directory,
                 MaildirFormat.UID_LIST_FILE,
-                "3 V" + folder.path("uid_validity").asLong() + " N" + uidNext + "\n" + uidEntries);
+                "3 V" + folder.path("uid_validity").asLong() + " N" + uidNext.get() + "\n" + uidEntries);
         try (FileChannel entries = FileChannel.open(directory.resolve("cur"))) {
             entries.force(true);
         }
     }
 
-    private void addDownload(Callable<Void> download, long sizeBytes) throws IOException, InterruptedException {
-        pendingDownloads.add(download);
-        pendingBytes += sizeBytes;
-        if (pendingDownloads.size() == MAX_BATCH_EMAIL_COUNT || pendingBytes >= MAX_BATCH_BYTES) {
-            runDownloads();
+    /** Renames the message's existing file or queues its download, and returns the file's name without flags. */
+    private String exportMessage(
+            JsonNode message,
+            Path directory,
+            SortedMap<Character, String> flagsByLetter,
+            Map<String, Path> existingFiles,
+            EmailDownloader downloader)
+            throws IOException, InterruptedException {
+        long uid = message.path("uid").asLong();
+        long sizeBytes = message.path("size_bytes").asLong();
+        String emailId = message.path("email_id").asText();
+        Instant date = Instant.parse(message.path("internal_date").asText());
+        String baseName = date.getEpochSecond() + "." + emailId + "U" + uid + ".mailrewind,S=" + sizeBytes;
+        Path file = directory.resolve(
+                "cur", baseName + MaildirFormat.FLAGS_SEPARATOR + formatLetters(message, flagsByLetter));
+        Path existing = existingFiles.get(baseName);
+        if (existing == null) {
+            downloader.add(uid, emailId, sizeBytes, email -> writeFile(directory, file, email, date));
+            exportedCount++;
+        } else {
+            Files.move(existing, file);
+            existingCount++;
         }
+        if ((exportedCount + existingCount) % PROGRESS_INTERVAL_MESSAGES == 0) {
+            progress.updateCount("exporting", exportedCount + existingCount, totalCount);
+        }
+        return baseName;
     }
 
-    /** Runs the pending downloads concurrently, so that they share round trips and the file system's commits. */
-    private void runDownloads() throws IOException, InterruptedException {
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Future<Void> download : executor.invokeAll(pendingDownloads)) {
-                download.get();
-                exportedCount++;
-            }
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-        }
-        pendingDownloads.clear();
-        pendingBytes = 0;
-    }
-
-    /** Keeps the letters of an earlier run, because existing file names use them. */
+    /** Keeps the letters of earlier pages and runs, because existing file names use them. */
     private SortedMap<Character, String> assignKeywordLetters(Path directory, String folderName, JsonNode messages)
             throws IOException {
         SortedMap<Character, String> flagsByLetter = MaildirFormat.readFlagLetters(directory);

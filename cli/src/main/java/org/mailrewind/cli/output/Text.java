@@ -65,19 +65,8 @@ public final class Text {
 
     /** Formats the named fields of each object in {@code rows} as aligned columns. */
     public static String formatTable(JsonNode rows, String... fields) {
-        if (rows.isEmpty()) {
-            return "(none)\n";
-        }
-        List<List<String>> lines = new ArrayList<>();
-        lines.add(List.of(fields).stream()
-                .map(field -> field.replace('_', ' ').toUpperCase(Locale.ROOT))
-                .toList());
-        for (JsonNode row : rows) {
-            lines.add(List.of(fields).stream()
-                    .map(field -> formatValue(row.path(field)))
-                    .toList());
-        }
-        return alignColumns(lines);
+        Table table = new Table(fields);
+        return table.formatRows(rows) + table.formatEnd();
     }
 
     /** Formats the named fields of one object as {@code name: value} lines, and omits those that are absent or empty. */
@@ -89,7 +78,7 @@ public final class Text {
                 lines.add(List.of(field.replace('_', ' ') + ":", value));
             }
         }
-        return lines.isEmpty() ? "" : alignColumns(lines);
+        return lines.isEmpty() ? "" : alignColumns(lines, new int[2]);
     }
 
     /** Formats a titled table, or nothing if it has no rows. */
@@ -97,8 +86,8 @@ public final class Text {
         return rows.isEmpty() ? "" : "\n" + escapeText(title) + "\n" + formatTable(rows, fields);
     }
 
-    private static String alignColumns(List<List<String>> lines) {
-        int[] widths = new int[lines.getFirst().size()];
+    /** Raises {@code widths} to fit {@code lines}, and pads the cells to them. */
+    static String alignColumns(List<List<String>> lines, int[] widths) {
         for (List<String> cells : lines) {
             for (int column = 0; column < widths.length; column++) {
                 widths[column] = Math.max(widths[column], cells.get(column).length());

@@ -35,6 +35,8 @@ import org.mailrewind.store.StoredMailbox;
 /** The reads of the control API. Each page takes a bounded time. */
 public final class ControlQueries {
     private static final int ACCOUNT_PAGE_SIZE = 2000;
+    /** Limits a page to about 5,000 entries. */
+    private static final long HISTORY_ENTRY_COST_ROWS = 40;
 
     private record CountKey(long bucketStartMs, long filterVersion, String folder) {}
 
@@ -47,7 +49,8 @@ public final class ControlQueries {
             case GET_RETENTION -> getRetention(shard);
             case LIST_ACCOUNTS -> listAccounts(shard, request.getListAccounts(), request.getPage());
             case GET_HISTORY -> getHistory(shard, request.getGetHistory().getAddress(), request.getPage());
-            case TRACE_MESSAGES -> TraceQuery.run(shard, request.getTraceMessages(), request.getPage());
+            case FIND_DELIVERIES -> DeliverySearch.run(shard, request.getFindDeliveries(), request.getPage());
+            case TRACE_MESSAGES -> TraceQuery.run(shard, request.getTraceMessages());
             case GET_DELIVERY_COUNTS -> getDeliveryCounts(shard, request.getGetDeliveryCounts());
             case TEST_FILTER -> testFilter(shard, request.getTestFilter(), request.getPage());
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a known read");
@@ -105,7 +108,7 @@ public final class ControlQueries {
                 page,
                 (_, mailbox, offset) -> scan.visitHistory(mailbox, offset, record -> {
                     response.addHistory(HistoryEntries.toEntry(record));
-                    scan.charge(100L + record.getImagesCount());
+                    scan.charge(HISTORY_ENTRY_COST_ROWS + record.getImagesCount());
                 }));
         return response.setNextPage(nextPage).build();
     }

@@ -37,7 +37,7 @@ final class HistoryEntries {
     }
 
     /** Returns the emails that the verb named, created or changed. */
-    static Set<Long> listEmailIds(HistoryRecord record) {
+    private static Set<Long> listEmailIds(HistoryRecord record) {
         Verb verb = record.getVerb();
         Set<Long> ids = new LinkedHashSet<>();
         if (verb.hasDeliver()) {

@@ -78,7 +78,7 @@ final class MailboxScan {
             while (history.hasNext()) {
                 HistoryRecord record = history.next();
                 visitor.accept(record);
-                charge(1);
+                charge(1L + record.getImagesCount() / 4);
                 if (isExhausted() && history.hasNext()) {
                     return record.getPosition();
                 }

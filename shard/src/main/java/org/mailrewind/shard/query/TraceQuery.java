@@ -1,176 +1,157 @@
 package org.mailrewind.shard.query;
 
-import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.DeliveryKey;
 import org.mailrewind.client.proto.HistoryEntry;
 import org.mailrewind.client.proto.MessageTrace;
 import org.mailrewind.client.proto.TraceMessages;
 import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
-import org.mailrewind.store.HeaderCursor;
+import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardReader;
-import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
 
-/** Finds deliveries in the retained history, and what became of them. */
+/** Describes some deliveries to one mailbox and what became of them, in one pass over the history that follows. */
 final class TraceQuery {
-    /** Limits a page to about 500 traces. */
-    private static final int TRACE_COST_ROWS = 400;
-
     private static final int MAX_EVENT_COUNT = 200;
 
-    /** The traces of one email, and the messages that it has had. */
-    private record Traced(List<MessageTrace.Builder> traces, long firstPosition, Set<MessageId> messageIds) {}
-
-    private final TraceMessages request;
-    private final MailboxScan scan;
-    private final long startPosition;
-    private final ControlResponse.Builder response = ControlResponse.newBuilder();
-
-    private TraceQuery(ShardReader shard, TraceMessages request) {
-        this.request = request;
-        this.scan = new MailboxScan(shard);
-        this.startPosition = request.getSinceMs() <= shard.getHorizonMs()
-                ? shard.getHorizonPosition()
-                : shard.getPositionBefore(request.getSinceMs());
+    /** The traces of one email, oldest first, and the messages that it has had. The first trace lists the events. */
+    private static final class TracedEmail {
+        final List<MessageTrace.Builder> traces = new ArrayList<>();
+        final Set<MessageId> messageIds = new TreeSet<>();
+        long lastEventPosition;
     }
 
-    static ControlResponse run(ShardReader shard, TraceMessages request, ByteString page) {
-        TraceQuery query = new TraceQuery(shard, request);
-        return query.response
-                .setNextPage(query.scan.run(request.getAddress(), page, query::traceMailbox))
-                .build();
+    private final StoredMailbox mailbox;
+    private final Long2ObjectMap<TracedEmail> emailsById = new Long2ObjectOpenHashMap<>();
+    private @Nullable HistoryEntry lastEvent;
+
+    private TraceQuery(StoredMailbox mailbox) {
+        this.mailbox = mailbox;
     }
 
-    private long traceMailbox(StoredAccount account, StoredMailbox mailbox, long offset) {
-        long position = Math.max(offset, startPosition);
-        List<MessageTrace.Builder> traces = new ArrayList<>();
-        Map<Long, Traced> tracedByEmail = new HashMap<>();
-        long nextOffset;
-        try (HeaderCursor headers = mailbox.getEmails().openHeaders(position)) {
-            nextOffset = scan.visitHistory(mailbox, position, record -> {
-                if (!matchesRecord(record)) {
-                    return;
-                }
-                EmailId id =
-                        Verbs.getEmailId(record.getPosition(), record.getVerb().getDeliver());
-                HeaderBlock header = HeaderBlock.of(headers.read(id));
-                scan.charge(4);
-                String messageId = Objects.requireNonNullElse(header.findMessageId(), "");
-                if (request.getMessageId().isEmpty()
-                        || stripBrackets(request.getMessageId()).equals(stripBrackets(messageId))) {
-                    scan.charge(TRACE_COST_ROWS);
-                    traces.add(startTrace(account, record, id, header).setMessageId(messageId));
-                    tracedByEmail
-                            .computeIfAbsent(
-                                    id.value(),
-                                    _ -> new Traced(new ArrayList<>(), record.getPosition(), new TreeSet<>()))
-                            .traces()
-                            .add(traces.getLast());
-                }
-            });
+    static ControlResponse run(ShardReader shard, TraceMessages request) {
+        ControlResponse.Builder response = ControlResponse.newBuilder();
+        request.getDeliveriesList().stream()
+                .filter(key -> key.getPosition() > shard.getHorizonPosition())
+                .sorted(Comparator.comparingLong(DeliveryKey::getPosition))
+                .collect(Collectors.groupingBy(DeliveryKey::getAddress))
+                .forEach((address, keys) -> {
+                    StoredMailbox mailbox = shard.findMailbox(MailboxId.of(new Address(address)));
+                    if (mailbox != null) {
+                        new TraceQuery(mailbox).trace(keys, shard.getHorizonPosition(), response);
+                    }
+                });
+        return response.build();
+    }
+
+    private void trace(List<DeliveryKey> keys, long horizonPosition, ControlResponse.Builder response) {
+        keys.forEach(this::startTrace);
+        if (emailsById.isEmpty()) {
+            return;
         }
-        if (!traces.isEmpty()) {
-            addEvents(mailbox, position, tracedByEmail);
-            tracedByEmail.values().forEach(traced -> addFolders(mailbox, traced));
-            traces.forEach(response::addTraces);
+        // An email's id is the position of its first delivery, which created its messages.
+        long firstEmailId = emailsById.keySet().longStream().min().orElseThrow();
+        try (HistoryCursor history = mailbox.getHistory().open(Math.max(horizonPosition, firstEmailId - 1))) {
+            history.forEachRemaining(this::visitRecord);
         }
-        return nextOffset;
+        for (TracedEmail email : emailsById.values()) {
+            List<String> folders = listFolders(email);
+            email.traces.forEach(trace -> response.addTraces(trace.addAllFolders(folders)));
+        }
     }
 
-    private boolean matchesRecord(HistoryRecord record) {
-        return record.getVerb().hasDeliver()
-                && (request.getUntilMs() == 0 || record.getTimeMs() <= request.getUntilMs())
-                && (request.getSender().isEmpty()
-                        || request.getSender()
-                                .equalsIgnoreCase(record.getVerb()
-                                        .getDeliver()
-                                        .getEnvelope()
-                                        .getSender()));
-    }
-
-    private static MessageTrace.Builder startTrace(
-            StoredAccount account, HistoryRecord record, EmailId id, HeaderBlock header) {
+    private void startTrace(DeliveryKey key) {
+        HistoryRecord record = mailbox.getHistory().find(key.getPosition());
+        if (record == null || !record.getVerb().hasDeliver()) {
+            return;
+        }
         Deliver deliver = record.getVerb().getDeliver();
-        return MessageTrace.newBuilder()
-                .setAddress(account.address())
+        EmailId id = Verbs.getEmailId(record.getPosition(), deliver);
+        HeaderBlock header = HeaderBlock.of(mailbox.getEmails().readHeader(id));
+        TracedEmail email = emailsById.get(id.value());
+        if (email == null) {
+            email = new TracedEmail();
+            email.lastEventPosition = record.getPosition();
+            // The first delivery of a repeated email may be reclaimed.
+            email.messageIds.add(MessageId.of(id.value(), 0));
+            emailsById.put(id.value(), email);
+        }
+        email.traces.add(MessageTrace.newBuilder()
+                .setKey(key)
                 .setEmailId(id.value())
-                .setTimeMs(record.getTimeMs())
                 .setEnvelope(deliver.getEnvelope())
+                .setMessageId(Objects.requireNonNullElse(header.findMessageId(), ""))
                 .setSubject(Objects.requireNonNullElse(header.findText("Subject"), ""))
                 .setVerdict(deliver.getVerdict())
                 .setFilterVersion(deliver.getFilterVersion())
-                .setDuplicate(deliver.getDuplicate());
+                .setDuplicate(deliver.getDuplicate()));
     }
 
-    private static void addEvents(StoredMailbox mailbox, long position, Map<Long, Traced> tracedByEmail) {
-        try (HistoryCursor history = mailbox.getHistory().open(position)) {
-            history.forEachRemaining(record -> {
-                record.getImagesList()
-                        .forEach(images -> addMessageId(tracedByEmail, images.getEmailId(), images.getMessageId()));
-                record.getVerb()
-                        .getCutover()
-                        .getDiff()
-                        .getChangesList()
-                        .forEach(change -> addMessageId(tracedByEmail, change.getEmailId(), change.getMessageId()));
-                addEvent(record, tracedByEmail);
-            });
+    private void visitRecord(HistoryRecord record) {
+        if (record.getVerb().hasDeliver()) {
+            addEvent(
+                    record,
+                    Verbs.getEmailId(record.getPosition(), record.getVerb().getDeliver())
+                            .value());
+        }
+        for (MessageImages images : record.getImagesList()) {
+            addMessage(record, images.getEmailId(), images.getMessageId());
+        }
+        for (ChangeRecord change : record.getVerb().getCutover().getDiff().getChangesList()) {
+            addMessage(record, change.getEmailId(), change.getMessageId());
         }
     }
 
-    /** Describing a record costs as much as its messages, so all of its emails share one description. */
-    private static void addEvent(HistoryRecord record, Map<Long, Traced> tracedByEmail) {
-        HistoryEntry event = null;
-        for (long emailId : HistoryEntries.listEmailIds(record)) {
-            Traced traced = tracedByEmail.get(emailId);
-            if (traced == null
-                    || record.getPosition() <= traced.firstPosition()
-                    || traced.traces().getFirst().getEventsCount() >= MAX_EVENT_COUNT) {
-                continue;
-            }
-            if (event == null) {
-                event = HistoryEntries.toEntry(record).toBuilder()
-                        .clearEmailIds()
-                        .build();
-            }
-            traced.traces().getFirst().addEvents(event.toBuilder().addEmailIds(emailId));
+    private void addMessage(HistoryRecord record, long emailId, long messageId) {
+        TracedEmail email = emailsById.get(emailId);
+        if (email != null) {
+            email.messageIds.add(new MessageId(messageId));
+            addEvent(record, emailId);
         }
     }
 
-    private static void addMessageId(Map<Long, Traced> tracedByEmail, long emailId, long messageId) {
-        Traced traced = tracedByEmail.get(emailId);
-        if (traced != null) {
-            traced.messageIds().add(new MessageId(messageId));
+    private void addEvent(HistoryRecord record, long emailId) {
+        TracedEmail email = emailsById.get(emailId);
+        if (email == null
+                || record.getPosition() <= email.lastEventPosition
+                || email.traces.getFirst().getEventsCount() >= MAX_EVENT_COUNT) {
+            return;
         }
+        // Describing a record costs as much as its messages, so all of its emails share one description.
+        if (lastEvent == null || lastEvent.getPosition() != record.getPosition()) {
+            lastEvent =
+                    HistoryEntries.toEntry(record).toBuilder().clearEmailIds().build();
+        }
+        email.lastEventPosition = record.getPosition();
+        email.traces.getFirst().addEvents(lastEvent.toBuilder().addEmailIds(emailId));
     }
 
-    private static void addFolders(StoredMailbox mailbox, Traced traced) {
-        // If only a repeat matched, the scan did not see the first delivery create its message.
-        traced.messageIds().add(MessageId.of(traced.traces().getFirst().getEmailId(), 0));
-        List<String> folders = traced.messageIds().stream()
+    private List<String> listFolders(TracedEmail email) {
+        return email.messageIds.stream()
                 .map(id -> mailbox.isDeleted() ? null : mailbox.getMessage(id))
                 .filter(Objects::nonNull)
                 .map(Message::folder)
                 .distinct()
                 .toList();
-        traced.traces().forEach(trace -> trace.addAllFolders(folders));
-    }
-
-    private static String stripBrackets(String messageId) {
-        String text = messageId.strip();
-        return text.startsWith("<") && text.endsWith(">") ? text.substring(1, text.length() - 1) : text;
     }
 }

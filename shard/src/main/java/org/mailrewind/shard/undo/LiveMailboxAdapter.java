@@ -25,6 +25,6 @@ record LiveMailboxAdapter(StoredMailbox mailbox) implements LiveMailbox {
 
     @Override
     public void forEachMessage(String folder, Consumer<Message> visitor) {
-        mailbox.listMessages(folder).forEach(visitor);
+        mailbox.forEachMessage(folder, visitor);
     }
 }

@@ -34,13 +34,14 @@ import org.mailrewind.replay.ChangesJson;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.replay.LiveMailbox;
 import org.mailrewind.replay.MailboxTimelines;
+import org.mailrewind.replay.SampledMailbox;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 
-/** Shows an operator what an undo will do to one mailbox, or did. It holds the whole mailbox in memory. */
+/** Shows an operator what an undo will do to one mailbox, or did. */
 final class UndoInspector {
     private static final int MAX_LISTED_MESSAGE_COUNT = 500;
 
@@ -100,11 +101,13 @@ final class UndoInspector {
             Set<EmailId> changed = diff.getChangesList().stream()
                     .map(change -> new EmailId(change.getEmailId()))
                     .collect(Collectors.toSet());
-            InMemoryMailbox timeline = rewindTo(livePosition);
-            result.addAllSnapshot(listFolders(rewindTo(repair.getRewindPosition()), changed))
-                    .addAllLive(listFolders(timeline, changed));
+            List<HistoryRecord> records = readRecordsAfter(Math.min(repair.getRewindPosition(), livePosition));
+            SampledMailbox sample = new SampledMailbox(live, records, diff, MAX_LISTED_MESSAGE_COUNT);
+            result.addAllSnapshot(listFolders(rewindTo(sample, records, repair.getRewindPosition()), sample, changed));
+            InMemoryMailbox timeline = rewindTo(sample, records, livePosition);
+            result.addAllLive(listFolders(timeline, sample, changed));
             DiffApplier.apply(timeline, diff);
-            result.addAllRepaired(listFolders(timeline, changed));
+            result.addAllRepaired(listFolders(timeline, sample, changed));
         }
         return result.build();
     }
@@ -118,15 +121,23 @@ final class UndoInspector {
         return null;
     }
 
-    private InMemoryMailbox rewindTo(long position) {
+    private List<HistoryRecord> readRecordsAfter(long position) {
         List<HistoryRecord> laterRecords = new ArrayList<>();
         try (HistoryCursor history = mailbox.getHistory().open(position)) {
             history.forEachRemaining(laterRecords::add);
         }
-        return MailboxTimelines.rewind(live, laterRecords);
+        return laterRecords;
     }
 
-    private List<TimelineFolder> listFolders(InMemoryMailbox timeline, Set<EmailId> changed) {
+    private static InMemoryMailbox rewindTo(SampledMailbox sample, List<HistoryRecord> records, long position) {
+        return MailboxTimelines.rewind(
+                sample,
+                records.stream()
+                        .filter(record -> record.getPosition() > position)
+                        .toList());
+    }
+
+    private List<TimelineFolder> listFolders(InMemoryMailbox timeline, SampledMailbox sample, Set<EmailId> changed) {
         if (timeline.isDeleted()) {
             return List.of();
         }
@@ -140,7 +151,7 @@ final class UndoInspector {
         List<TimelineFolder> folders = new ArrayList<>();
         messagesByFolder.forEach((name, messages) -> folders.add(TimelineFolder.newBuilder()
                 .setName(name)
-                .setMessageCount(messages.size())
+                .setMessageCount(sample.countMessages(messages))
                 .addAllMessages(messages.stream()
                         .sorted(changedThenNewest)
                         .limit(MAX_LISTED_MESSAGE_COUNT)

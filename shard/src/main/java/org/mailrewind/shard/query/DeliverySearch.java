@@ -1,0 +1,88 @@
+package org.mailrewind.shard.query;
+
+import com.google.protobuf.ByteString;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import org.mailrewind.client.DeliveryKeys;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.DeliveryKey;
+import org.mailrewind.client.proto.FindDeliveries;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.store.HeaderCursor;
+import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.StoredAccount;
+import org.mailrewind.store.StoredMailbox;
+
+/** Finds the newest matching deliveries in one page of the retained history. Only a Message-ID makes it read headers. */
+final class DeliverySearch {
+    private static final int HEADER_COST_ROWS = 4;
+
+    private final FindDeliveries request;
+    private final String messageId;
+    private final MailboxScan scan;
+    private final long startPosition;
+    private final PriorityQueue<DeliveryKey> newest = new PriorityQueue<>(DeliveryKeys.OLDEST_FIRST);
+
+    private DeliverySearch(ShardReader shard, FindDeliveries request) {
+        this.request = request;
+        this.messageId = stripBrackets(request.getMessageId());
+        this.scan = new MailboxScan(shard);
+        this.startPosition = request.getSinceMs() <= shard.getHorizonMs()
+                ? shard.getHorizonPosition()
+                : shard.getPositionBefore(request.getSinceMs());
+    }
+
+    static ControlResponse run(ShardReader shard, FindDeliveries request, ByteString page) {
+        DeliverySearch search = new DeliverySearch(shard, request);
+        ByteString nextPage = search.scan.run(request.getAddress(), page, search::searchMailbox);
+        return ControlResponse.newBuilder()
+                .addAllDeliveries(search.newest)
+                .setNextPage(nextPage)
+                .build();
+    }
+
+    private long searchMailbox(StoredAccount account, StoredMailbox mailbox, long offset) {
+        long position = Math.max(offset, startPosition);
+        if (mailbox.getVersion() <= position) {
+            return PageToken.MAILBOX_END;
+        }
+        try (HeaderCursor headers = mailbox.getEmails().openHeaders(position)) {
+            return scan.visitHistory(mailbox, position, record -> {
+                if (matchesRecord(record) && (request.getMessageId().isEmpty() || matchesHeader(record, headers))) {
+                    newest.add(DeliveryKey.newBuilder()
+                            .setAddress(account.address())
+                            .setPosition(record.getPosition())
+                            .setTimeMs(record.getTimeMs())
+                            .build());
+                    if (newest.size() > request.getLimit()) {
+                        newest.remove();
+                    }
+                }
+            });
+        }
+    }
+
+    private boolean matchesRecord(HistoryRecord record) {
+        Deliver deliver = record.getVerb().getDeliver();
+        return record.getVerb().hasDeliver()
+                && (request.getUntilMs() == 0 || record.getTimeMs() <= request.getUntilMs())
+                && (request.getSender().isEmpty()
+                        || request.getSender()
+                                .equalsIgnoreCase(deliver.getEnvelope().getSender()));
+    }
+
+    private boolean matchesHeader(HistoryRecord record, HeaderCursor headers) {
+        scan.charge(HEADER_COST_ROWS);
+        HeaderBlock header = HeaderBlock.of(headers.read(
+                Verbs.getEmailId(record.getPosition(), record.getVerb().getDeliver())));
+        return messageId.equals(stripBrackets(Objects.requireNonNullElse(header.findMessageId(), "")));
+    }
+
+    private static String stripBrackets(String messageId) {
+        String text = messageId.strip();
+        return text.startsWith("<") && text.endsWith(">") ? text.substring(1, text.length() - 1) : text;
+    }
+}
