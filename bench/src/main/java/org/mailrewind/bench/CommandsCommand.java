@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "commands",
         sortOptions = false,
-        description = "Time every IMAP command and every mailbox-level CLI command on mailboxes of several sizes.")
+        description = "Time every IMAP and CLI command on mailboxes of several sizes. With --cluster, it omits STARTTLS and node changes.")
 final class CommandsCommand extends MeasurementCommand {
     private static final int MEAN_BODY_BYTES = 200;
 
@@ -39,7 +39,7 @@ final class CommandsCommand extends MeasurementCommand {
         Incident incident = new Incident(seed, 0, messageCounts.size() + 1, MEAN_BODY_BYTES, false);
         return runOnCluster(List.of("--frontends=1"), commandLine -> {
             CommandTimings timings = new CommandBenchmark(commandLine, incident, getProgress())
-                    .measure(messageCounts.stream().sorted().toList());
+                    .measure(messageCounts.stream().sorted().toList(), findCluster() == null);
             printResult(timings, timings.describe());
             return 0;
         });

@@ -49,23 +49,30 @@ public final class CommandLineClient {
     public static CommandResult capture(ProcessBuilder builder, Duration timeout) throws IOException {
         // Files instead of pipes: a node that inherits a pipe would keep it open after the command has ended.
         Path stdout = Files.createTempFile("mailrewind-", ".stdout");
+        try {
+            CommandResult result = runToEnd(builder.redirectOutput(stdout.toFile()), timeout);
+            return new CommandResult(result.exitStatus(), Files.readString(stdout), result.stderr());
+        } finally {
+            Files.delete(stdout);
+        }
+    }
+
+    /** The result lacks stdout, which the caller has redirected. */
+    private static CommandResult runToEnd(ProcessBuilder builder, Duration timeout) throws IOException {
         Path stderr = Files.createTempFile("mailrewind-", ".stderr");
-        Process process = builder.redirectOutput(stdout.toFile())
-                .redirectError(stderr.toFile())
-                .start();
+        Process process = builder.redirectError(stderr.toFile()).start();
         try {
             process.getOutputStream().close();
             if (!process.waitFor(timeout)) {
                 throw new IOException("`" + String.join(" ", builder.command()) + "` did not end within "
                         + timeout.toSeconds() + " s: " + Files.readString(stderr));
             }
-            return new CommandResult(process.exitValue(), Files.readString(stdout), Files.readString(stderr));
+            return new CommandResult(process.exitValue(), "", Files.readString(stderr));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("Interrupted while running " + builder.command());
         } finally {
             process.destroy();
-            Files.delete(stdout);
             Files.delete(stderr);
         }
     }
@@ -101,6 +108,19 @@ public final class CommandLineClient {
                             + result.stderr().strip() + " " + result.stdout().strip());
         }
         return JSON.readTree(result.stdout());
+    }
+
+    /**
+     * Runs a process from {@link #buildProcess} and discards its stdout.
+     *
+     * @throws IOException if the exit status is not 0
+     */
+    public void runSilently(ProcessBuilder builder) throws IOException {
+        CommandResult result = runToEnd(builder.redirectOutput(ProcessBuilder.Redirect.DISCARD), timeout);
+        if (result.exitStatus() != 0) {
+            throw new IOException("`" + String.join(" ", builder.command()) + "` exited with status "
+                    + result.exitStatus() + ": " + result.stderr().strip());
+        }
     }
 
     /** Like {@link #run}, with a last argument that names a temporary file holding {@code content}. */

@@ -1,5 +1,8 @@
 package org.mailrewind.bench.serve;
 
+import org.mailrewind.bench.session.ImapHandshakes;
+import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,14 +26,19 @@ public record CommandBenchmark(CommandLineClient commandLine, Incident incident,
     public static final int MIN_MESSAGE_COUNT = 100;
 
     private static final int DELIVERY_CONCURRENCY = 256;
-    /** An export syncs a file per message, so a larger one would take longer than the rest of the benchmark. */
-    private static final int MAX_EXPORTED_MESSAGE_COUNT = 100_000;
+    private static final Duration TLS_CLUSTER_TIMEOUT = Duration.ofMinutes(5);
 
-    private static final String MBOX =
-            "From sender@bench.example Thu Jan  1 00:00:00 2026\nSubject: Imported\n\nText\n";
+    @FunctionalInterface
+    private interface TimerTask {
+        void run(CommandLineTimer timer) throws IOException;
+    }
 
-    /** Fills one mailbox per element of {@code messageCounts}, which ascend, and one more for the warm-up. */
-    public CommandTimings measure(List<Integer> messageCounts) throws IOException {
+    /**
+     * Fills one mailbox per element of {@code messageCounts}, which ascend, and one more for the warm-up.
+     *
+     * @param ownsCluster whether the cluster is temporary, so that its nodes may be restarted and replaced
+     */
+    public CommandTimings measure(List<Integer> messageCounts, boolean ownsCluster) throws IOException {
         Operator operator = new Operator(commandLine, incident);
         operator.createMailboxes(incident.listAddresses());
         operator.setFilter(Filter.REPAIRED);
@@ -48,10 +56,20 @@ public record CommandBenchmark(CommandLineClient commandLine, Incident incident,
             Sampler sampler = new Sampler();
             String address = incident.getAddress(index);
             ImapCommandTimer.measure(service.getNextImapServer(), address, messageCounts.get(index), sampler);
-            measureCommandLine(address, messageCounts.get(index), sampler);
+            runTimer(sampler, timer -> timer.measureMailboxCommands(address));
             sampler.addMediansTo(medianMs);
         }
-        return new CommandTimings(messageCounts, medianMs);
+
+        progress.print("Timing commands on the whole cluster");
+        Sampler sampler = new Sampler();
+        runTimer(sampler, timer -> timer.measureClusterCommands(incident.getAddress(warmupIndex)));
+        if (ownsCluster) {
+            runTimer(sampler, CommandLineTimer::measureNodeCommands);
+            measureStartTls(sampler);
+        }
+        Map<String, List<Double>> clusterMedianMs = new LinkedHashMap<>();
+        sampler.addMediansTo(clusterMedianMs);
+        return new CommandTimings(messageCounts, medianMs, clusterMedianMs);
     }
 
     private void fillMailbox(ProtocolService service, int index, int messageCount) throws IOException {
@@ -60,51 +78,26 @@ public record CommandBenchmark(CommandLineClient commandLine, Incident incident,
         player.measure(messageCount, progress, () -> player.deliverBulk(mailbox, messageCount, MailKind.PERSONAL));
     }
 
-    /** Each time includes the start of the command's JVM. The last command deletes the mailbox. */
-    private void measureCommandLine(String address, int messageCount, Sampler sampler) throws IOException {
-        for (List<String> arguments : List.of(
-                List.of("mailbox", "list"),
-                List.of("mailbox", "show", address),
-                List.of("mailbox", "history", address),
-                List.of("mailbox", "set-quota", address, "0"),
-                List.of("mailbox", "purge", "--mailbox", address, "--folder", "INBOX", "--older-than", "30d"),
-                List.of("message", "trace", "--recipient", address))) {
-            sampler.repeat(() -> time(sampler, arguments.toArray(String[]::new)));
-        }
-        sampler.time("mailbox import", () -> commandLine.runWithFile(MBOX, "mailbox", "import", address, "--mbox"));
-        measureUndo(address, sampler);
-        if (messageCount <= MAX_EXPORTED_MESSAGE_COUNT) {
-            measureExport(address, sampler);
-        }
-        time(sampler, "mailbox", "delete", address);
-    }
-
-    /** The window holds one verb, so the time must not depend on the mailbox. */
-    private void measureUndo(String address, Sampler sampler) throws IOException {
-        String rewindPoint = new Operator(commandLine, incident).setFilter(Filter.REPAIRED);
-        commandLine.runWithFile(MBOX.replace("Text", "Other text"), "mailbox", "import", address, "--mbox");
-        String[] undo = {"undo", "run", "--to", rewindPoint, "--mailbox", address, "--yes", "--filter"};
-        sampler.time("undo run", () -> commandLine.runWithFile("keep;", undo));
-        time(sampler, "undo", "inspect", "--mailbox", address);
-        time(sampler, "undo", "report", "--mailbox", address);
-    }
-
-    private void measureExport(String address, Sampler sampler) throws IOException {
-        Path directory = Files.createTempDirectory("mailrewind-export-");
+    private void runTimer(Sampler sampler, TimerTask task) throws IOException {
+        Path directory = Files.createTempDirectory("mailrewind-commands-");
         try {
-            time(
-                    sampler,
-                    "mailbox",
-                    "export",
-                    address,
-                    "--maildir",
-                    directory.resolve("maildir").toString());
+            task.run(new CommandLineTimer(commandLine, sampler, directory));
         } finally {
             TemporaryCluster.deleteRecursively(directory);
         }
     }
 
-    private void time(Sampler sampler, String... arguments) throws IOException {
-        sampler.time(arguments[0] + " " + arguments[1], () -> commandLine.run(arguments));
+    /** STARTTLS precedes the login, so a second, empty cluster serves. TLS on the first would slow its other commands. */
+    private static void measureStartTls(Sampler sampler) throws IOException {
+        try (TemporaryCluster cluster = new TemporaryCluster(TLS_CLUSTER_TIMEOUT)) {
+            InetSocketAddress server = cluster.start(List.of("--tls", "--storage-nodes=1", "--frontends=1", "--shards=1"))
+                    .getFrontends()
+                    .getFirst()
+                    .getAddress("imap");
+            Path authorityFile = cluster.getCommandLine().getCluster().resolve("tls/ca.crt");
+            for (Sampler round : List.of(new Sampler(), sampler)) {
+                round.repeat(() -> round.time("Connect, STARTTLS, LOGOUT", () -> ImapHandshakes.startTls(server, authorityFile)));
+            }
+        }
     }
 }

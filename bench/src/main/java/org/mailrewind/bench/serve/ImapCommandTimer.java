@@ -2,6 +2,7 @@ package org.mailrewind.bench.serve;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import org.mailrewind.bench.session.ImapHandshakes;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -38,6 +39,7 @@ final class ImapCommandTimer {
                 connection.executeLogout();
             }
         }));
+        sampler.repeat(() -> sampler.time("Connect, AUTHENTICATE, LOGOUT", () -> ImapHandshakes.authenticatePlain(server, address)));
         try (ImapConnection connection = new ImapConnection(server, null, address)) {
             connection.setReadTimeout(READ_TIMEOUT);
             ImapCommandTimer timer = new ImapCommandTimer(connection, sampler, messageCount);
@@ -56,9 +58,11 @@ final class ImapCommandTimer {
                 "ENABLE QRESYNC",
                 "LIST \"\" *",
                 "LSUB \"\" *",
+                "GETQUOTA \"\"",
                 "GETQUOTAROOT INBOX")) {
             repeat(command, command);
         }
+        sampler.repeat(() -> sampler.time("SETQUOTA, refused", () -> connection.executeRefused("SETQUOTA \"\" (STORAGE 1)", "NOPERM")));
         repeat("STATUS", "STATUS INBOX (MESSAGES UNSEEN UIDNEXT SIZE HIGHESTMODSEQ)");
         repeat("LIST with STATUS", "LIST \"\" * RETURN (STATUS (MESSAGES UNSEEN))");
         sampler.repeat(() -> {
@@ -120,7 +124,9 @@ final class ImapCommandTimer {
         for (String key : List.of("ALL", "UNSEEN", "DELETED", "FLAGGED", "SUBJECT absent", "BODY absent")) {
             repeat("SEARCH " + key + ", count", "UID SEARCH RETURN (COUNT) " + key);
         }
-        repeat("UID FETCH 1:* FLAGS", "UID FETCH 1:* FLAGS");
+        time("UID FETCH 1:* FLAGS, first", "UID FETCH 1:* FLAGS");
+        repeat("UID FETCH 1:* FLAGS, again", "UID FETCH 1:* FLAGS");
+        repeat("SEARCH UNSEEN, UIDs", "UID SEARCH RETURN (ALL) UNSEEN");
         sampler.repeat(() -> {
             time("UID STORE 1:*", "UID STORE 1:* +FLAGS.SILENT (\\Seen)");
             time("UID STORE 1:*", "UID STORE 1:* -FLAGS.SILENT (\\Seen)");

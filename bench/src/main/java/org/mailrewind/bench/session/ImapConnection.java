@@ -57,6 +57,15 @@ public final class ImapConnection implements Closeable {
         return readResponses(command);
     }
 
+    /** Runs a command that the server must refuse with NO and the response code {@code expectedCode}. */
+    public void executeRefused(String command, String expectedCode) throws IOException {
+        socket.write("a " + command + "\r\n");
+        String line = socket.readLine();
+        if (!line.startsWith("a NO [" + expectedCode + "]")) {
+            throw new ProtocolException("The IMAP server answered `" + command + "` with `" + line + "`");
+        }
+    }
+
     private List<Response> readResponses(String command) throws IOException {
         List<Response> responses = new ArrayList<>();
         while (true) {

@@ -2,6 +2,7 @@ package org.mailrewind.bench.session;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import javax.net.ssl.SSLSocketFactory;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -20,8 +21,8 @@ final class LineSocket implements Closeable {
     private static final int INITIAL_BUFFER_BYTES = 4096;
     private static final int MAX_LINE_BYTES = 1 << 20;
 
-    private final Socket socket = new Socket();
-    private final InputStream input;
+    private Socket socket = new Socket();
+    private InputStream input;
     private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
     private int start;
     private int end;
@@ -44,6 +45,12 @@ final class LineSocket implements Closeable {
 
     void setReadTimeout(Duration timeout) throws IOException {
         socket.setSoTimeout(Math.toIntExact(timeout.toMillis()));
+    }
+
+    /** Continues over TLS. The first write runs the handshake. */
+    void startTls(SSLSocketFactory factory) throws IOException {
+        socket = factory.createSocket(socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true);
+        input = socket.getInputStream();
     }
 
     void write(String text) throws IOException {
