@@ -12,7 +12,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "commands",
         sortOptions = false,
-        description = "Time every IMAP and CLI command on mailboxes of several sizes. With --cluster, it omits STARTTLS and node changes.")
+        description =
+                "Time every IMAP and CLI command on mailboxes of several sizes. With --cluster, it omits STARTTLS and node changes.")
 final class CommandsCommand extends MeasurementCommand {
     private static final int MEAN_BODY_BYTES = 200;
 

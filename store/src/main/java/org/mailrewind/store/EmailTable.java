@@ -6,6 +6,10 @@ import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
@@ -71,11 +75,44 @@ public final class EmailTable {
                 this, rows.scan(HEADERS, Keys.ofPosition(mailbox, position + 1), Keys.ofPosition(mailbox, -1)));
     }
 
-    /** Returns the first {@code length} bytes of a message's email. */
-    public ByteString readPrefix(StoredMessage message, int length) {
-        return length <= Math.min(message.headerSizeBytes(), MAX_STORED_HEADER_BYTES)
-                ? UnsafeByteOperations.unsafeWrap(readHeader(message.emailId())).substring(0, length)
-                : read(message.emailId(), get(message.emailId()), 0, length);
+    /** Returns the first {@code getLength} bytes of each message's email. It reads the rows of small emails in batches. */
+    public List<ByteString> readPrefixes(List<StoredMessage> messages, ToIntFunction<StoredMessage> getLength) {
+        List<byte[]> headerKeys = new ArrayList<>();
+        List<byte[]> bodyKeys = new ArrayList<>();
+        for (StoredMessage message : messages) {
+            int length = getLength.applyAsInt(message);
+            if (isReadInBatch(message, length)) {
+                headerKeys.add(Keys.ofPosition(mailbox, message.emailId().value()));
+                if (length > message.headerSizeBytes()) {
+                    bodyKeys.add(Keys.of(mailbox, Keys.BODY, message.emailId().value()));
+                }
+            }
+        }
+        Iterator<byte @Nullable []> headers = rows.getAll(HEADERS, headerKeys).iterator();
+        Iterator<byte @Nullable []> bodies = rows.getAll(BODIES, bodyKeys).iterator();
+        List<ByteString> prefixes = new ArrayList<>(messages.size());
+        for (StoredMessage message : messages) {
+            int length = getLength.applyAsInt(message);
+            ByteString bytes = ByteString.EMPTY;
+            if (isReadInBatch(message, length)) {
+                byte[] header = headers.next();
+                byte[] body = length > message.headerSizeBytes() ? bodies.next() : Keys.EMPTY_VALUE;
+                if (header != null && body != null) {
+                    byte[] expanded = expandBody(body, Math.max(0, length - message.headerSizeBytes()));
+                    bytes = UnsafeByteOperations.unsafeWrap(header).concat(UnsafeByteOperations.unsafeWrap(expanded));
+                }
+            }
+            // An uploaded email has chunks instead of a body row.
+            prefixes.add(
+                    bytes.size() >= length
+                            ? bytes.substring(0, length)
+                            : read(message.emailId(), get(message.emailId()), 0, length));
+        }
+        return prefixes;
+    }
+
+    private static boolean isReadInBatch(StoredMessage message, int length) {
+        return length > 0 && (length <= message.headerSizeBytes() || length == message.sizeBytes());
     }
 
     public EmailReader createReader() {
@@ -116,7 +153,10 @@ public final class EmailTable {
     }
 
     private byte[] readBody(EmailId id, int bodyBytes) {
-        byte[] row = getRequired(BODIES, Keys.of(mailbox, Keys.BODY, id.value()));
+        return expandBody(getRequired(BODIES, Keys.of(mailbox, Keys.BODY, id.value())), bodyBytes);
+    }
+
+    private static byte[] expandBody(byte[] row, int bodyBytes) {
         if (row.length == bodyBytes) {
             return row;
         }

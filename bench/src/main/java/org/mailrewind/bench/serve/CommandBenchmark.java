@@ -1,11 +1,10 @@
 package org.mailrewind.bench.serve;
 
-import org.mailrewind.bench.session.ImapHandshakes;
-import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +17,7 @@ import org.mailrewind.bench.incident.Incident;
 import org.mailrewind.bench.incident.MailKind;
 import org.mailrewind.bench.load.HistoryPlayer;
 import org.mailrewind.bench.report.Progress;
+import org.mailrewind.bench.session.ImapHandshakes;
 import org.mailrewind.bench.session.ProtocolService;
 import org.mailrewind.bench.undo.Operator;
 
@@ -90,13 +90,15 @@ public record CommandBenchmark(CommandLineClient commandLine, Incident incident,
     /** STARTTLS precedes the login, so a second, empty cluster serves. TLS on the first would slow its other commands. */
     private static void measureStartTls(Sampler sampler) throws IOException {
         try (TemporaryCluster cluster = new TemporaryCluster(TLS_CLUSTER_TIMEOUT)) {
-            InetSocketAddress server = cluster.start(List.of("--tls", "--storage-nodes=1", "--frontends=1", "--shards=1"))
+            InetSocketAddress server = cluster.start(
+                            List.of("--tls", "--storage-nodes=1", "--frontends=1", "--shards=1"))
                     .getFrontends()
                     .getFirst()
                     .getAddress("imap");
             Path authorityFile = cluster.getCommandLine().getCluster().resolve("tls/ca.crt");
             for (Sampler round : List.of(new Sampler(), sampler)) {
-                round.repeat(() -> round.time("Connect, STARTTLS, LOGOUT", () -> ImapHandshakes.startTls(server, authorityFile)));
+                round.repeat(() ->
+                        round.time("Connect, STARTTLS, LOGOUT", () -> ImapHandshakes.startTls(server, authorityFile)));
             }
         }
     }

@@ -38,14 +38,22 @@ final class CommandLineTimer {
                 .redirectInput(Path.of(writeFile("password", Incident.PASSWORD)).toFile());
         sampler.repeat(() -> sampler.time("mailbox set-password", () -> commandLine.runSilently(setPassword)));
         measureUndoCommands(address);
-        time("mailbox", "export", address, "--maildir", directory.resolve("maildir").toString());
+        time(
+                "mailbox",
+                "export",
+                address,
+                "--maildir",
+                directory.resolve("maildir").toString());
         time("mailbox", "delete", address);
     }
 
     /** The window begins with one verb, so no time should depend on the mailbox. */
     private void measureUndoCommands(String address) throws IOException {
         String point = "filter:"
-                + commandLine.run("filter", "set", filterFile).required("version").asText();
+                + commandLine
+                        .run("filter", "set", filterFile)
+                        .required("version")
+                        .asText();
         time("mailbox", "import", address, "--mbox", writeFile("mbox", MBOX));
         time("undo", "run", "--to", point, "--mailbox", address, "--yes", "--filter", filterFile);
         repeat("undo", "inspect", "--mailbox", address);

@@ -10,7 +10,8 @@ import java.util.Map;
  * @param medianMs for each command, one time per element of {@code messageCounts}
  * @param clusterMedianMs a single time for each command that reads no existing mailbox, or all of them
  */
-public record CommandTimings(List<Integer> messageCounts, Map<String, List<Double>> medianMs, Map<String, List<Double>> clusterMedianMs) {
+public record CommandTimings(
+        List<Integer> messageCounts, Map<String, List<Double>> medianMs, Map<String, List<Double>> clusterMedianMs) {
     public String describe() {
         StringBuilder text = new StringBuilder(String.format(Locale.ROOT, "%-44s", "Median ms, by messages"));
         messageCounts.forEach(count -> text.append(String.format(Locale.ROOT, " %,11d", count)));

@@ -2,7 +2,6 @@ package org.mailrewind.bench.serve;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import org.mailrewind.bench.session.ImapHandshakes;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -13,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.mailrewind.bench.session.ImapConnection;
 import org.mailrewind.bench.session.ImapConnection.Response;
+import org.mailrewind.bench.session.ImapHandshakes;
 
 /** Times the IMAP commands on an INBOX that has the UIDs 1 to {@code messageCount}, and leaves its size unchanged. */
 final class ImapCommandTimer {
@@ -39,7 +39,8 @@ final class ImapCommandTimer {
                 connection.executeLogout();
             }
         }));
-        sampler.repeat(() -> sampler.time("Connect, AUTHENTICATE, LOGOUT", () -> ImapHandshakes.authenticatePlain(server, address)));
+        sampler.repeat(() ->
+                sampler.time("Connect, AUTHENTICATE, LOGOUT", () -> ImapHandshakes.authenticatePlain(server, address)));
         try (ImapConnection connection = new ImapConnection(server, null, address)) {
             connection.setReadTimeout(READ_TIMEOUT);
             ImapCommandTimer timer = new ImapCommandTimer(connection, sampler, messageCount);
@@ -62,7 +63,8 @@ final class ImapCommandTimer {
                 "GETQUOTAROOT INBOX")) {
             repeat(command, command);
         }
-        sampler.repeat(() -> sampler.time("SETQUOTA, refused", () -> connection.executeRefused("SETQUOTA \"\" (STORAGE 1)", "NOPERM")));
+        sampler.repeat(() -> sampler.time(
+                "SETQUOTA, refused", () -> connection.executeRefused("SETQUOTA \"\" (STORAGE 1)", "NOPERM")));
         repeat("STATUS", "STATUS INBOX (MESSAGES UNSEEN UIDNEXT SIZE HIGHESTMODSEQ)");
         repeat("LIST with STATUS", "LIST \"\" * RETURN (STATUS (MESSAGES UNSEEN))");
         sampler.repeat(() -> {

@@ -2,7 +2,6 @@ package org.mailrewind.bench.session;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import javax.net.ssl.SSLSocketFactory;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.net.ProtocolException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Arrays;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** A TCP connection that reads CRLF lines and counted byte strings. */

@@ -155,8 +155,7 @@ public final class SearchKeyParser {
     private SearchKey parseFieldText(String fieldName) {
         TextMatcher matcher = parseText();
         return new SearchKey.Condition(
-                ContentScope.CONTENT_SCOPE_HEADER,
-                email -> email.getHeaders().streamFields(fieldName).anyMatch(matcher::occursInField));
+                ContentScope.CONTENT_SCOPE_HEADER, email -> matcher.occursInFields(email.getHeaders(), fieldName));
     }
 
     private TextMatcher parseText() {

@@ -7,6 +7,8 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.util.List;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.mime.HeaderCursor;
 import org.mailrewind.mime.HeaderField;
 import org.mailrewind.mime.MimePart;
 
@@ -28,8 +30,17 @@ final class TextMatcher {
         }
     }
 
+    boolean occursInFields(HeaderBlock headers, String fieldName) {
+        for (HeaderCursor cursor = headers.openCursor(); cursor.advance(); ) {
+            if (cursor.hasName(fieldName) && occursInField(cursor.getField())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** An address field is also searched without its comments and folding. */
-    boolean occursInField(HeaderField field) {
+    private boolean occursInField(HeaderField field) {
         return occursIn(field.decodeText())
                 || (ADDRESS_FIELDS.stream().anyMatch(field::hasName)
                         && field.parseAddresses().stream()
@@ -54,7 +65,7 @@ final class TextMatcher {
 
     boolean occursIn(ByteBuffer utf8) {
         CharsetDecoder decoder = UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE);
-        CharBuffer chars = CharBuffer.allocate(DECODE_BUFFER_CHARS);
+        CharBuffer chars = CharBuffer.allocate(Math.min(DECODE_BUFFER_CHARS, utf8.remaining()));
         int matchedLength = 0;
         while (utf8.hasRemaining() && matchedLength < pattern.length) {
             decoder.decode(utf8, chars.clear(), true);
@@ -96,6 +107,9 @@ final class TextMatcher {
     }
 
     private static char foldCase(char c) {
+        if (c < 0x80) {
+            return c >= 'A' && c <= 'Z' ? (char) (c + ('a' - 'A')) : c;
+        }
         return Character.toLowerCase(Character.toUpperCase(c));
     }
 }

@@ -1,7 +1,9 @@
 package org.mailrewind.shard.query;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FetchMessages;
@@ -12,7 +14,6 @@ import org.mailrewind.mime.FieldSelector;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.shard.machine.Refusals;
 import org.mailrewind.shard.machine.Responses;
-import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
@@ -85,7 +86,9 @@ public final class FetchPage {
     }
 
     public MailboxResponse.Builder toResponse(StoredMailbox mailbox) {
-        EmailTable emails = mailbox.getEmails();
+        Iterator<ByteString> contents = mailbox.getEmails()
+                .readPrefixes(messages, this::getContentLength)
+                .iterator();
         FieldSelector selector =
                 request.getHeaderFieldNamesCount() == 0 ? null : new FieldSelector(request.getHeaderFieldNamesList());
         MessageList.Builder list = MessageList.newBuilder();
@@ -95,12 +98,12 @@ public final class FetchPage {
                     .setInternalDateMs(message.internalDateMs())
                     .setSizeBytes(message.sizeBytes())
                     .setHeaderSizeBytes(message.headerSizeBytes());
-            int length = getContentLength(message);
-            if (selector != null && length == message.headerSizeBytes()) {
-                HeaderBlock headers = HeaderBlock.of(emails.readHeader(message.emailId()));
+            ByteString content = contents.next();
+            if (selector != null && content.size() == message.headerSizeBytes()) {
+                HeaderBlock headers = HeaderBlock.of(content.toByteArray());
                 info.setHeaderFields(UnsafeByteOperations.unsafeWrap(selector.copyListed(headers)));
-            } else if (length > 0) {
-                info.setContent(emails.readPrefix(message, length));
+            } else {
+                info.setContent(content);
             }
             list.addMessages(info);
         }
