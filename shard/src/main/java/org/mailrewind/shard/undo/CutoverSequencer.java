@@ -77,10 +77,9 @@ final class CutoverSequencer {
         }
         UndoResources resources = step.resources;
         long startNanos = resources.nanoClock().getAsLong();
-        long previousApplyNanos = step.getApplyNanos();
         propose(round).whenComplete((_, _) -> {
             long nowNanos = resources.nanoClock().getAsLong();
-            long applyNanos = step.getApplyNanos() - previousApplyNanos;
+            long applyNanos = step.getApplyTimer().takeElapsedNanos(nowNanos);
             pacer.recordRound(round.stream().mapToInt(Item::getSizeBytes).sum(), applyNanos, nowNanos - startNanos);
             long delayNanos = resources.applyBudget().charge(applyNanos, startNanos, nowNanos);
             if (delayNanos == 0) {

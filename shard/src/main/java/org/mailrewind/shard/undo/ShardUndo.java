@@ -27,7 +27,7 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
     private final ShardContext<List<CutoverOutcome>> shard;
     private final UndoResources resources;
     private final FollowerWorker followerWorker;
-    private final AtomicLong applyNanos = new AtomicLong();
+    private final ApplyTimer applyTimer = new ApplyTimer();
 
     // The leader's state, guarded by this.
     private boolean leading;
@@ -46,7 +46,7 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
     public List<CutoverOutcome> apply(ByteString bytes, ShardTransaction transaction) {
         long startNanos = resources.nanoClock().getAsLong();
         List<CutoverOutcome> outcomes = apply(UndoRows.parse(UndoCommand.parser(), bytes), transaction);
-        applyNanos.addAndGet(resources.nanoClock().getAsLong() - startNanos);
+        applyTimer.recordCommand(startNanos, resources.nanoClock().getAsLong());
         return outcomes;
     }
 
@@ -162,7 +162,7 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
                     cache,
                     state,
                     term,
-                    applyNanos::get,
+                    applyTimer,
                     () -> resources.urgent().execute(this::reconcileJob));
             job.start();
         }

@@ -41,8 +41,8 @@ final class StepContext {
     /** A frozen follower is noticed sooner. This ends the wait for one that is starved of CPU time. */
     private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(5);
 
-    /** @param applyNanos the total time that this replica has spent on applying undo commands */
-    record Job(long term, long stepId, BooleanSupplier isStopped, LongSupplier applyNanos) {}
+    /** Identifies the leader's run of the step. */
+    record Job(long term, long stepId, BooleanSupplier isStopped, ApplyTimer applyTimer) {}
 
     final ShardContext<List<CutoverOutcome>> shard;
     final UndoResources resources;
@@ -94,8 +94,8 @@ final class StepContext {
                 });
     }
 
-    long getApplyNanos() {
-        return job.applyNanos().getAsLong();
+    ApplyTimer getApplyTimer() {
+        return job.applyTimer();
     }
 
     /** Replays the mailbox's newer verbs, and returns their number. */

@@ -41,13 +41,13 @@ final class StepJob {
             ReplayCache cache,
             UndoState state,
             long term,
-            LongSupplier applyNanos,
+            ApplyTimer applyTimer,
             Runnable onFinished) {
         this.shard = shard;
         this.resources = resources;
         this.cache = cache;
         this.state = state;
-        this.identity = new StepContext.Job(term, state.getStepId(), () -> stopped, applyNanos);
+        this.identity = new StepContext.Job(term, state.getStepId(), () -> stopped, applyTimer);
         this.onFinished = onFinished;
     }
 
