@@ -2,6 +2,7 @@ package org.mailrewind.shard;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -52,6 +53,7 @@ public final class ShardHost implements AutoCloseable {
             Thread.ofPlatform().name("shard-timer").daemon().factory());
     private final ScheduledExecutorService scrubTimer =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-scrub-"));
+    private final Timer requestTimer;
     private boolean closed;
 
     public ShardHost(
@@ -62,6 +64,7 @@ public final class ShardHost implements AutoCloseable {
             ShardExtension.Factory<?> extensionFactory,
             MeterRegistry registry) {
         this.raftNode = raftNode;
+        requestTimer = getRequestTimer(registry);
         this.extensionFactory = extensionFactory;
         resources = new NodeResources(options, rpcServer, rpcClient, registry);
         rpcServer.register(ShardMethods.MAILBOX, this::handle);
@@ -83,6 +86,13 @@ public final class ShardHost implements AutoCloseable {
         Scrubber scrubber = new Scrubber(replicas.values(), options.scrubBytesPerSecond());
         scrubTimer.scheduleWithFixedDelay(
                 scrubber::verifyNextSlice, 0, Scrubber.SLICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns the timer of the node's mailbox requests, without long polls. */
+    public static Timer getRequestTimer(MeterRegistry registry) {
+        return Timer.builder("mailrewind.shard.request")
+                .description("Mailbox requests, from their arrival at the leader to the response")
+                .register(registry);
     }
 
     private static double sumRetainedBytes(Map<Integer, ShardReplica> replicas) {
@@ -154,10 +164,12 @@ public final class ShardHost implements AutoCloseable {
     }
 
     private CompletableFuture<MailboxResponse> handle(MailboxRequest request) {
-        return serve(
+        Timer.Sample sample = Timer.start();
+        CompletableFuture<MailboxResponse> response = serve(
                 request.getShard(),
                 replica -> replica.getMailboxService().handle(MailboxId.of(new Address(request.getAddress())), request),
                 failure -> MailboxResponse.newBuilder().setFailure(failure).build());
+        return request.hasWatch() ? response : response.whenComplete((_, _) -> sample.stop(requestTimer));
     }
 
     private CompletableFuture<ControlResponse> handle(ControlRequest request) {

@@ -10,8 +10,8 @@ import java.util.concurrent.TimeUnit;
  * otherwise commit slowly over a slow network. Thread-safe.
  */
 final class CutoverPacer {
-    private static final long MIN_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("x.minApply", 3));
-    private static final long MAX_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("x.maxApply", 8));
+    private static final long MIN_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final int ROUND_TRIP_DIVISOR = 4;
 
     /** The floor keeps the commit going on a shard that is slow for other reasons. */

@@ -19,7 +19,7 @@ final class FollowerPool {
         void onReplayed(NodeAddress follower, List<MailboxQueue.Entry> entries, FollowerResult result);
     }
 
-    private static final int MAX_TASK_COUNT_PER_FOLLOWER = Integer.getInteger("x.tasks", 4);
+    private static final int MAX_TASK_COUNT_PER_FOLLOWER = 4;
     private static final long TASK_VERB_COUNT = 8192;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -28,7 +28,7 @@ final class FollowerPool {
         int taskCount;
 
         /** One until the follower has completed a task. */
-        int maxTaskCount = Math.min(1, MAX_TASK_COUNT_PER_FOLLOWER);
+        int maxTaskCount = 1;
 
         long nextOfferNanos;
 

@@ -79,7 +79,8 @@ final class FollowerWorker {
                     resources,
                     current.plan(),
                     queue,
-                    new StepContext.Job(task.getTerm(), task.getStepId(), () -> !current.equals(session), new ApplyTimer()));
+                    new StepContext.Job(
+                            task.getTerm(), task.getStepId(), () -> !current.equals(session), new ApplyTimer()));
             FollowerResult.Builder result = FollowerResult.newBuilder();
             if (state.getStep() == UndoStep.UNDO_STEP_COMMIT) {
                 prepareCutovers(step, current.cache(), view, result);

@@ -2,7 +2,6 @@ package org.mailrewind.shard.undo;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.UndoProgress;

@@ -1,10 +1,15 @@
 package org.mailrewind.shard.undo;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.mailrewind.shard.ShardHost;
 import org.mailrewind.shard.extension.BackgroundThreads;
 import org.mailrewind.shard.extension.ShardContext;
 import org.mailrewind.shard.extension.ShardExtension;
@@ -17,19 +22,30 @@ public final class UndoService implements ShardExtension.Factory<List<CutoverOut
     private final UndoResources resources;
 
     public UndoService(UndoOptions options, MeterRegistry registry) {
-        ExecutorService background =
+        ThreadPoolExecutor background = (ThreadPoolExecutor)
                 Executors.newFixedThreadPool(options.workerCount(), BackgroundThreads.createFactory("undo-worker-"));
         ExecutorService urgent = Executors.newFixedThreadPool(
                 URGENT_THREAD_COUNT,
                 Thread.ofPlatform().name("undo-urgent-", 0).daemon().factory());
-        ownedExecutors = List.of(background, urgent);
-        resources = UndoResources.create(options, background, urgent, System::nanoTime, registry);
+        UndoThrottle throttle = new UndoThrottle();
+        Gauge.builder("mailrewind.undo.throttle.level", throttle, UndoThrottle::getLevel)
+                .description("The share of its full speed at which an undo may run, given the clients' latency")
+                .register(registry);
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("undo-throttle").daemon().factory());
+        timer.scheduleWithFixedDelay(
+                new ThrottleTask(throttle, ShardHost.getRequestTimer(registry), background),
+                0,
+                UndoThrottle.INTERVAL_MS,
+                TimeUnit.MILLISECONDS);
+        ownedExecutors = List.of(timer, background, urgent);
+        resources = UndoResources.create(options, background, urgent, System::nanoTime, throttle, registry);
     }
 
     /** Runs all work on {@code executor} and measures no time, so that a simulation can decide the order. */
     public UndoService(UndoOptions options, Executor executor, MeterRegistry registry) {
         ownedExecutors = List.of();
-        resources = UndoResources.create(options, executor, executor, () -> 0, registry);
+        resources = UndoResources.create(options, executor, executor, () -> 0, new UndoThrottle(), registry);
     }
 
     @Override

@@ -22,7 +22,7 @@ class CutoverPacerTest {
         int localSizeBytes = runRounds(100, MILLISECOND_NANOS);
         int remoteSizeBytes = runRounds(100, 80 * MILLISECOND_NANOS);
 
-        assertThat(remoteSizeBytes).isGreaterThan(2 * localSizeBytes);
+        assertThat(remoteSizeBytes).isGreaterThan(localSizeBytes * 3 / 2);
         assertThat(runRounds(100, 800 * MILLISECOND_NANOS)).isCloseTo(remoteSizeBytes, withPercentage(1));
     }
 
