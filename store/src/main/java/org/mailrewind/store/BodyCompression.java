@@ -47,12 +47,12 @@ public final class BodyCompression {
         return UnsafeByteOperations.unsafeWrap(output, 0, headerSizeBytes + frameBytes);
     }
 
-    /** Writes the {@code bodyBytes} bytes that {@code frame} holds to {@code target}, from {@code offset} on. */
-    static void decompress(byte[] frame, byte[] target, int offset, int bodyBytes) {
+    /** Writes the {@code bodyBytes} bytes that the first {@code frameBytes} of {@code frame} hold to {@code target} at {@code offset}. */
+    static void decompress(byte[] frame, int frameBytes, byte[] target, int offset, int bodyBytes) {
         ZstdDecompressCtx context = requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
         int sizeBytes;
         try {
-            sizeBytes = context.decompressByteArray(target, offset, bodyBytes, frame, 0, frame.length);
+            sizeBytes = context.decompressByteArray(target, offset, bodyBytes, frame, 0, frameBytes);
         } catch (ZstdException e) {
             throw new StorageException(StorageException.Kind.CORRUPT, "a compressed body is unreadable", e);
         } finally {

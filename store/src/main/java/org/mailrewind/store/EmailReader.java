@@ -15,6 +15,7 @@ public final class EmailReader {
     private static final int MAX_SPARE_CAPACITY_BYTES = 400 * 1024;
 
     private final EmailTable emails;
+    private final ValueBuffer frames = new ValueBuffer(0);
     private byte[] buffer = Keys.EMPTY_VALUE;
 
     EmailReader(EmailTable emails) {
@@ -47,8 +48,12 @@ public final class EmailReader {
             if (!row.next()) {
                 throw new IllegalStateException("email " + id + " lacks its body row");
             }
-            if (row.readValue(buffer, offset) < bodySizeBytes) {
-                BodyCompression.decompress(row.getValue(), buffer, offset, bodySizeBytes);
+            // No byte fits at the end of the buffer, so this only returns the size.
+            if (row.readValue(buffer, buffer.length) < bodySizeBytes) {
+                int frameSizeBytes = frames.read(row);
+                BodyCompression.decompress(frames.getArray(), frameSizeBytes, buffer, offset, bodySizeBytes);
+            } else {
+                row.readValue(buffer, offset);
             }
         }
     }

@@ -161,7 +161,7 @@ public final class EmailTable {
             return row;
         }
         byte[] body = new byte[bodyBytes];
-        BodyCompression.decompress(row, body, 0, bodyBytes);
+        BodyCompression.decompress(row, row.length, body, 0, bodyBytes);
         return body;
     }
 
