@@ -61,7 +61,7 @@ final class ReplayProcessor implements StepProcessor {
 
     @Override
     public CompletableFuture<Void> startBatch() {
-        return step.resources.runOwnReplay(() -> {
+        return step.resources.ownReplays().submit(this, () -> {
             try (ShardView view = step.shard.openView()) {
                 replayMailboxes(step, cache, view, BATCH_VERB_COUNT, totals);
             }

@@ -2,9 +2,7 @@ package org.mailrewind.shard.undo;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -13,7 +11,7 @@ import java.util.function.LongSupplier;
  *
  * @param background runs with the CPU time that live traffic leaves
  * @param urgent runs the short tasks during which a mailbox's writes are held
- * @param ownReplayCount the replay batches of this node's leaders that are queued or running
+ * @param ownReplays runs the replay batches of this node's leaders on {@code background}
  * @param followerMailboxes counts the mailboxes of the tasks that this node has accepted as a follower
  */
 record UndoResources(
@@ -22,7 +20,7 @@ record UndoResources(
         Executor urgent,
         LongSupplier nanoClock,
         ApplyBudget applyBudget,
-        AtomicInteger ownReplayCount,
+        ReplayBatchQueue ownReplays,
         AtomicLong cachedBytes,
         Counter replayedVerbs,
         Counter cutoverConflicts,
@@ -43,21 +41,15 @@ record UndoResources(
                 urgent,
                 nanoClock,
                 new ApplyBudget(options.workerCount(), throttle::getLevel, nanoClock.getAsLong()),
-                new AtomicInteger(),
+                new ReplayBatchQueue(background),
                 cachedBytes,
                 registry.counter("mailrewind.undo.verbs.replayed"),
                 registry.counter("mailrewind.undo.cutover.conflicts"),
                 registry.counter("mailrewind.undo.follower.mailboxes"));
     }
 
-    /** Runs a replay batch of a shard that this node leads. */
-    CompletableFuture<Void> runOwnReplay(Runnable batch) {
-        ownReplayCount.incrementAndGet();
-        return CompletableFuture.runAsync(batch, background).whenComplete((_, _) -> ownReplayCount.decrementAndGet());
-    }
-
     /** Returns whether the shards that this node leads occupy all of its workers. */
     boolean hasOwnReplayBacklog() {
-        return ownReplayCount.get() >= options.workerCount();
+        return ownReplays.getBatchCount() >= options.workerCount();
     }
 }
