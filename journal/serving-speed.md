@@ -56,7 +56,7 @@ Each ran once or twice beside its baseline, and stayed within the variation betw
 C1 alone needs no warm-up, and stayed near 6,000/s on a machine of its own. `HEADER.FIELDS` now skips fields by the
 length of their names; that code had 4% of the CPU time during listings, and the gain was not measured by itself.
 
-## Roofline
+## Roofline after the first round
 
 A warm IMAP command costs about 300 µs of CPU over the four processes, and the profile is flat:
 
@@ -76,6 +76,80 @@ trades against disk space and was left alone.
 
 At 32 KB the disk wrote 182 MB/s for 1,025 deliveries/s, which is all that `dd` gets from it. Only storing a body once
 per replica, instead of in the log and in a blob file, would halve that.
+
+## Second round
+
+The machine had 32 virtual cores at a load average of up to 100, and no cycle counter. The unchanged code served 6,000 to
+9,000 IMAP commands/s there, half its rate on the idle machine, beside Dovecot's 8,061. Passes varied by 15 to 30%, which
+is more than most changes gain. So each gain below is the share of all four processes' CPU samples (async-profiler) that
+the code had before and after, from one profile each.
+
+| Change | Before | After | Workload |
+| --- | --- | --- | --- |
+| The shard selects header fields for `HEADER.FIELDS` and `ENVELOPE`. A listing had sent 2 KB per message to keep 100 bytes. | 7.5% for the frames, copies and the front-end's collector | 1.7% | IMAP |
+| A flag in the folder's row spares SELECT the iterator over keywords | 2.0% | under 0.3% | IMAP |
+| A fetch beyond UIDNEXT creates no iterator | 2.3% for all message scans | 0.3 to 0.8% | IMAP |
+| A write's folder changes are read on the apply thread, from the write buffer | 1.9%, and a thread switch per write | under 0.5% | IMAP |
+| One mail event loop per three cores | 12.4% | 10.4 and 12.5% | IMAP |
+| A client's read waits for the quorum only, not for the apply thread | | no CPU; latency not measured by itself | IMAP |
+| The leader compresses a body once, with Zstandard | 13.0% for flushes | 9.5%, and 7.2% to compress | 32 KB |
+
+The first three together gave 4,834, 9,374 and 6,740 commands/s against 4,706, 8,992 and 7,908, side by side: nothing
+that shows through the noise. In the last pass, compaction with ZSTD took 20% of the CPU. History and headers now use LZ4
+at every level, for replay's sake too, and Raft's rounds became cheaper at the same time. With all of that the same
+machine served 9,500 to 15,700 commands/s once warm.
+
+### Compressing bodies before the log
+
+It gains no CPU: 1,960 and 1,782 deliveries/s against 1,569 and 2,018. It was kept for the disk, which limited the first
+round. A 32 KB email takes 23.1 KB in the blob files instead of 29.5 KB, and the log and the network carry the same
+compressed bytes. The price is paid by an undo with a body filter: 2.2 to 2.9 core-seconds per GB instead of 1.75, for 23%
+fewer bytes read. That undo is bound by the disk on the machines of the main job. Creating a compression context per call
+took 1.1 of the 7.2 points, so contexts are now reused.
+
+### What did not help
+
+| Change | Result |
+| --- | --- |
+| Transparent huge pages for the heap | +17%, +20% and -7% in three passes side by side, and it was committed. With the two sets of cores swapped it gave -10%, -8% and +5% (that run also had two carrier threads), so the gain belonged to the cores. Reverted. |
+| Huge pages for `malloc` (`hugetlb=1`, `top_pad` of 64 MiB) | +26% and +6%; swapped, +13%, +3% and -6%. The resident set grew by a fifth. |
+| Followers commit to RocksDB every 100 ms | Written and dropped unmeasured: followers now apply in batches anyway. |
+| One carrier thread for the sessions | 12% of the CPU instead of 17%, but one large `BODYSTRUCTURE` would stall every session. |
+| Accepting a recipient without confirming the leader | Not built: a deposed leader could accept mail for a deleted mailbox. |
+
+Switching a setting every second within one run removes most of the noise. Over nine seconds each:
+
+| Partial entries in flight | Commands/s | µs of CPU per command | Syncs/s |
+| --- | --- | --- | --- |
+| 1 | 12,593 | 258 | 198 |
+| 2 (kept) | 11,033, with a stall; 12,330 without it | 271 | 314 |
+| 4 | 12,269 | 261 | 463 |
+| 32 | 11,750 | 285 | 659 |
+| 2, with `SCHED_BATCH` | 13,084 | 242 | 340 |
+
+One entry would add a round trip to writes on a real network. `SCHED_BATCH` stops a woken request thread from preempting
+a replay worker, which an undo relies on; that cost was not measured.
+
+### Where the time goes now
+
+A command is 1.02 shard requests, 45% of them writes, and about 16 writes share a sync. So no round trip is left to remove.
+
+| Share of the CPU | IMAP | 32 KB delivery |
+| --- | --- | --- |
+| Java code of the front-end, RPC, Raft and the state machine | 46% | 35% |
+| Switching and waking threads, and other kernel time | 20% | 9% |
+| RocksDB's reads and memtable inserts | 18% | 15% |
+| Socket reads and writes | 11% | 8% |
+| The log's writes and syncs | 4% | 5% |
+| Flushes and compactions | none in this profile | 14% |
+| Compressing bodies | | 7% |
+| Compiler and collector | 1% | 8% |
+
+No Java method has more than 1.3% by itself. Sockets, RocksDB and the log are a third of an IMAP command, or 85 of 260 µs:
+a roofline of 47,000 commands/s on four cores. The cores were also idle for a fifth of the time, because a command passes
+through eight to ten thread hand-offs and the batches move as a convoy. Twice Dovecot needs about 130 µs, and so one thread
+per core that runs a session, its RPC and its shard to completion. Blocking sessions on virtual threads cannot be placed
+on an event loop with the JDK's public API, so that means rewriting the commands as state machines. It was not attempted.
 
 ## Commands by mailbox size
 
