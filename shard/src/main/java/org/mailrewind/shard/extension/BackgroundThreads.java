@@ -7,8 +7,8 @@ import java.lang.invoke.MethodHandle;
 import java.util.concurrent.ThreadFactory;
 
 /**
- * Creates threads that get only the CPU time that others leave. The kernel then throttles them within a scheduler
- * tick, with no feedback loop to tune. The JVM ignores {@link Thread#setPriority} on Linux, so this calls {@code nice}.
+ * Creates threads that get only the CPU time that others leave. The JVM ignores
+ * {@link Thread#setPriority} on Linux, so this calls {@code nice}.
  */
 public final class BackgroundThreads {
     private static final int NICE_INCREMENT = 15;

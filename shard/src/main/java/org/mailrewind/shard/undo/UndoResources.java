@@ -27,12 +27,7 @@ record UndoResources(
         Counter followerMailboxes) {
 
     static UndoResources create(
-            UndoOptions options,
-            Executor background,
-            Executor urgent,
-            LongSupplier nanoClock,
-            UndoThrottle throttle,
-            MeterRegistry registry) {
+            UndoOptions options, Executor background, Executor urgent, LongSupplier nanoClock, MeterRegistry registry) {
         AtomicLong cachedBytes = new AtomicLong();
         registry.gauge("mailrewind.undo.cache.bytes", cachedBytes);
         return new UndoResources(
@@ -40,7 +35,7 @@ record UndoResources(
                 background,
                 urgent,
                 nanoClock,
-                new ApplyBudget(options.workerCount(), throttle::getLevel, nanoClock.getAsLong()),
+                new ApplyBudget(options.workerCount(), nanoClock.getAsLong()),
                 new ReplayBatchQueue(background),
                 cachedBytes,
                 registry.counter("mailrewind.undo.verbs.replayed"),

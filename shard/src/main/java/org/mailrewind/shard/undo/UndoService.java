@@ -29,7 +29,7 @@ public final class UndoService implements ShardExtension.Factory<List<CutoverOut
                 Thread.ofPlatform().name("undo-urgent-", 0).daemon().factory());
         UndoThrottle throttle = new UndoThrottle();
         Gauge.builder("mailrewind.undo.throttle.level", throttle, UndoThrottle::getLevel)
-                .description("The share of its full speed at which an undo may run, given the clients' latency")
+                .description("The share of the replay workers that may run, given the clients' latency")
                 .register(registry);
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("undo-throttle").daemon().factory());
@@ -39,13 +39,13 @@ public final class UndoService implements ShardExtension.Factory<List<CutoverOut
                 UndoThrottle.INTERVAL_MS,
                 TimeUnit.MILLISECONDS);
         ownedExecutors = List.of(timer, background, urgent);
-        resources = UndoResources.create(options, background, urgent, System::nanoTime, throttle, registry);
+        resources = UndoResources.create(options, background, urgent, System::nanoTime, registry);
     }
 
     /** Runs all work on {@code executor} and measures no time, so that a simulation can decide the order. */
     public UndoService(UndoOptions options, Executor executor, MeterRegistry registry) {
         ownedExecutors = List.of();
-        resources = UndoResources.create(options, executor, executor, () -> 0, new UndoThrottle(), registry);
+        resources = UndoResources.create(options, executor, executor, () -> 0, registry);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package org.mailrewind.shard.undo;
 
 /**
- * Decides how much of a node an undo may use, from the mean latency of the node's client requests. The level falls
+ * Decides how many replay workers may run, from the mean latency of the node's client requests. The level falls
  * while they are slower than they were without an undo, whatever the cause: busy cores, caches or a disk queue. It
  * never reaches zero, so an undo also ends on a node that is slow for other reasons. One thread updates it.
  */

@@ -7,11 +7,11 @@ import org.junit.jupiter.api.Test;
 class ApplyBudgetTest {
     private static final long MILLISECOND_NANOS = 1_000_000;
 
-    private final ApplyBudget budget = new ApplyBudget(8, () -> 1, 0);
+    private final ApplyBudget budget = new ApplyBudget(8, 0);
 
     @Test
-    void oneShardDoesNotWait() {
-        assertThat(budget.charge(3 * MILLISECOND_NANOS, 0, 5 * MILLISECOND_NANOS))
+    void roundTripCountsAsWaiting() {
+        assertThat(budget.charge(3 * MILLISECOND_NANOS, 0, 10 * MILLISECOND_NANOS))
                 .isZero();
     }
 
@@ -27,17 +27,8 @@ class ApplyBudgetTest {
     }
 
     @Test
-    void lowerThrottleLevelLengthensTheWait() {
-        ApplyBudget throttledBudget = new ApplyBudget(8, () -> UndoThrottle.MIN_LEVEL, 0);
-        long applyNanos = 3 * MILLISECOND_NANOS;
-
-        assertThat(throttledBudget.charge(applyNanos, 0, applyNanos))
-                .isGreaterThan(budget.charge(applyNanos, 0, applyNanos));
-    }
-
-    @Test
     void stallDoesNotPauseTheCommitForAsLong() {
-        ApplyBudget smallBudget = new ApplyBudget(1, () -> 1, 0);
+        ApplyBudget smallBudget = new ApplyBudget(1, 0);
         long stallNanos = 5000 * MILLISECOND_NANOS;
 
         assertThat(smallBudget.charge(stallNanos, 0, stallNanos)).isBetween(1L, 100 * MILLISECOND_NANOS);
