@@ -11,13 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.check.Checker;
 import org.mailrewind.faulttests.check.Violation;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
 import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.cluster.Sandbox;
 import org.mailrewind.faulttests.fault.FaultInjector;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Interval;
@@ -25,6 +25,8 @@ import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Timelines;
 import org.mailrewind.faulttests.history.UndoHistory;
 import org.mailrewind.faulttests.workload.Frontend;
+import org.mailrewind.faulttests.workload.Incidents;
+import org.mailrewind.faulttests.workload.MailboxSet;
 import org.mailrewind.faulttests.workload.Workload;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,10 +37,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Campaign {
     private static final Logger LOG = LoggerFactory.getLogger(Campaign.class);
-    private static final int MAILBOX_COUNT = 32;
     private static final Duration WARMUP = Duration.ofSeconds(2);
 
-    private record Round(List<MailboxHistory> mailboxes, Timelines timelines) {}
+    private record Round(MailboxSet mailboxes, Timelines timelines) {}
 
     private final AdminClient admin;
     private final @Nullable FaultInjector injector;
@@ -69,20 +70,32 @@ final class Campaign {
         frontends = admin.listFrontends();
     }
 
-    void runRound(List<UndoPlan> plans) throws IOException {
+    void runRound(List<UndoPlan> plans, int backgroundMailboxCount) throws IOException {
         String name = "round" + UUID.randomUUID().toString().substring(0, 8);
-        List<MailboxHistory> mailboxes = IntStream.range(0, MAILBOX_COUNT)
-                .mapToObj(index -> new MailboxHistory("user" + index + "@" + name + ".example"))
-                .toList();
+        MailboxSet mailboxSet = MailboxSet.generate(name + ".example", backgroundMailboxCount);
+        List<MailboxHistory> mailboxes = mailboxSet.listAll();
         admin.createMailboxes(mailboxes.stream().map(MailboxHistory::address).toList());
-        Round round = new Round(mailboxes, new Timelines(++generation, new ArrayList<>()));
+        Round round = new Round(mailboxSet, new Timelines(++generation, new ArrayList<>()));
         JsonNode filter = admin.post("/filters", Map.of("source", EmailKind.buildFilter(generation)));
         admin.post("/snapshots", Map.of("name", name));
         List<String> rewindPoints =
                 List.of("filter:" + filter.required("version").asText(), "snapshot:" + name);
-        try (Workload workload = new Workload(mailboxes, frontends, random.nextLong())) {
+        try (Workload workload = new Workload(mailboxSet, frontends, random.nextLong())) {
+            Incidents incidents = new Incidents(
+                    admin,
+                    mailboxSet,
+                    frontends,
+                    injector == null ? null : Sandbox.INTRUDER_HOST,
+                    new Random(random.nextLong()));
             Operator operator = new Operator(
-                    admin, injector, workload, mailboxes.getFirst().address(), phaseDuration, random, report);
+                    admin,
+                    injector,
+                    workload,
+                    incidents,
+                    mailboxSet.getBusiest().address(),
+                    phaseDuration,
+                    random,
+                    report);
             workload.start();
             workload.waitUntilServing();
             Waits.sleep(WARMUP);
@@ -91,18 +104,25 @@ final class Campaign {
                     runUndo(operator, plan, rewindPoints.get(random.nextInt(2)), round);
                 }
             }
-            workload.stop();
-            workload.readEverything();
+            reportViolation(name, workload::stop);
+            // Only a stuck undo leaves the deleted mailbox unreadable.
+            List<MailboxHistory> readable = mailboxes.stream()
+                    .filter(mailbox -> !mailbox.equals(mailboxSet.deleted())
+                            || incidents.listOperationsToCancel().isEmpty())
+                    .toList();
+            reportViolation(name, () -> workload.readEverything(readable));
             mailboxes.forEach(report::countTraffic);
             checkRound(round);
             UndoHistory lastUndo = round.timelines().undos().getLast();
             if (lastUndo.commit() != null && !report.hasViolations()) {
-                operator.verifyUndo(lastUndo.id());
+                operator.verifyUndo(lastUndo.id(), mailboxes.size());
             }
         }
         if (previousRound != null) {
             try (Workload reader = new Workload(previousRound.mailboxes(), frontends, random.nextLong())) {
-                reader.readEverything();
+                List<MailboxHistory> previousMailboxes =
+                        previousRound.mailboxes().listAll();
+                reportViolation(name, () -> reader.readEverything(previousMailboxes));
             }
             checkRound(previousRound);
         }
@@ -127,8 +147,17 @@ final class Campaign {
         }
     }
 
+    /** Runs {@code action}, after whose violation the record can still be checked. */
+    private void reportViolation(String roundName, Runnable action) {
+        try {
+            action.run();
+        } catch (ViolationException e) {
+            report.addViolation(roundName, e.toViolation());
+        }
+    }
+
     private void checkRound(Round round) throws IOException {
-        for (MailboxHistory mailbox : round.mailboxes()) {
+        for (MailboxHistory mailbox : round.mailboxes().listAll()) {
             List<Violation> violations = new ArrayList<>();
             checkers.forEach(checker -> checker.check(mailbox, round.timelines(), violations::add));
             violations.forEach(violation -> report.addViolation(mailbox.address(), violation));

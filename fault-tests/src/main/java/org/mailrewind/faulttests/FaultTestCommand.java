@@ -43,6 +43,12 @@ public final class FaultTestCommand {
             description = "The seed of the faults and the workload. Default: 1.")
     private long seed = 1;
 
+    @Option(
+            names = "--background-mailboxes",
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "The rarely used mailboxes that each round adds to its busiest shard. Default: 600.")
+    private int backgroundMailboxCount = 600;
+
     @Option(names = "--help", usageHelp = true, scope = CommandLine.ScopeType.INHERIT, description = "Show this help.")
     boolean helpRequested;
 
@@ -60,7 +66,8 @@ public final class FaultTestCommand {
 
     @Command(name = "suite", description = "Run the fixed fault suite on a new cluster.")
     int runSuite() throws IOException {
-        return reportRun(() -> createSandboxCampaign(3, Checker.SAFETY).runRound(UndoPlan.listSuite()));
+        return reportRun(
+                () -> createSandboxCampaign(3, Checker.SAFETY).runRound(UndoPlan.listSuite(), backgroundMailboxCount));
     }
 
     @Command(name = "campaign", description = "Run random faults on a new cluster. It needs four idle cores.")
@@ -146,7 +153,7 @@ public final class FaultTestCommand {
     private void repeatRounds(Campaign campaign, int minutes, Supplier<List<UndoPlan>> plans) throws IOException {
         long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(minutes);
         do {
-            campaign.runRound(plans.get());
+            campaign.runRound(plans.get(), backgroundMailboxCount);
         } while (System.nanoTime() < deadlineNanos && !report.hasViolations());
     }
 

@@ -3,14 +3,18 @@ package org.mailrewind.faulttests;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +22,15 @@ import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
 import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.cluster.FollowerProbe;
 import org.mailrewind.faulttests.cluster.Node;
 import org.mailrewind.faulttests.fault.Fault;
 import org.mailrewind.faulttests.fault.FaultInjector;
+import org.mailrewind.faulttests.fault.FaultTarget;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.UndoHistory;
+import org.mailrewind.faulttests.workload.Incidents;
 import org.mailrewind.faulttests.workload.Workload;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,20 +39,26 @@ import org.slf4j.LoggerFactory;
 final class Operator {
     private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
     private static final int MAX_INJECTION_DELAY_MILLIS = 40;
+    private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(15);
 
     private final AdminClient admin;
     private final @Nullable FaultInjector injector;
     private final Workload workload;
+    private final Incidents incidents;
     private final String busiestMailbox;
     private final Duration phaseDuration;
     private final Random random;
     private final Report report;
+
+    /** The mailboxes that followers accepted in the last phase. They prepare only the cutovers of their own replays. */
+    private long followerMailboxCount;
 
     /** @param phaseDuration how long each phase is held open for faults that come from outside */
     Operator(
             AdminClient admin,
             @Nullable FaultInjector injector,
             Workload workload,
+            Incidents incidents,
             String busiestMailbox,
             Duration phaseDuration,
             Random random,
@@ -53,6 +66,7 @@ final class Operator {
         this.admin = admin;
         this.injector = injector;
         this.workload = workload;
+        this.incidents = incidents;
         this.busiestMailbox = busiestMailbox;
         this.phaseDuration = phaseDuration;
         this.random = random;
@@ -60,44 +74,82 @@ final class Operator {
     }
 
     UndoHistory runUndo(UndoPlan plan, String rewindPoint, int generation) throws IOException {
-        if (plan.ending() == UndoPlan.Ending.KILLED_COMMAND) {
-            return runKilledCommand(plan, rewindPoint, generation);
+        boolean killed = plan.ending() == UndoPlan.Ending.KILLED_COMMAND;
+        runIncidents(killed ? null : plan.faults().get(UndoPlan.Phase.IDLE), generation);
+        UndoHistory undo =
+                killed ? runKilledCommand(plan, rewindPoint, generation) : runSteps(plan, rewindPoint, generation);
+        if (undo.commit() != null) {
+            incidents.markCancelled();
         }
-        runPhase(plan, UndoPlan.Phase.IDLE, null);
+        return undo;
+    }
+
+    /** Does the damage that the undo cancels. {@code fault} begins together with the operator's commands. */
+    private void runIncidents(@Nullable Fault fault, int generation) throws IOException {
+        Node node = prepareFault(fault);
+        Waits.sleep(Duration.ofSeconds(1));
+        incidents.runClients(generation);
+        try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> operations = thread.submit(() -> incidents.runOperations(generation));
+            if (fault != null && node != null) {
+                injectFault(fault, node, "idle");
+            }
+            Waits.awaitTask(operations);
+        }
+    }
+
+    private UndoHistory runSteps(UndoPlan plan, String rewindPoint, int generation) throws IOException {
         long startNanos = System.nanoTime();
         String id = sendStep("/undo/rewind", Map.of("to", rewindPoint))
                 .required("id")
                 .asText();
         waitForState(id, "rewound");
-        sendStep("/undo/repair", Map.of("filter", EmailKind.buildFilter(generation)));
+        sendStep(
+                "/undo/repair",
+                Map.of(
+                        "filter",
+                        EmailKind.buildFilter(generation),
+                        "cancel_operations",
+                        incidents.listOperationsToCancel(),
+                        "cancel_clients",
+                        incidents.listClientsToCancel()));
         waitForState(id, "rewound");
-        runPhase(plan, UndoPlan.Phase.REWOUND, null);
-        runPhase(plan, UndoPlan.Phase.REPLAYING, () -> sendStep("/undo/replay", Map.of()));
-        waitForState(id, "replayed");
-        runPhase(plan, UndoPlan.Phase.REPLAYED, null);
+        injectPlannedFault(plan, UndoPlan.Phase.REWOUND);
+        runPhase(
+                plan,
+                UndoPlan.Phase.REPLAYING,
+                () -> sendStep("/undo/replay", Map.of()),
+                () -> waitForState(id, "replayed"));
+        injectPlannedFault(plan, UndoPlan.Phase.REPLAYED);
         if (plan.ending() == UndoPlan.Ending.ABORT) {
             sendStep("/undo/abort", Map.of());
             waitForState(id, "aborted");
             return new UndoHistory(id, generation, Interval.endNow(startNanos), null, false);
         }
         AtomicLong commitStartNanos = new AtomicLong();
-        runPhase(plan, UndoPlan.Phase.COMMITTING, () -> {
-            commitStartNanos.set(System.nanoTime());
-            sendStep("/undo/commit", Map.of());
-        });
-        waitForState(id, "committed");
+        runPhase(
+                plan,
+                UndoPlan.Phase.COMMITTING,
+                () -> {
+                    commitStartNanos.set(System.nanoTime());
+                    sendStep("/undo/commit", Map.of());
+                },
+                () -> waitForState(id, "committed"));
         boolean faultFree = injector != null && plan.faults().isEmpty();
         return new UndoHistory(
                 id, generation, Interval.endNow(startNanos), Interval.endNow(commitStartNanos.get()), faultFree);
     }
 
     /** Has the cluster replay the last committed undo again and compare the result with the mailboxes. */
-    void verifyUndo(String id) {
+    void verifyUndo(String id, int minMailboxCount) {
         sendStep("/undo/verify?id=" + id, Map.of());
         Waits.waitUntil(Promise.UNDO_COMPLETES_OR_ABORTS, "the verification of " + id, () -> {
             JsonNode verification = admin.get("/undo?id=" + id).required("verification");
             if (verification.path("state").asText().equals("failed")) {
                 throw new ViolationException(Promise.UNDO_COMPLETES_OR_ABORTS, "undo verify found " + verification);
+            }
+            if (verification.path("mailboxes_done").asInt() < minMailboxCount) {
+                throw new IOException("fewer than " + minMailboxCount + " mailboxes are verified: " + verification);
             }
             return verification.path("state").asText().equals("passed");
         });
@@ -105,13 +157,16 @@ final class Operator {
 
     private UndoHistory runKilledCommand(UndoPlan plan, String rewindPoint, int generation) throws IOException {
         Fault fault = plan.faults().get(UndoPlan.Phase.REPLAYING);
-        Node node = fault == null ? null : requireNonNull(injector).prepareFault(fault, busiestMailbox);
+        Node node = prepareFault(fault);
         Path filterFile =
                 Files.writeString(Files.createTempFile("repair", ".sieve"), EmailKind.buildFilter(generation));
         String previousId = admin.get("/undo").path("id").asText();
         long startNanos = System.nanoTime();
-        Process command =
-                admin.startCommand("undo", "run", "--to", rewindPoint, "--filter", filterFile.toString(), "--yes");
+        List<String> arguments = new ArrayList<>(
+                List.of("undo", "run", "--to", rewindPoint, "--filter", filterFile.toString(), "--yes"));
+        incidents.listOperationsToCancel().forEach(operation -> arguments.add("--cancel-operation=" + operation));
+        incidents.listClientsToCancel().forEach(host -> arguments.add("--cancel-client=" + host));
+        Process command = admin.startCommand(arguments.toArray(String[]::new));
         Waits.waitUntil(
                 "the start of `undo run`",
                 () -> !admin.get("/undo").path("id").asText().equals(previousId));
@@ -128,29 +183,65 @@ final class Operator {
         return new UndoHistory(id, generation, interval, committed ? interval : null, false);
     }
 
-    /** @param startCommand starts the phase, if it is one that ends by itself */
-    private void runPhase(UndoPlan plan, UndoPlan.Phase phase, @Nullable Runnable startCommand) throws IOException {
+    /** Injects the fault of a phase that lasts until the operator's next command. */
+    private void injectPlannedFault(UndoPlan plan, UndoPlan.Phase phase) throws IOException {
         Fault fault = plan.faults().get(phase);
-        Node node = fault == null ? null : requireNonNull(injector).prepareFault(fault, busiestMailbox);
-        String state = phase.name().toLowerCase(Locale.ROOT);
-        if (startCommand != null) {
-            startCommand.run();
-            if (phaseDuration.isPositive()) {
-                LOG.info(
-                        "The undo is paused while {}",
-                        admin.post("/undo/pause", Map.of()).path("state").asText("done"));
-                Waits.sleep(phaseDuration);
-                admin.post("/undo/resume", Map.of());
-            } else if (fault != null) {
-                Waits.sleep(Duration.ofMillis(random.nextInt(MAX_INJECTION_DELAY_MILLIS)));
-                state = admin.get("/undo").required("state").asText();
-            }
-        } else if (phase == UndoPlan.Phase.IDLE) {
-            Waits.sleep(Duration.ofSeconds(1));
-        }
+        Node node = prepareFault(fault);
         if (fault != null && node != null) {
+            injectFault(fault, node, phase.getState());
+        }
+    }
+
+    /** Runs a phase that ends by itself. Its fault begins right after the start, or once a follower is working. */
+    private void runPhase(UndoPlan plan, UndoPlan.Phase phase, Runnable start, Runnable awaitEnd) throws IOException {
+        Fault fault = plan.faults().get(phase);
+        Node node = prepareFault(fault);
+        FollowerProbe probe = new FollowerProbe(admin);
+        start.run();
+        if (phaseDuration.isPositive()) {
+            LOG.info(
+                    "The undo is paused while {}",
+                    admin.post("/undo/pause", Map.of()).path("state").asText("done"));
+            Waits.sleep(phaseDuration);
+            admin.post("/undo/resume", Map.of());
+        } else if (fault != null && node != null) {
+            boolean targetsFollower = fault.target() == FaultTarget.FOLLOWER;
+            boolean followersMayWork = phase == UndoPlan.Phase.REPLAYING || followerMailboxCount > 0;
+            String follower = followersMayWork && (targetsFollower || random.nextBoolean())
+                    ? waitForFollower(probe, phase)
+                    : null;
+            if (follower != null && targetsFollower && !fault.kind().needsPreparation()) {
+                node = requireNonNull(injector).getStorageNode(follower);
+            }
+            Waits.sleep(Duration.ofMillis(random.nextInt(MAX_INJECTION_DELAY_MILLIS)));
+            String state = admin.get("/undo").required("state").asText();
+            if (follower != null && state.equals(phase.getState())) {
+                report.countFollowerFault(state, follower.equals(node.getName()));
+            }
             injectFault(fault, node, state);
         }
+        awaitEnd.run();
+        followerMailboxCount =
+                probe.getNodeNames().stream().mapToLong(probe::countMailboxes).sum();
+        report.countFollowerMailboxes(phase.getState(), followerMailboxCount);
+    }
+
+    /** Returns the first node to accept mailboxes from a leader, or null if none does in time. */
+    private @Nullable String waitForFollower(FollowerProbe probe, UndoPlan.Phase phase) {
+        long deadlineNanos = System.nanoTime() + FOLLOWER_TIMEOUT.toNanos();
+        while (System.nanoTime() < deadlineNanos
+                && admin.get("/undo").required("state").asText().equals(phase.getState())) {
+            for (String name : probe.getNodeNames()) {
+                if (probe.countMailboxes(name) > 0) {
+                    return name;
+                }
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Node prepareFault(@Nullable Fault fault) throws IOException {
+        return fault == null ? null : requireNonNull(injector).prepareFault(fault, busiestMailbox);
     }
 
     private void injectFault(Fault fault, Node node, String state) throws IOException {
@@ -177,7 +268,7 @@ final class Operator {
             JsonNode status = admin.get("/undo?wait_ms=1000&id=" + id);
             reachedState.set(status.required("state").asText());
             if (status.required("running").asBoolean() || !List.of(states).contains(reachedState.get())) {
-                throw new IOException(status.toString());
+                throw new IOException(((ObjectNode) status).without("repair").toString());
             }
             return true;
         });

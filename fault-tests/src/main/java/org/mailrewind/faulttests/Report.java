@@ -7,7 +7,9 @@ import java.util.TreeMap;
 import org.mailrewind.faulttests.check.Violation;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.MailboxHistory;
+import org.mailrewind.faulttests.history.Outcome;
 import org.mailrewind.faulttests.history.UndoHistory;
+import org.mailrewind.faulttests.history.Write;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,15 @@ final class Report {
         addCount("faults_by_undo_state", undoState, 1);
     }
 
+    /** Counts a fault that began after a follower had accepted mailboxes in the running phase. */
+    void countFollowerFault(String undoState, boolean onFollower) {
+        addCount("faults_during_follower_work", undoState + (onFollower ? "_on_that_follower" : "_on_another_node"), 1);
+    }
+
+    void countFollowerMailboxes(String undoState, long count) {
+        addCount("follower_mailboxes", undoState, count);
+    }
+
     void countUndo(UndoHistory undo) {
         addCount("totals", undo.commit() == null ? "undos_aborted" : "undos_committed", 1);
     }
@@ -32,6 +43,13 @@ final class Report {
     void countTraffic(MailboxHistory mailbox) {
         addCount("totals", "listings", mailbox.listings().size());
         addCount("totals", "emails", mailbox.emailsBySubject().size());
+        mailbox.emailsBySubject().values().stream()
+                .flatMap(email -> email.writes().stream())
+                .filter(write -> write.outcome() == Outcome.ACKNOWLEDGED)
+                .forEach(write -> addCount(
+                        write.cancellingGeneration() == Write.NEVER_CANCELLED ? "writes_by_verb" : "cancelled_writes",
+                        write.verb().name(),
+                        1));
         for (Attempt attempt : mailbox.attempts()) {
             addCount(
                     "totals",

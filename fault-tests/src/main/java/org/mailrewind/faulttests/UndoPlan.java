@@ -2,6 +2,7 @@ package org.mailrewind.faulttests;
 
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import org.mailrewind.faulttests.fault.Fault;
@@ -22,7 +23,11 @@ record UndoPlan(Map<Phase, Fault> faults, Ending ending) {
         REWOUND,
         REPLAYING,
         REPLAYED,
-        COMMITTING
+        COMMITTING;
+
+        String getState() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
     enum Ending {

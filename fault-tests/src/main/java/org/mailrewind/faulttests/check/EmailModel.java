@@ -30,17 +30,23 @@ final class EmailModel {
         if (faulty && email.kind() == EmailKind.DISCARDED) {
             return reinstated && folder.equals("Junk") ? Set.of() : null;
         }
-        String location = faulty && email.kind() == EmailKind.MISFILED ? "Junk" : "INBOX";
+        String location = faulty && email.kind() == EmailKind.MISFILED
+                ? "Junk"
+                : email.kind() == EmailKind.TRASHED ? "Trash" : "INBOX";
         Set<String> flags = new HashSet<>();
-        if (email.kind() != EmailKind.APPENDED) {
+        if (email.kind().isDelivered()) {
             flags.add(EmailKind.getGenerationKeyword(generation));
         }
         for (Write write : List.copyOf(email.writes()).subList(1, writeCount)) {
+            if (!write.appliesIn(generation)) {
+                continue;
+            }
             switch (write.verb()) {
                 case ADD_FLAG -> flags.add(write.argument());
                 case REMOVE_FLAG -> flags.remove(write.argument());
-                case MOVE -> location = write.argument();
-                case EXPUNGE -> location = "";
+                case MOVE, RENAME_FOLDER -> location = write.argument();
+                case EXPUNGE, DELETE_FOLDER, PURGE -> location = "";
+                case CREATE_FOLDER -> {}
                 case COPY -> {
                     if (write.argument().equals(folder)) {
                         return flags;
@@ -50,5 +56,18 @@ final class EmailModel {
             }
         }
         return location.equals(folder) ? flags : null;
+    }
+
+    /** Returns the name of the email's private folder, or nothing if it has none, on any timeline. */
+    static Set<String> predictPrivateFolders(EmailHistory email, int writeCount) {
+        Set<String> names = Set.of();
+        for (Write write : List.copyOf(email.writes()).subList(0, writeCount)) {
+            switch (write.verb()) {
+                case CREATE_FOLDER, RENAME_FOLDER -> names = Set.of(write.argument());
+                case DELETE_FOLDER -> names = Set.of();
+                default -> {}
+            }
+        }
+        return names;
     }
 }

@@ -99,8 +99,8 @@ final class MessageStateChecker implements Checker {
             List<Listing.Message> messages = messagesBySubject.getOrDefault(email.subject(), List.of());
             Progress known = knownProgress.getOrDefault(email.subject(), Progress.NONE);
             Bounds bounds = new Bounds(
-                    Math.max(known.writeCount(), countAcknowledgedWrites(email, read)),
-                    countPossibleWrites(email, read),
+                    Math.max(known.writeCount(), email.countAcknowledgedWrites(read)),
+                    email.countPossibleWrites(read),
                     Math.max(known.generation(), minGeneration),
                     maxGeneration,
                     known.shown());
@@ -122,27 +122,6 @@ final class MessageStateChecker implements Checker {
             }
         }
         return new Proof(read.endNanos(), provedProgress, provedCutover);
-    }
-
-    private static int countAcknowledgedWrites(EmailHistory email, Interval read) {
-        int count = 0;
-        for (Write write : email.writes()) {
-            if (write.outcome() == Outcome.ACKNOWLEDGED && write.interval().precedes(read)) {
-                count++;
-            }
-        }
-        return count;
-    }
-
-    private static int countPossibleWrites(EmailHistory email, Interval read) {
-        int count = 0;
-        for (Write write : email.writes()) {
-            boolean possible = write.outcome() == Outcome.ACKNOWLEDGED || write.outcome() == Outcome.UNKNOWN;
-            if (possible && !read.precedes(write.interval())) {
-                count++;
-            }
-        }
-        return count;
     }
 
     /** Returns the lowest write count and the lowest generation of the states that fit, or null if none does. */
@@ -175,7 +154,7 @@ final class MessageStateChecker implements Checker {
 
     private static Promise classifyMismatch(
             EmailHistory email, Listing listing, List<Listing.Message> messages, Bounds bounds, Timelines timelines) {
-        boolean delivered = email.kind() != EmailKind.APPENDED;
+        boolean delivered = email.kind().isDelivered();
         if (messages.size() > 1) {
             boolean copied = email.writes().stream()
                     .anyMatch(write ->

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -20,6 +21,8 @@ import org.mailrewind.faulttests.history.Write;
 
 /** Requires exactly one notice for each undo that changed the mailbox, listing every change, and no other notice. */
 final class NoticeChecker implements Checker {
+    private static final Set<Write.Verb> REMOVING_VERBS = Set.of(Write.Verb.EXPUNGE, Write.Verb.DELETE_FOLDER);
+
     @Override
     public void check(MailboxHistory mailbox, Timelines timelines, Consumer<Violation> violations) {
         Map<String, List<EmailHistory>> changesByUndoId = new HashMap<>();
@@ -79,7 +82,9 @@ final class NoticeChecker implements Checker {
                 .filter(email -> email.getCreation().outcome() == Outcome.ACKNOWLEDGED
                         && email.getCreation().interval().precedes(commit))
                 .filter(email -> email.writes().stream()
-                        .noneMatch(write -> write.verb() == Write.Verb.EXPUNGE && !commit.precedes(write.interval())))
+                        .noneMatch(write -> REMOVING_VERBS.contains(write.verb())
+                                && write.appliesIn(undo.generation())
+                                && !commit.precedes(write.interval())))
                 .toList();
     }
 

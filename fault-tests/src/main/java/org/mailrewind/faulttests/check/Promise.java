@@ -3,6 +3,7 @@ package org.mailrewind.faulttests.check;
 /** What Mailrewind guarantees. docs/reliability.md states each one and how it is checked. */
 public enum Promise {
     ACKNOWLEDGED_VERB_SURVIVES,
+    FOLDER_VERB_SURVIVES,
     DELIVERED_EXACTLY_ONCE,
     IDENTITY_IS_STABLE,
     SHOWN_MESSAGE_SURVIVES,
@@ -13,7 +14,7 @@ public enum Promise {
     UNDO_COMPLETES_OR_ABORTS,
     UNCOMMITTED_UNDO_IS_INVISIBLE,
     REFUSED_WRITE_HAS_NO_EFFECT,
-    MAIL_NEVER_BOUNCES,
+    REFUSALS_ARE_RETRYABLE,
     READS_ARE_NEVER_STALE,
     UID_VALIDITY_IS_CONSTANT,
     UIDS_ASCEND,

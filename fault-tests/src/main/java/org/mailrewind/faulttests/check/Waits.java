@@ -2,6 +2,8 @@ package org.mailrewind.faulttests.check;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 
 /** Waiting, where a timeout is evidence that the cluster does not recover. */
 public final class Waits {
@@ -36,6 +38,18 @@ public final class Waits {
         }
         throw new ViolationException(
                 promise, "Waited " + TIMEOUT + " for " + description + "; last error: " + lastError);
+    }
+
+    /** Waits for {@code task}, and rethrows the violation that it found. */
+    public static void awaitTask(Future<?> task) {
+        try {
+            task.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof ViolationException violation ? violation : new IllegalStateException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
+        }
     }
 
     public static void sleep(Duration duration) {

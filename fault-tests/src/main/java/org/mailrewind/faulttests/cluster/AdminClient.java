@@ -1,5 +1,7 @@
 package org.mailrewind.faulttests.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -8,12 +10,15 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +30,7 @@ import org.mailrewind.faulttests.workload.Workload;
 public final class AdminClient {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(6);
+    private static final Duration METRICS_TIMEOUT = Duration.ofMillis(500);
 
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -32,7 +38,7 @@ public final class AdminClient {
     private final Path configurationFile;
     private final List<String> urls = new ArrayList<>();
     private final String token;
-    private int urlIndex;
+    private volatile int urlIndex;
 
     /** @param cluster a client configuration file without TLS, or a local cluster's directory */
     public AdminClient(Path launcher, Path cluster) throws IOException {
@@ -46,12 +52,30 @@ public final class AdminClient {
     }
 
     public JsonNode get(String path) {
-        return sendUntilAnswered(path, null);
+        return sendUntilAnswered("GET", path, null);
+    }
+
+    public JsonNode delete(String path) {
+        return sendUntilAnswered("DELETE", path, null);
+    }
+
+    /** Returns a counter of the node at {@code url}, or nothing if the node does not answer or lacks it. */
+    OptionalLong readCounter(String url, String name) {
+        try {
+            String metrics = sendRequest(
+                    buildRequest(url + "/metrics").timeout(METRICS_TIMEOUT).build());
+            return metrics.lines()
+                    .filter(line -> line.startsWith(name))
+                    .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                    .findFirst();
+        } catch (IOException _) {
+            return OptionalLong.empty();
+        }
     }
 
     /** Repeats the request under one idempotency key until a node answers it. The body has {@code error} on a 409. */
     public JsonNode post(String path, Map<String, ?> body) {
-        return sendUntilAnswered(path, JSON.valueToTree(body).toString());
+        return sendUntilAnswered("POST", path, JSON.valueToTree(body).toString());
     }
 
     public String runCommand(String... arguments) throws IOException {
@@ -65,10 +89,18 @@ public final class AdminClient {
                 .start();
     }
 
-    /** Creates mailboxes that all have the workload's password. */
+    /** Creates mailboxes that all have the workload's password, under a hash that is cheap to verify. */
     public void createMailboxes(List<String> addresses) {
+        byte[] salt = "salt".getBytes(UTF_8);
+        byte[] digest = Digests.computeSha256((Workload.PASSWORD + "salt").getBytes(UTF_8));
+        String password = "{SSHA256}"
+                + Base64.getEncoder()
+                        .encodeToString(ByteBuffer.allocate(digest.length + salt.length)
+                                .put(digest)
+                                .put(salt)
+                                .array());
         List<Map<String, String>> mailboxes = addresses.stream()
-                .map(address -> Map.of("address", address, "password", "{PLAIN}" + Workload.PASSWORD))
+                .map(address -> Map.of("address", address, "password", password))
                 .toList();
         post("/mailboxes", Map.of("mailboxes", mailboxes));
     }
@@ -103,29 +135,36 @@ public final class AdminClient {
                 .toList();
     }
 
-    private JsonNode sendUntilAnswered(String path, @Nullable String body) {
+    private JsonNode sendUntilAnswered(String method, String path, @Nullable String body) {
         String idempotencyKey = UUID.randomUUID().toString();
         List<JsonNode> answers = new ArrayList<>();
         Waits.waitUntil("an answer to " + path, () -> {
-            HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(urls.get(urlIndex) + "/api/v1" + path))
+            int index = urlIndex;
+            HttpRequest.Builder request = buildRequest(urls.get(index) + "/api/v1" + path)
                     .timeout(REQUEST_TIMEOUT)
-                    .header("Authorization", "Bearer " + token);
-            if (body != null) {
-                request.header("Idempotency-Key", idempotencyKey)
-                        .header("Content-Type", "application/json")
-                        .POST(HttpRequest.BodyPublishers.ofString(body));
+                    .method(
+                            method,
+                            body == null
+                                    ? HttpRequest.BodyPublishers.noBody()
+                                    : HttpRequest.BodyPublishers.ofString(body));
+            if (!method.equals("GET")) {
+                request.header("Idempotency-Key", idempotencyKey).header("Content-Type", "application/json");
             }
             try {
-                return answers.add(sendRequest(request.build()));
+                return answers.add(JSON.readTree(sendRequest(request.build())));
             } catch (IOException e) {
-                urlIndex = (urlIndex + 1) % urls.size();
+                urlIndex = (index + 1) % urls.size();
                 throw e;
             }
         });
         return answers.getFirst();
     }
 
-    private JsonNode sendRequest(HttpRequest request) throws IOException {
+    private HttpRequest.Builder buildRequest(String url) {
+        return HttpRequest.newBuilder(URI.create(url)).header("Authorization", "Bearer " + token);
+    }
+
+    private String sendRequest(HttpRequest request) throws IOException {
         HttpResponse<String> response;
         try {
             response = http.send(request, HttpResponse.BodyHandlers.ofString());
@@ -139,6 +178,6 @@ public final class AdminClient {
         if (response.statusCode() >= 300 && response.statusCode() != 409) {
             throw new IllegalStateException(request + " got " + response.statusCode() + ": " + response.body());
         }
-        return JSON.readTree(response.body());
+        return response.body();
     }
 }

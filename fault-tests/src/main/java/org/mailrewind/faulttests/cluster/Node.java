@@ -91,6 +91,12 @@ public final class Node {
     }
 
     public void setClockOffset(Duration offset) throws IOException {
+        // The dynamic linker only warns about a missing library, which would turn the fault into none.
+        if (!offset.isZero()
+                && !Files.readString(Path.of("/proc/" + requireNonNull(process).pid() + "/maps"))
+                        .contains("libfaketime")) {
+            throw new IOException(name + " has not loaded libfaketime; install it or set FAKETIME_LIBRARY");
+        }
         Path file = Files.writeString(
                 directory.resolve("clock.new"), String.format(Locale.ROOT, "%+d%n", offset.toSeconds()));
         Files.move(file, directory.resolve("clock"), StandardCopyOption.ATOMIC_MOVE);

@@ -18,6 +18,10 @@ import java.util.stream.Stream;
 public final class Sandbox {
     public static final int RPC_PORT = 7100;
     public static final int LMTP_PORT = 1024;
+
+    /** A second address of the clients' side, for the writes that an undo cancels. */
+    public static final String INTRUDER_HOST = "192.0.2.253";
+
     static final String BRIDGE = "cluster";
 
     /** TEST-NET-1 (RFC 5737). The namespace has no route to any other network. */
@@ -44,6 +48,7 @@ public final class Sandbox {
         Programs.runProgram("ip", "link", "set", "lo", "up");
         Programs.runProgram("ip", "link", "add", "name", BRIDGE, "up", "type", "bridge");
         Programs.runProgram("ip", "address", "add", NETWORK + "254/24", "dev", BRIDGE);
+        Programs.runProgram("ip", "address", "add", INTRUDER_HOST + "/24", "dev", BRIDGE);
         Files.createDirectories(DIRECTORY);
         Files.writeString(DIRECTORY.resolve("secret"), UUID.randomUUID().toString());
         Files.writeString(DIRECTORY.resolve("token"), UUID.randomUUID().toString());

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
@@ -66,10 +67,16 @@ public final class FaultInjector {
      */
     public void injectFault(FaultKind kind, Node node, Runnable serviceCheck) throws IOException {
         Duration duration = Duration.ofMillis(random.nextInt(8) == 0 ? 12_000 : 300 + random.nextInt(3700));
+        AtomicReference<ViolationException> outage = new AtomicReference<>();
         Runnable hold = () -> {
             Waits.sleep(duration);
             if (sandbox.getStorageNodes().contains(node)) {
-                serviceCheck.run();
+                try {
+                    serviceCheck.run();
+                } catch (ViolationException e) {
+                    // The cause is still removed, so that the mailboxes can be read and checked.
+                    outage.set(e);
+                }
             }
         };
         List<Node> others = listOthers(sandbox.getNodes(), List.of(node));
@@ -115,7 +122,17 @@ public final class FaultInjector {
             case INTERRUPTED_RECOVERY -> interruptRecovery(node);
             case FLAPPING -> flapNodes();
         }
+        if (outage.get() != null) {
+            throw outage.get();
+        }
         waitUntilHealthy(kind == FaultKind.FULL_DISK || kind == FaultKind.CORRUPT_FILE ? List.of(node) : List.of());
+    }
+
+    public Node getStorageNode(String name) {
+        return sandbox.getStorageNodes().stream()
+                .filter(node -> node.getName().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     public void waitUntilHealthy() {

@@ -47,6 +47,11 @@ public enum FaultKind {
         this.applicableToFrontend = applicableToFrontend;
     }
 
+    /** Returns whether the target must be known, and prepared, before the fault's phase starts. */
+    public boolean needsPreparation() {
+        return this == OLD_DISK || this == OLD_DISK_WITH_STALE_PEER || this == CLOCK_SKEW || this == LARGE_CLOCK_SKEW;
+    }
+
     public boolean isApplicableToFrontend() {
         return applicableToFrontend;
     }

@@ -3,11 +3,38 @@ package org.mailrewind.faulttests.history;
 import java.util.List;
 
 /**
- * One email and the writes to it, starting with its creation. The writes are sequential, and none follows one that was
- * not acknowledged, so the email's possible states are the prefixes of this list.
+ * One email and the writes to it, starting with its creation. The writes are sequential, and no acknowledged write
+ * follows one that was not acknowledged, so the email's possible states are the prefixes of this list.
  */
 public record EmailHistory(String subject, EmailKind kind, long bodyChecksum, List<Write> writes) {
     public Write getCreation() {
         return writes.getFirst();
+    }
+
+    public boolean isFullyAcknowledged() {
+        return writes.getLast().outcome() == Outcome.ACKNOWLEDGED;
+    }
+
+    /** Returns the length of the shortest prefix that {@code read} may show. */
+    public int countAcknowledgedWrites(Interval read) {
+        int count = 0;
+        for (Write write : writes) {
+            if (write.outcome() == Outcome.ACKNOWLEDGED && write.interval().precedes(read)) {
+                count++;
+            }
+        }
+        return count;
+    }
+
+    /** Returns the length of the longest prefix that {@code read} may show. */
+    public int countPossibleWrites(Interval read) {
+        int count = 0;
+        for (Write write : writes) {
+            boolean possible = write.outcome() == Outcome.ACKNOWLEDGED || write.outcome() == Outcome.UNKNOWN;
+            if (possible && !read.precedes(write.interval())) {
+                count++;
+            }
+        }
+        return count;
     }
 }

@@ -1,5 +1,8 @@
 package org.mailrewind.faulttests.history;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * How the workload's filters treat an email. Each filter has a <em>generation</em> number and adds it as a keyword, so
  * a message shows which timeline it belongs to.
@@ -12,7 +15,19 @@ public enum EmailKind {
     /** Discarded by odd generations. */
     DISCARDED,
     /** Appended to INBOX over IMAP, and never filtered. */
-    APPENDED;
+    APPENDED,
+    /** Appended to Trash over IMAP, where a purge removes it. */
+    TRASHED;
+
+    /** Body keys make a replay last long enough for a fault to land in it. */
+    private static final int BODY_KEY_COUNT = 40;
+
+    /** With this many, in each fourth filter, a follower's share of a replay can outlast the leader's timeout. */
+    private static final int SLOW_BODY_KEY_COUNT = 400;
+
+    public boolean isDelivered() {
+        return this != APPENDED && this != TRASHED;
+    }
 
     public static String getGenerationKeyword(int generation) {
         return "gen" + generation;
@@ -24,7 +39,12 @@ public enum EmailKind {
                 if header :is "X-Kind" "MISFILED" { fileinto "Junk"; stop; }
                 if header :is "X-Kind" "DISCARDED" { discard; stop; }
                 """;
-        return "require [\"fileinto\", \"imap4flags\"];\naddflag \"" + getGenerationKeyword(generation) + "\";\n"
-                + rules + "keep;\n";
+        // Each key costs one pass over the body, and never matches.
+        String bodyRule = IntStream.range(0, generation % 4 == 3 ? SLOW_BODY_KEY_COUNT : BODY_KEY_COUNT)
+                .mapToObj(index -> "\"*?#" + index + "?*\"")
+                .collect(Collectors.joining(
+                        ", ", "if allof (size :under 8K, body :raw :matches [", "]) { discard; stop; }\n"));
+        return "require [\"fileinto\", \"imap4flags\", \"body\"];\naddflag \"" + getGenerationKeyword(generation)
+                + "\";\n" + bodyRule + rules + "keep;\n";
     }
 }

@@ -13,12 +13,14 @@ public record MailboxHistory(
         String address,
         Map<String, EmailHistory> emailsBySubject,
         Queue<Listing> listings,
+        Queue<FolderList> folderLists,
         Queue<Notice> notices,
         Queue<Attempt> attempts) {
     public MailboxHistory(String address) {
         this(
                 address,
                 new ConcurrentHashMap<>(),
+                new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>());

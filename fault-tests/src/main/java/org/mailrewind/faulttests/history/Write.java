@@ -3,16 +3,39 @@ package org.mailrewind.faulttests.history;
 /**
  * One action on an email. A delivery with all of its sender's retries is one write.
  *
- * @param argument the flag or the destination folder, or for {@code CREATE} the protocol
+ * @param argument the flag or the folder, or for {@code CREATE} the protocol
  * @param reply the server's last reply, or the client's error
+ * @param cancellingGeneration the first generation whose repair cancels this write, or {@link #NEVER_CANCELLED}
  */
-public record Write(Verb verb, String argument, Interval interval, Outcome outcome, String reply) {
+public record Write(
+        Verb verb, String argument, Interval interval, Outcome outcome, String reply, int cancellingGeneration) {
+    public static final int NEVER_CANCELLED = Integer.MAX_VALUE;
+
     public enum Verb {
         CREATE,
         ADD_FLAG,
         REMOVE_FLAG,
         MOVE,
         COPY,
-        EXPUNGE
+        EXPUNGE,
+        /** Creates the email's <em>private folder</em>, which never holds another email. */
+        CREATE_FOLDER,
+        /** Renames the private folder while the email is in it. */
+        RENAME_FOLDER,
+        /** Deletes the private folder while the email is in it. */
+        DELETE_FOLDER,
+        PURGE
+    }
+
+    public Write(Verb verb, String argument, Interval interval, Outcome outcome, String reply) {
+        this(verb, argument, interval, outcome, reply, NEVER_CANCELLED);
+    }
+
+    public Write cancelFrom(int generation) {
+        return new Write(verb, argument, interval, outcome, reply, generation);
+    }
+
+    public boolean appliesIn(int generation) {
+        return generation < cancellingGeneration;
     }
 }

@@ -16,6 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.faulttests.history.FolderList;
 import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.Notice;
@@ -38,6 +40,7 @@ final class ImapClient implements Closeable {
     private static final Pattern UID = Pattern.compile("[( ]UID (\\d+)");
     private static final Pattern FLAGS = Pattern.compile("FLAGS \\(([^)]*)\\)");
     private static final Pattern EMAIL_ID = Pattern.compile("EMAILID \\(([^)]*)\\)");
+    private static final Pattern FOLDER_NAME = Pattern.compile(" \"?([^ \"]+)\"?$");
     private static final Pattern SUBJECT = Pattern.compile("(?m)^Subject: (.*)$");
     private static final Pattern UNDO_HEADER = Pattern.compile("(?m)^X-Mailrewind-Undo: (.*)$");
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -50,10 +53,11 @@ final class ImapClient implements Closeable {
     private String selectedFolder = "";
     private long uidValidity;
     private int tagCounter;
+    private long lastReplyNanos;
 
-    ImapClient(Frontend frontend, String address) throws IOException {
+    ImapClient(Frontend frontend, String address, @Nullable String sourceHost) throws IOException {
         this.frontend = frontend;
-        connection = new LineConnection(frontend.host(), frontend.imapPort());
+        connection = new LineConnection(frontend.host(), frontend.imapPort(), sourceHost);
         try {
             connection.readLine();
             requireOk("LOGIN " + address + " " + Workload.PASSWORD);
@@ -69,6 +73,7 @@ final class ImapClient implements Closeable {
         List<Response> responses = new ArrayList<>();
         for (String line = connection.readLine(); ; line = connection.readLine()) {
             if (line.startsWith(tag)) {
+                lastReplyNanos = System.nanoTime();
                 return new Reply(line.substring(tag.length()), responses);
             }
             if (line.startsWith("* BYE")) {
@@ -83,6 +88,19 @@ final class ImapClient implements Closeable {
             }
             responses.add(new Response(text.toString(), literals));
         }
+    }
+
+    long getLastReplyNanos() {
+        return lastReplyNanos;
+    }
+
+    FolderList listFolderNames() throws IOException {
+        long startNanos = System.nanoTime();
+        Set<String> names = requireOk("LIST \"\" *").responses().stream()
+                .filter(response -> response.text().startsWith("* LIST "))
+                .map(response -> extractGroup(FOLDER_NAME, response.text()).intern())
+                .collect(Collectors.toUnmodifiableSet());
+        return new FolderList(frontend.name(), Interval.endNow(startNanos), names);
     }
 
     /** Selects {@code folder} unless it is selected, in which case the session keeps its possibly outdated view. */

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import org.jspecify.annotations.Nullable;
 
 /** A blocking text connection in which one character is one byte. */
 final class LineConnection implements Closeable {
@@ -19,8 +20,11 @@ final class LineConnection implements Closeable {
     private final Socket socket = new Socket();
     private final InputStream input;
 
-    LineConnection(String host, int port) throws IOException {
+    LineConnection(String host, int port, @Nullable String sourceHost) throws IOException {
         try {
+            if (sourceHost != null) {
+                socket.bind(new InetSocketAddress(sourceHost, 0));
+            }
             socket.connect(new InetSocketAddress(host, port), TIMEOUT_MILLIS);
             socket.setSoTimeout(TIMEOUT_MILLIS);
             socket.setTcpNoDelay(true);

@@ -15,7 +15,7 @@ public final class SmtpClient {
         long startNanos = System.nanoTime();
         Outcome outcomeWithoutReply = Outcome.REFUSED;
         try (LineConnection connection =
-                new LineConnection(frontend.host(), lmtp ? frontend.lmtpPort() : frontend.smtpPort())) {
+                new LineConnection(frontend.host(), lmtp ? frontend.lmtpPort() : frontend.smtpPort(), null)) {
             String content = email.format() + ".";
             String reply = readReply(connection);
             for (String command : List.of(

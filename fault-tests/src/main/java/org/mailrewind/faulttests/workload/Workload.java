@@ -3,14 +3,18 @@ package org.mailrewind.faulttests.workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
@@ -23,99 +27,156 @@ import org.mailrewind.faulttests.history.Write;
 
 /**
  * Senders, IMAP users and readers on a set of new mailboxes, each on its own thread. The first mailbox gets about a
- * sixth of the mail, so that its cutovers are large and contended. The last quarter get mail only, and are first read
- * at the end.
+ * sixth of the active mailboxes' mail, so that its cutovers are large and contended.
  */
 public final class Workload implements AutoCloseable {
     public static final String PASSWORD = "fault-test-password";
 
     private static final int MAX_DELIVERIES_IN_FLIGHT = 256;
+    private static final int MAX_CONCURRENT_MAILBOX_COUNT = 48;
+    private static final int INITIAL_EMAIL_COUNT = 3;
+    private static final int VISITOR_COUNT = 4;
+    private static final int ACTIONS_PER_VISIT = 5;
     private static final Duration SENDER_PAUSE = Duration.ofMillis(12);
+    private static final Duration BACKGROUND_SENDER_PAUSE = Duration.ofMillis(30);
     private static final Duration USER_PAUSE = Duration.ofMillis(40);
     private static final Duration READER_PAUSE = Duration.ofMillis(250);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final List<EmailKind> DELIVERY_KINDS =
             List.of(EmailKind.STABLE, EmailKind.STABLE, EmailKind.MISFILED, EmailKind.MISFILED, EmailKind.DISCARDED);
 
-    private final List<MailboxHistory> mailboxes;
+    private final MailboxSet mailboxes;
     private final List<Frontend> frontends;
     private final Random seeds;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Future<?>> clients = new ArrayList<>();
     private final AtomicInteger deliveryCounter = new AtomicInteger();
     private volatile boolean stopping;
+    private volatile @Nullable ViolationException deliveryTimeout;
 
-    public Workload(List<MailboxHistory> mailboxes, List<Frontend> frontends, long seed) {
+    public Workload(MailboxSet mailboxes, List<Frontend> frontends, long seed) {
         this.mailboxes = mailboxes;
         this.frontends = frontends;
         seeds = new Random(seed);
     }
 
+    /** Fills the mailboxes that get little or no mail later, and starts the clients. */
     public void start() {
-        startClient(this::sendMail);
-        for (MailboxHistory mailbox : mailboxes.subList(0, mailboxes.size() * 3 / 4)) {
+        List<MailboxHistory> background = mailboxes.background();
+        visitMailboxes(
+                Stream.concat(background.stream(), Stream.of(mailboxes.deleted()))
+                        .toList(),
+                (mailbox, random) -> {
+                    for (int count = 0; count < INITIAL_EMAIL_COUNT; count++) {
+                        deliverEmail(mailbox, random, false);
+                    }
+                });
+        startClient(random -> sendMail(mailboxes.listActive(), SENDER_PAUSE, random));
+        startClient(random -> sendMail(background, BACKGROUND_SENDER_PAUSE, random));
+        for (MailboxHistory mailbox : mailboxes.interactive()) {
             startClient(random -> {
                 try (MailboxUser user = new MailboxUser(mailbox, frontends, random)) {
                     repeatAction(USER_PAUSE, random, user::performAction);
                 }
             });
-            // One reader per front-end, so that a blocked front-end does not keep the others from being read.
-            for (Frontend frontend : frontends) {
-                startClient(random -> {
-                    try (MailboxReader reader = new MailboxReader(mailbox)) {
-                        repeatAction(READER_PAUSE, random, () -> {
-                            String folder = random.nextBoolean() ? "INBOX" : pickElement(MailboxReader.FOLDERS, random);
-                            reader.listFolder(frontend, folder, random);
-                        });
-                    }
-                });
-            }
+            startReaders(mailbox);
+        }
+        startReaders(mailboxes.hijacked());
+        int partitionSize = background.size() / VISITOR_COUNT;
+        for (int index = 0; index < VISITOR_COUNT && partitionSize > 0; index++) {
+            startVisitor(background.subList(index * partitionSize, (index + 1) * partitionSize));
         }
     }
 
-    /** Returns when every mailbox has accepted a new email and every front-end has accepted one. */
+    /** Returns when every active mailbox has accepted a new email and every front-end has accepted one. */
     public void waitUntilServing() {
-        List<Future<?>> deliveries = new ArrayList<>();
-        for (MailboxHistory mailbox : mailboxes) {
-            deliveries.add(submitTask(random -> deliverEmail(mailbox, random, false)));
-        }
-        deliveries.forEach(Workload::awaitTask);
+        visitMailboxes(mailboxes.listActive(), (mailbox, random) -> deliverEmail(mailbox, random, false));
+        throwDeliveryTimeout();
     }
 
     /** Stops the clients. Each sender first retries its email until it is accepted. */
     public void stop() {
         stopping = true;
-        clients.forEach(Workload::awaitTask);
+        clients.forEach(Waits::awaitTask);
+        throwDeliveryTimeout();
     }
 
-    /** Records the complete contents of every mailbox. The clients must have stopped. */
-    public void readEverything() {
-        List<Future<?>> reads = new ArrayList<>();
-        for (MailboxHistory mailbox : mailboxes) {
-            reads.add(submitTask(random -> Waits.waitUntil("a complete read of " + mailbox.address(), () -> {
+    /** Records the complete contents of {@code targets}. The clients must have stopped. */
+    public void readEverything(List<MailboxHistory> targets) {
+        visitMailboxes(
+                targets,
+                (mailbox, random) -> Waits.waitUntil("a complete read of " + mailbox.address(), () -> {
+                    try (MailboxReader reader = new MailboxReader(mailbox)) {
+                        reader.readEverything(pickElement(frontends, random));
+                        return true;
+                    }
+                }));
+    }
+
+    /** One reader per front-end, so that a blocked front-end does not keep the others from being read. */
+    private void startReaders(MailboxHistory mailbox) {
+        for (Frontend frontend : frontends) {
+            startClient(random -> {
                 try (MailboxReader reader = new MailboxReader(mailbox)) {
-                    reader.readEverything(pickElement(frontends, random));
-                    return true;
+                    repeatAction(READER_PAUSE, random, () -> {
+                        String folder = random.nextBoolean() ? "INBOX" : pickElement(MailboxReader.FOLDERS, random);
+                        reader.listFolder(frontend, folder, random);
+                        if (random.nextInt(8) == 0) {
+                            reader.listFolderNames(frontend);
+                        }
+                    });
                 }
-            })));
+            });
         }
-        reads.forEach(Workload::awaitTask);
+    }
+
+    /** Starts the only user of {@code partition}, which logs in to one mailbox after another. */
+    private void startVisitor(List<MailboxHistory> partition) {
+        startClient(random -> repeatAction(READER_PAUSE, random, () -> {
+            try (MailboxUser user = new MailboxUser(pickElement(partition, random), frontends, random)) {
+                for (int count = 0; count < ACTIONS_PER_VISIT; count++) {
+                    user.performAction();
+                }
+            }
+        }));
+    }
+
+    /** Runs {@code action} on several mailboxes at a time, and returns when all are done. */
+    private void visitMailboxes(List<MailboxHistory> targets, BiConsumer<MailboxHistory, Random> action) {
+        Queue<MailboxHistory> remaining = new ConcurrentLinkedQueue<>(targets);
+        List<Future<?>> workers = new ArrayList<>();
+        for (int count = 0; count < MAX_CONCURRENT_MAILBOX_COUNT; count++) {
+            workers.add(submitTask(random -> {
+                for (MailboxHistory mailbox = remaining.poll(); mailbox != null; mailbox = remaining.poll()) {
+                    action.accept(mailbox, random);
+                }
+            }));
+        }
+        workers.forEach(Waits::awaitTask);
     }
 
     /** Starts deliveries whether or not earlier ones have ended, so that one failed shard does not idle the others. */
-    private void sendMail(Random random) {
+    private void sendMail(List<MailboxHistory> recipients, Duration meanPause, Random random) {
         List<Future<?>> deliveries = new ArrayList<>();
         Semaphore permits = new Semaphore(MAX_DELIVERIES_IN_FLIGHT);
-        repeatAction(SENDER_PAUSE, random, () -> {
-            MailboxHistory mailbox = mailboxes.get((int) (Math.pow(random.nextDouble(), 2) * mailboxes.size()));
-            if (permits.tryAcquire()) {
+        repeatAction(meanPause, random, () -> {
+            if (!recipients.isEmpty() && permits.tryAcquire()) {
+                MailboxHistory mailbox = recipients.get((int) (Math.pow(random.nextDouble(), 2) * recipients.size()));
                 deliveries.add(submitTask(deliveryRandom -> {
                     deliverEmail(mailbox, deliveryRandom, true);
                     permits.release();
                 }));
             }
         });
-        deliveries.forEach(Workload::awaitTask);
+        deliveries.forEach(Waits::awaitTask);
+    }
+
+    private void throwDeliveryTimeout() {
+        ViolationException timeout = deliveryTimeout;
+        if (timeout != null) {
+            deliveryTimeout = null;
+            throw timeout;
+        }
     }
 
     /**
@@ -129,21 +190,24 @@ public final class Workload implements AutoCloseable {
         boolean mayGiveUp = interactive && random.nextBoolean();
         long startNanos = System.nanoTime();
         Frontend frontend = frontends.get(number % frontends.size());
+        Outcome outcome = Outcome.REFUSED;
         while (true) {
             Attempt attempt = SmtpClient.send(frontend, lmtp, mailbox.address(), email);
             mailbox.attempts().add(attempt);
-            mayGiveUp &= attempt.outcome() != Outcome.UNKNOWN;
-            Interval interval = Interval.endNow(startNanos);
-            if (attempt.outcome() == Outcome.ACKNOWLEDGED || mayGiveUp) {
-                Write write = new Write(
-                        Write.Verb.CREATE, lmtp ? "LMTP" : "SMTP", interval, attempt.outcome(), attempt.reply());
-                mailbox.addEmail(email.subject(), email.kind(), TestEmail.computeChecksum(email.body()), write);
-                return;
+            if (attempt.outcome() == Outcome.ACKNOWLEDGED || attempt.outcome() == Outcome.UNKNOWN) {
+                outcome = attempt.outcome();
             }
-            if (interval.toDuration().compareTo(Waits.TIMEOUT) > 0) {
-                throw new ViolationException(
-                        Promise.SERVICE_RESUMES,
-                        mailbox.address() + " accepted no mail for " + Waits.TIMEOUT + ": " + attempt);
+            Interval interval = Interval.endNow(startNanos);
+            boolean finished = outcome == Outcome.ACKNOWLEDGED || (mayGiveUp && outcome == Outcome.REFUSED);
+            if (finished || interval.toDuration().compareTo(Waits.TIMEOUT) > 0) {
+                Write write = new Write(Write.Verb.CREATE, lmtp ? "LMTP" : "SMTP", interval, outcome, attempt.reply());
+                mailbox.addEmail(email.subject(), email.kind(), TestEmail.computeChecksum(email.body()), write);
+                if (!finished) {
+                    deliveryTimeout = new ViolationException(
+                            Promise.SERVICE_RESUMES,
+                            mailbox.address() + " accepted no mail for " + Waits.TIMEOUT + ": " + attempt);
+                }
+                return;
             }
             Waits.sleep(RETRY_PAUSE);
             if (interactive) {
@@ -170,17 +234,6 @@ public final class Workload implements AutoCloseable {
 
     private static <T> T pickElement(List<T> elements, Random random) {
         return elements.get(random.nextInt(elements.size()));
-    }
-
-    private static void awaitTask(Future<?> task) {
-        try {
-            task.get();
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof ViolationException violation ? violation : new IllegalStateException(e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IllegalStateException(e);
-        }
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.mailrewind.faulttests.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.FolderList;
 import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.MailboxHistory;
@@ -148,7 +150,48 @@ class CheckerTest {
         mailbox.attempts().add(new Attempt(false, toInterval(11, 12), Outcome.REFUSED, "NO"));
         assertThat(listBrokenPromises())
                 .containsExactly(
-                        Promise.MAIL_NEVER_BOUNCES, Promise.AVAILABLE_DURING_UNDO, Promise.AVAILABLE_DURING_UNDO);
+                        Promise.REFUSALS_ARE_RETRYABLE, Promise.AVAILABLE_DURING_UNDO, Promise.AVAILABLE_DURING_UNDO);
+    }
+
+    @Test
+    void renamedFolderMustKeepItsNewNameAndItsMessage() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.CREATE_FOLDER, SUBJECT + "-1", 10, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.MOVE, SUBJECT + "-1", 20, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.RENAME_FOLDER, SUBJECT + "-3", 30, Outcome.ACKNOWLEDGED);
+        addFolderList(31, SUBJECT + "-1");
+        addFolderList(40, SUBJECT + "-3");
+        addListing(SUBJECT + "-3", 40, toMessage(1, "gen2"));
+        assertThat(listBrokenPromises()).isEmpty();
+        addListing(SUBJECT + "-3", 50);
+        addFolderList(50, SUBJECT + "-1");
+        addFolderList(60, SUBJECT + "-3", "unknown");
+        assertThat(listBrokenPromises())
+                .containsExactly(
+                        Promise.READS_ARE_NEVER_STALE, Promise.FOLDER_VERB_SURVIVES, Promise.FOLDER_VERB_SURVIVES);
+    }
+
+    @Test
+    void cancelledPurgeMustHoldUntilTheCommitAndNotAfterIt() {
+        addDelivery(EmailKind.TRASHED, Outcome.ACKNOWLEDGED);
+        mailbox.emailsBySubject()
+                .get(SUBJECT)
+                .writes()
+                .add(new Write(Write.Verb.PURGE, "", toInterval(3, 4), Outcome.ACKNOWLEDGED, "op1", 3));
+        addUndo(toInterval(20, 30));
+        addListing("Trash", 10);
+        addListing("Trash", 40, toMessage(2));
+        assertThat(listBrokenPromises()).isEmpty();
+        addListing("Trash", 13, toMessage(2));
+        addListing("Trash", 50);
+        assertThat(listBrokenPromises())
+                .containsExactly(Promise.UNCOMMITTED_UNDO_IS_INVISIBLE, Promise.TIMELINE_NEVER_REGRESSES);
+    }
+
+    private void addFolderList(long start, String... privateFolders) {
+        Set<String> names = new HashSet<>(List.of("INBOX", "Junk", "Trash", "Sent", "Drafts", "Archive"));
+        names.addAll(List.of(privateFolders));
+        mailbox.folderLists().add(new FolderList("frontend1", toInterval(start, start + 2), names));
     }
 
     private List<Promise> listBrokenPromises() {

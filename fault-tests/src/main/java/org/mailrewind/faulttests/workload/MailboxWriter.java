@@ -1,0 +1,81 @@
+package org.mailrewind.faulttests.workload;
+
+import java.io.IOException;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.faulttests.history.Attempt;
+import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.Interval;
+import org.mailrewind.faulttests.history.MailboxHistory;
+import org.mailrewind.faulttests.history.Outcome;
+import org.mailrewind.faulttests.history.Write;
+
+/** Sends IMAP writes over the sessions of {@code reader}, and records the attempts. Not thread-safe. */
+record MailboxWriter(MailboxHistory history, MailboxReader reader) {
+    static final String DELETED = "\\Deleted";
+
+    private static final AtomicInteger APPEND_COUNTER = new AtomicInteger();
+
+    /** Mail in Trash gets an old date, so that no clock fault changes what a purge selects. */
+    void appendEmail(Frontend frontend, EmailKind kind, Random random) {
+        TestEmail email = TestEmail.generate("appended" + APPEND_COUNTER.incrementAndGet(), kind, random);
+        String content = email.format();
+        String destination = kind == EmailKind.TRASHED ? "Trash \"01-Jan-2001 00:00:00 +0000\"" : "INBOX";
+        String command = "APPEND " + destination + " {" + content.length() + "+}\r\n" + content;
+        Write write = sendWrite(frontend, null, command, Write.Verb.CREATE, "IMAP");
+        if (write != null) {
+            history.addEmail(email.subject(), email.kind(), TestEmail.computeChecksum(email.body()), write);
+        }
+    }
+
+    /** Returns null if the session failed before the command was sent. */
+    @Nullable
+    Write writeMessage(Frontend frontend, String folder, long uid, Write.Verb verb, String argument) {
+        String command = switch (verb) {
+            case ADD_FLAG -> "UID STORE " + uid + " +FLAGS (" + argument + ")";
+            case REMOVE_FLAG -> "UID STORE " + uid + " -FLAGS (" + argument + ")";
+            case MOVE, COPY -> "UID " + verb + " " + uid + " " + argument;
+            case EXPUNGE -> "UID EXPUNGE " + uid;
+            case CREATE_FOLDER -> "CREATE " + argument;
+            case RENAME_FOLDER -> "RENAME " + folder + " " + argument;
+            case DELETE_FOLDER -> "DELETE " + folder;
+            case CREATE, PURGE -> throw new IllegalArgumentException(verb + " is not an IMAP write to a message");
+        };
+        return sendWrite(frontend, folder, command, verb, argument);
+    }
+
+    private @Nullable Write sendWrite(
+            Frontend frontend, @Nullable String folder, String command, Write.Verb verb, String argument) {
+        ImapClient session;
+        long selectStartNanos = System.nanoTime();
+        try {
+            session = reader.getSession(frontend);
+            if (folder != null) {
+                session.ensureSelected(folder);
+            }
+        } catch (IOException e) {
+            reader.recordFailure(frontend, selectStartNanos, e);
+            return null;
+        }
+        long startNanos = System.nanoTime();
+        Outcome outcome;
+        String status;
+        try {
+            ImapClient.Reply reply = session.execute(command);
+            status = reply.status();
+            outcome = reply.isOk()
+                    ? Outcome.ACKNOWLEDGED
+                    : status.startsWith("NO [UNAVAILABLE]") ? Outcome.REFUSED : Outcome.BOUNCED;
+        } catch (IOException e) {
+            reader.closeSession(frontend);
+            outcome = Outcome.UNKNOWN;
+            status = e.toString();
+        }
+        Interval interval = Interval.endNow(startNanos);
+        String target = folder == null ? "" : command + " in " + folder + " ";
+        String description = target + "through " + frontend.name() + ": " + status;
+        history.attempts().add(new Attempt(true, interval, outcome, description));
+        return new Write(verb, argument, interval, outcome, description);
+    }
+}
