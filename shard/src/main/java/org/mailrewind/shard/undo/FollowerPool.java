@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.proto.FollowerResult;
@@ -13,6 +14,12 @@ import org.mailrewind.shard.proto.FollowerResult;
  * accepts only once the shards that it leads itself are replayed. Thread-safe.
  */
 final class FollowerPool {
+    /** Sends a task. A failure or timeout gives an uncompleted result. */
+    @FunctionalInterface
+    interface Caller {
+        CompletableFuture<FollowerResult> callFollower(NodeAddress follower, List<MailboxQueue.Entry> entries);
+    }
+
     /** Takes the result of a completed task. */
     @FunctionalInterface
     interface Listener {
@@ -22,6 +29,12 @@ final class FollowerPool {
     private static final int MAX_TASK_COUNT_PER_FOLLOWER = 4;
     private static final long TASK_VERB_COUNT = 8192;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /**
+     * A failed task has kept its mailboxes from the leader's workers. The follower waits this many times as long, so
+     * that followers whose tasks always time out cannot take turns at holding the rest of the queue.
+     */
+    private static final int FAILURE_BACKOFF_FACTOR = 10;
 
     private static final class Follower {
         final NodeAddress address;
@@ -38,14 +51,19 @@ final class FollowerPool {
         }
     }
 
-    private final StepContext step;
+    private final MailboxQueue queue;
+    private final Caller caller;
+    private final LongSupplier nanoClock;
     private final Listener listener;
     private final List<Follower> followers;
 
-    FollowerPool(StepContext step, Listener listener) {
-        this.step = step;
+    FollowerPool(
+            List<NodeAddress> addresses, MailboxQueue queue, Caller caller, LongSupplier nanoClock, Listener listener) {
+        this.queue = queue;
+        this.caller = caller;
+        this.nanoClock = nanoClock;
         this.listener = listener;
-        followers = step.shard.listFollowers().stream()
+        followers = addresses.stream()
                 .map(address -> new Follower(address, getNanos()))
                 .toList();
     }
@@ -55,32 +73,38 @@ final class FollowerPool {
         List<Supplier<CompletableFuture<Void>>> tasks = new ArrayList<>();
         for (Follower follower : followers) {
             while (follower.taskCount < follower.maxTaskCount && getNanos() - follower.nextOfferNanos >= 0) {
-                List<MailboxQueue.Entry> entries = step.queue.pollLast(TASK_VERB_COUNT);
+                List<MailboxQueue.Entry> entries = queue.pollLast(TASK_VERB_COUNT);
                 if (entries.isEmpty()) {
                     return tasks;
                 }
                 follower.taskCount++;
-                tasks.add(() -> step.callFollower(follower.address, entries)
-                        .thenAccept(result -> finishTask(follower, entries, result)));
+                long startNanos = getNanos();
+                tasks.add(() -> caller.callFollower(follower.address, entries)
+                        .thenAccept(result -> finishTask(follower, entries, result, startNanos)));
             }
         }
         return tasks;
     }
 
-    private void finishTask(Follower follower, List<MailboxQueue.Entry> entries, FollowerResult result) {
+    private void finishTask(
+            Follower follower, List<MailboxQueue.Entry> entries, FollowerResult result, long startNanos) {
         if (result.getCompleted()) {
             listener.onReplayed(follower.address, entries, result);
         } else {
-            step.queue.putBack(entries);
+            queue.putBack(entries);
         }
         synchronized (this) {
             follower.taskCount--;
             follower.maxTaskCount = result.getCompleted() ? MAX_TASK_COUNT_PER_FOLLOWER : 1;
-            follower.nextOfferNanos = getNanos() + (result.getCompleted() ? 0 : RETRY_DELAY_NANOS);
+            if (!result.getCompleted()) {
+                long nowNanos = getNanos();
+                long delayNanos = Math.max(RETRY_DELAY_NANOS, FAILURE_BACKOFF_FACTOR * (nowNanos - startNanos));
+                follower.nextOfferNanos = nowNanos + Math.max(delayNanos, follower.nextOfferNanos - nowNanos);
+            }
         }
     }
 
     private long getNanos() {
-        return step.resources.nanoClock().getAsLong();
+        return nanoClock.getAsLong();
     }
 }

@@ -45,13 +45,19 @@ final class ReplayProcessor implements StepProcessor {
     ReplayProcessor(StepContext step, @Nullable ReplayCache cache) {
         this.step = step;
         this.cache = cache;
-        followers = new FollowerPool(step, (follower, entries, result) -> {
-            totals.add(
-                    result.getResults().getMailboxCount(), result.getResults().getTotals());
-            if (cache != null) {
-                cache.setHolder(entries, follower);
-            }
-        });
+        followers = new FollowerPool(
+                step.shard.listFollowers(),
+                step.queue,
+                step::callFollower,
+                step.resources.nanoClock(),
+                (follower, entries, result) -> {
+                    totals.add(
+                            result.getResults().getMailboxCount(),
+                            result.getResults().getTotals());
+                    if (cache != null) {
+                        cache.setHolder(entries, follower);
+                    }
+                });
     }
 
     @Override
