@@ -22,13 +22,12 @@ each variant had its own VMs, so differences under 30% mean nothing. Times are t
 - **One command in flight is the gain:** it halves p99, for about 30% more time on the first undo.
 - **Latency-driven against fixed is a tie here,** because the pacer mostly sits at its floor, which is the fixed size. It
   stays because a fixed size is wrong elsewhere: with a round trip of 20 ms between zones, 3 mailboxes per command would
-  take 42 s for a shard's 6,250 mailboxes. That case is reasoned, not measured. Setting `MAX_COST` to `MIN_COST` in
-  `CutoverPacer` gives the fixed variant.
+  take 42 s for a shard's 6,250 mailboxes. That case is reasoned, not measured. In that commit, setting `MAX_COST` to
+  `MIN_COST` in `CutoverPacer` gives the fixed variant.
 - **Collectors and huge pages are within the noise.** G1 paused for 20 to 50 ms twice a second during the baseline's
   replay, so the full-size runs use ZGC. G1 stays the default, since it needs no spare heap.
 
-Replay has a fixed throttle: its threads run at nice 15, and the kernel gives them what is left. A feedback loop was not
-built for it. `SCHED_IDLE` was tried once at full size and showed no gain in p99, and it risks starving a slow node.
+Replay then had a fixed throttle: its threads ran at nice 15, and the kernel gave them what was left. `SCHED_IDLE` was tried once at full size and showed no gain in p99, and it risks starving a slow node.
 
 ## What the first full-size runs taught
 
@@ -40,7 +39,7 @@ but 162 ms already before the undo. No mailbox was wrong.
 - Most nodes logged ZGC allocation stalls, some above 200 ms, as replay began: the collector had let the heap fill at the
   earlier, low allocation rate. `-XX:SoftMaxHeapSize` keeps headroom.
 - Replay was 86% done after 22 s, and then waited 14 s for the slowest nodes. A shard replays only on its leader, so an
-  undo takes as long as the slowest machine. Letting followers take mailboxes is the next step; it is not built.
+  undo takes as long as the slowest machine.
 
 During the second undo one storage VM was taken away by its provider, 8 s in. Its eight shards had new leaders within
 120 ms of each other, nothing was refused, and the first load machine's slowest write took 554 ms. But the undo took 161 s,
@@ -51,12 +50,69 @@ deliveries. Three batches are now prepared at once, while still only one is in t
 The final series ([figures](../docs/performance.md)) had no allocation stall and half the p99, and a killed node cost 8%.
 But its first undo took 76 s, longer than the 69 s above. It differed in several ways at once: 12 load machines instead of
 16, the soft heap limit, less JIT inlining, and 53 more of our own VMs busy on the same provider. Which of them cost the
-time is not known. Next steps, by expected gain:
+time is not known. The next steps, by expected gain, became [the second design](#the-second-design):
 
 1. Let followers replay mailboxes for a slow leader, or move its leaderships. About 25 s of the 76 are tails.
 2. Make a cutover cheaper to apply. It is half of the CPU time, and each change costs two point reads and about five writes
    on three replicas.
 3. Pace staged cutovers like batches. A window ten times longer stages many mailboxes, and its p99 was 350 ms.
+
+## The second design
+
+Everything above describes `5ecc905`. This section's runs share one cluster of 5 storage VMs and 2 load VMs, with half
+the main job's history per node (31 to 36 million verbs in all) and its full share of peak traffic. Latencies are those of
+the first load machine. Successive undos alternate between the two filters, which moves the time by about 2 s.
+
+### Pacing by apply time
+
+The first pacer shrank a command whenever its *round trip* was 12 ms above the best one seen. On these VMs noise alone
+does that, so it sat at its floor of three mailboxes, and the commit was bound by round trips: slowest exactly on the
+slow machines. But a client waits only while a command is *applied*. `CutoverPacer` now sizes a round by its apply time,
+and `ApplyBudget` spaces a node's rounds so that applying takes a fixed share of its cores. Stage parts take the same path.
+
+| Share for applying | Round | Undo, s | p99, ms | p99 before, ms | CPU use during the commit |
+| --- | --- | --- | --- | --- | --- |
+| 40%, not counting the store's write | 3 to 8 ms | 12.8 | 151 | 36 | 93% |
+| 12%, the same | 3 to 8 ms | 13.7 | 82 | 34 | 90% |
+| 4%, the same | 1 to 2 ms | 19.3 | 52 | 42 | 55% |
+| 12%, counting the write | 1 to 3 ms | 20.9, 22.5 | 37, 39 | 26, 23 | not recorded |
+
+Wrong guess: that the time inside `apply` is most of a cutover's cost. With [read sets](cutover-cost.md) it is about a
+sixteenth of what the node spends, so the first two budgets limited nothing. The timer now runs until the store is written.
+
+The share also followed the latency throttle for a while, from 17% to 32%. That gave 19.4 s at a p99 of 34 ms on equal
+machines, but 101 ms with one slow machine: its peers' clients were fast, so its peers flooded it with commands to apply
+as a follower. An undo ends with its slowest leader anyway, so the share is now a fixed 16%.
+
+### A fixed against a latency-driven replay throttle
+
+All variants run at nice 15. The order was that of the rows, twice; the commit share was 12%.
+
+| Replay workers of 8 cores | Undo, s | p99, ms | p99.9, ms | p99 before, ms |
+| --- | --- | --- | --- | --- |
+| Fixed, 8 | 20.9, 22.5 | 36.9, 38.9 | 49.7, 53.2 | 25.5, 22.5 |
+| Latency-driven, 2 to 8 | 23.3, 23.8 | 32.1, 31.1 | 44.3, 42.8 | 23.6, 20.7 |
+| Fixed, 4 | 22.9, 24.3 | 32.1, 30.2 | 44.0, 41.7 | 21.8, 22.0 |
+
+A low priority is not enough: eight workers cost 6 ms of p99 and save 2 s. The latency-driven throttle ties with the
+best fixed one here. It stays because four is right only for this load: an idle node gets every core, and a full disk
+queue, which no priority protects, also lowers the level. Setting `UndoThrottle.MIN_LEVEL` to 1 gives the first row.
+
+### Followers that replay
+
+A leader offers the end of its queue to its followers, and a follower accepts once its own shards are done. It keeps those
+replays and prepares their cutovers later. Returning finished diffs at once would be simpler, but they go stale for
+exactly the busy mailboxes. Moving leaderships would discard the leader's cache and pause its clients.
+
+One storage node was confined to 3 of its 8 cores, of which it also lost a third to other tenants:
+
+| Followers | Replay, s | Undo, s |
+| --- | --- | --- |
+| Do not replay | 29 | 42.4 |
+| Replay | 10 | 22.2 |
+
+That is one run each. Four more runs took 27.8, 16.4, 31.4 and 20.4 s, but the script probably switched the variant one
+run early, so they prove nothing. The commit cannot be shared: every replica must apply every cutover.
 
 ## Keeping replays for the commit
 
