@@ -49,7 +49,7 @@ final class BenchmarkNode {
                 .toList();
         NodeAddress self = nodes.get(Integer.parseInt(arguments[2]));
         MeterRegistry registry = new SimpleMeterRegistry();
-        NettyTransport transport = new NettyTransport(new byte[] {1}, null, 2, registry);
+        NettyTransport transport = new NettyTransport(new byte[] {1}, null, 1, registry);
         RpcServer server = transport.listen(new InetSocketAddress(self.host(), self.port()), self);
         RaftNode raft =
                 JRaftNode.open(RaftSettings.defaults(Path.of(arguments[0])), server, transport.getClient(), registry);
