@@ -8,7 +8,8 @@ delaying an idle client.
 ## Choice
 
 A command is proposed at once while fewer than two entries are in flight. Otherwise it waits for one of them, or for a
-full entry. There is no timer.
+full entry. There is no timer. A slow network later raised the limit to eight entries, a millisecond apart
+(`raft-round-cost.md`).
 
 ## Measurement
 

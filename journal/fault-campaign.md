@@ -42,7 +42,7 @@ Bug 6, as the longest gap of any shard between a killed node's restart and the n
 | After | 20 | 0.9 s | 2.1 s |
 
 What remains is a hand-over to a node whose processors are still busy with its other replicas and with compiling. Waiting
-until all of a node's replicas are current would probably remove it, and was not tried.
+until all of a node's replicas are current shortens it (`raft-round-cost.md`).
 
 ## Mistakes in the runner
 

@@ -50,7 +50,8 @@ responses cannot batch much, because the library's smallest window is two append
 
 Another wrong guess was that fewer groups would cut the cost. With 3 groups instead of 24, the median latency at 9,000/s
 fell from 14 ms to 4 ms, but the cost hardly moved (`docs/replication.md`), since the rounds just got shorter. The remaining step is a consensus core that runs all
-groups on one event loop, with one wake-up, one socket write per peer and one sync per cycle. It was not attempted.
+groups on one event loop, with one wake-up, one socket write per peer and one sync per cycle. It was not attempted;
+`raft-round-cost.md` describes how most of those threads were bypassed later.
 
 ## Log segments
 
