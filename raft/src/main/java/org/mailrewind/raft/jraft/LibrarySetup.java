@@ -15,6 +15,8 @@ final class LibrarySetup {
         // Sizes the library's own pools, which carry only timer events here.
         System.setProperty("jraft.available_processors", "2");
         System.setProperty("jraft.byte_buf.size", Integer.toString(TRANSFER_CHUNK_BYTES));
+        // Each thread would pool 256 send buffers, which grow to the largest append that they have held, up to 4 MiB.
+        System.setProperty("jraft.max_collector_size_per_thread", "0");
         // The library's message classes predate protobuf 21.7, so crafted input can make their parsing slow
         // (CVE-2022-3171). They parse only local files and the messages of authenticated nodes.
         System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
