@@ -1,0 +1,79 @@
+# Commands on a large mailbox, and the start of a command
+
+## Problem
+
+`bench commands` showed that a CLI command took about 0.9 s to start, and that on a million messages `message trace` took
+91 s, `mailbox history` 43 s, a text search 23 to 42 s, the first `FETCH 1:*` 19 s, `undo inspect` 14 s and a search by
+flags 2 s. docs/serving-performance.md has the present figures. The ones below come from a shared 32-core VM with a load
+average of 40 to 170, so only those within one table row or one alternating series are comparable.
+
+## The start of a command
+
+`undo status`, median of seven alternating runs at a load average of 114. Each row includes those above it.
+
+| Version | Elapsed, s | CPU, s |
+| --- | --- | --- |
+| Class data sharing archive and C1, already with only the named subcommand built | 1.12 | 1.50 |
+| AOT cache, picocli in the Java 8 format, no search for Groovy closures | 0.88 | 1.17 |
+| HTTP and JSON classes initialized on two other threads | 0.78 | 1.26 |
+| One compiler thread, compilation thresholds times 8 (chosen) | 0.42 | 0.68 |
+| The same with picocli as released | 0.62 | 0.84 |
+
+- **The AOT cache alone gained nothing** (1.27 s against 1.21 s). picocli is released as Java 5 bytecode, and the cache
+  omits such classes, together with ours whose verification needs them. `PicocliUpgrade` rewrites them beside the cache, so
+  the distribution still has the library unchanged.
+- **Wrong guess: picocli's reflection is most of the time.** Building only the named subcommand was lost in the noise. Of
+  578 ms on the main thread with the cache, 90 ms opened all 66 jars to look for `groovy.lang.Closure`, 80 ms woke the
+  compiler threads, 75 ms generated annotation proxies and 56 ms initialized a TLS provider that plain HTTP never uses.
+- **`-Xint` beat C1 with its default thresholds** (0.92 s against 1.17 s), which suggested raising them.
+- **Training with HTTPS failed.** It saved 0.04 s of 1.19 s on a TLS cluster and slowed `undo --help` from 0.41 to 0.69 s.
+  The handshake's time is elliptic-curve arithmetic in the interpreter, not class loading. A command on a TLS cluster still
+  takes more than twice as long.
+- **The cache is created by the launcher, not by Maven,** because it is valid for one JDK build and one set of jar times.
+  That costs the first command about 8 s. It holds no machine code, so a copy that keeps its times works on another CPU.
+- `undo run` needed no change: its poll is a long poll that the coordinator answers when the phase ends.
+
+## What was slow, and what each change gained
+
+| Command | Cause | Change |
+| --- | --- | --- |
+| `message trace` | Each page of 500 matches read the whole later history, and 10,000 matches were described to print 100. With more matches, the result was the newest of the *oldest* 10,000. | One pass selects the newest keys, a second describes only those. |
+| `mailbox history` | Pages of 2,000 were read one after another into one JSON tree. The server converted each email id through Jackson's `valueToTree`. | Pages of 5,000 are printed while the next is read. |
+| `undo inspect` | It copied the whole mailbox into sorted maps twice, and sorted it three times. | It keeps the messages that the window names, and the newest 500 others of each folder. |
+| Search by flags | Every row went to the front-end. | The shard answers with UID ranges, from the bitmaps for `\Seen` and `\Deleted`. |
+| Text search, long `FETCH` | The shard and the front-end took turns. Each email cost up to three point reads. | Three requests are in flight, and a page is two MultiGets. |
+| `mailbox export` | One HTTP request and two shard requests per email, in batches that waited for their slowest. | 32 small emails share a request, and 32 requests run continuously. |
+
+`bench commands --messages 10000,200000`, once before and once after, both with the AOT cache. Each row has its own change,
+but the log and the store also changed between the runs: `STORE 1:*`, which only the hash below touches, went from 5.3 to 4.0 s.
+
+| 200,000 messages | Before, ms | After, ms |
+| --- | --- | --- |
+| `message trace --recipient` | 25,852 | 1,730 |
+| `mailbox history` (before: with the benchmark parsing the output) | 11,102 | 5,802 |
+| `undo inspect` | 3,855 | 855 |
+| SEARCH UNSEEN, a count | 378 | 10 |
+| SEARCH FLAGGED | 409 | 141 |
+| SEARCH SUBJECT | 5,354 | 1,640 |
+| SEARCH BODY | 9,115 | 1,800 |
+| First `FETCH 1:* FLAGS` | 4,155 | 1,938 |
+| `mailbox export` of 10,000 | 15,041 | 4,691 |
+
+- **MultiGet by itself,** on 150,000 messages in table files: the shard's CPU time for a SUBJECT and a BODY search fell
+  from 2.2 to 1.0 s. With an ASCII path in the case folding, the front-end's fell from 1.0 to 0.6 s, and the searches from
+  1.03 and 2.31 s to 0.77 and 1.20 s. A cursor would be faster for a dense folder, but steps over the other folders' emails.
+- **`MessageId` had a bad hash.** Its low 23 bits are mostly zero, so the 500 messages of a verb shared a few buckets. The
+  tree bins were 69 of the 597 samples on the apply threads during a first `FETCH 1:*`.
+- **Reading ahead has a price.** One client wrote a flag in a loop to another mailbox of the same shard. Its p50 and p99 were
+  5 to 11 and 13 to 30 ms on the idle cluster, 7 and 30 to 43 ms during text searches, 10 and 25 ms during `STORE 1:*`, and 12
+  and 70 ms during a first `FETCH 1:*`, which now has up to three verbs of 500 messages in the log. Bodies are not read ahead,
+  because they would count as shown to a client that may never receive them.
+
+## Not done
+
+- **The export is bound by the file system.** Writing 8,192 small files with no server at all reached 2,900 to 3,500 files/s
+  with `O_SYNC` on 32 threads, no more on 128, 3,900 with the syncs at the end of each batch, and 8,200 to 8,900 with one
+  `syncfs`. The export keeps `O_SYNC`: Java has no `syncfs`, and it would flush every other program's files too.
+- Three quarters of a trace's time on the shard is parsing history records, mostly the images of verbs that name 500
+  messages. A reverse cursor would end the first pass early; only an index by email would shorten the second.
+- Text search has no index, and bulk writes send one page at a time, which keeps the shard's other clients responsive.
