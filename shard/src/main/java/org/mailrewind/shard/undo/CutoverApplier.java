@@ -25,7 +25,7 @@ import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredMailbox;
 
-/** Applies the cutovers that the leader has computed. Deterministic; followers run it too, and never replay. */
+/** Applies the cutovers that the leader has logged. Deterministic; every replica runs it. */
 final class CutoverApplier {
     /** Bounds the time that the apply thread spends on deciding that newer verbs are harmless. */
     private static final int MAX_NEWER_VERB_COUNT = 256;
