@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
@@ -14,6 +15,9 @@ import org.mailrewind.client.proto.MessageInfo;
 /**
  * Reads the middle pages of a long fetch with several requests in flight. It divides the UIDs into slices that should
  * each fill a page. The requests carry no change cursor, so the caller must read the last page with one.
+ *
+ * <p>The shard can answer the requests in any order. A page from before a cutover is therefore read again if a page from
+ * after it has been passed on, so that the client never sees the old timeline after the new one.
  */
 final class ReadAhead {
     /** Bounds the session's memory, and how much of the shard one command can occupy. */
@@ -21,7 +25,7 @@ final class ReadAhead {
 
     private record Slice(UidSet uids, UidSet batch, CompletableFuture<MailboxResponse> response) {}
 
-    private final MailboxAccess mailbox;
+    private final Function<MailboxRequest.Builder, CompletableFuture<MailboxResponse>> caller;
     private final FetchMessages request;
     private final UidSet uids;
     private final UidBitmap existingUids = new UidBitmap();
@@ -29,14 +33,18 @@ final class ReadAhead {
     private int sliceMessageCount;
     private long requestedCount;
     private long nextUid = 1;
+    private long lastUndo;
 
-    /** @param pageMessageCount the size of the page before {@code uids}, at least 1 */
-    ReadAhead(MailboxAccess mailbox, FolderView view, FetchMessages request, UidSet uids, int pageMessageCount) {
-        this.mailbox = mailbox;
+    /**
+     * @param knownUids those of {@code uids} that the session knows to exist
+     * @param pageMessageCount the size of the page before {@code uids}, at least 1
+     */
+    ReadAhead(Function<MailboxRequest.Builder, CompletableFuture<MailboxResponse>> caller, FetchMessages request, UidSet uids, UidSet knownUids, int pageMessageCount) {
+        this.caller = caller;
         this.request = request;
         this.uids = uids;
         this.sliceMessageCount = pageMessageCount;
-        existingUids.addAll(view.intersect(uids));
+        existingUids.addAll(knownUids);
     }
 
     /** Passes on the pages in UID order, and returns the UIDs that are left for the caller, which are never none. */
@@ -45,6 +53,11 @@ final class ReadAhead {
         while (!slices.isEmpty()) {
             Slice slice = slices.removeFirst();
             MailboxResponse response = MailboxAccess.awaitResult(slice.response());
+            if (response.getMessages().getLastUndo() < lastUndo) {
+                slices.addFirst(requestSlice(slice.uids()));
+                continue;
+            }
+            lastUndo = response.getMessages().getLastUndo();
             List<MessageInfo> messages = response.getMessages().getMessagesList();
             UidSet rest = slice.uids().startingAt(MailboxAccess.getResumeUid(response, slice.batch()));
             if (rest.isEmpty()) {
@@ -74,7 +87,7 @@ final class ReadAhead {
         return new Slice(
                 sliceUids,
                 batch,
-                mailbox.startCall(MailboxRequest.newBuilder()
+                caller.apply(MailboxRequest.newBuilder()
                         .setFetchMessages(request.toBuilder().setUids(batch.toProto()))));
     }
 }

@@ -292,7 +292,7 @@ public final class SelectedFolder {
 
     private UidSet readAhead(FetchMessages request, UidSet uids, int pageMessageCount, PageConsumer consumer) {
         pending.markBehind();
-        return new ReadAhead(session.getMailbox(), view, request, uids, pageMessageCount)
+        return new ReadAhead(session.getMailbox()::startCall, request, uids, view.intersect(uids), pageMessageCount)
                 .readPages(messages -> consumer.accept(messages, false));
     }
 

@@ -91,7 +91,7 @@ public final class FetchPage {
                 .iterator();
         FieldSelector selector =
                 request.getHeaderFieldNamesCount() == 0 ? null : new FieldSelector(request.getHeaderFieldNamesList());
-        MessageList.Builder list = MessageList.newBuilder();
+        MessageList.Builder list = MessageList.newBuilder().setLastUndo(mailbox.getLastUndo());
         for (StoredMessage message : messages) {
             MessageInfo.Builder info = Responses.toInfo(message)
                     .setEmailId(message.emailId().value())

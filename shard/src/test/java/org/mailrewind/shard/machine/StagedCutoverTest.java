@@ -29,6 +29,7 @@ import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.FolderSync;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.client.proto.MessageList;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
@@ -200,11 +201,11 @@ class StagedCutoverTest extends ShardFixture {
                 .setUids(UidSet.ofRange(1, addedUids.getFirst(0)).toProto())
                 .setChangedSince(modseq)
                 .build();
-        List<MessageInfo> fetched = shard.readMailbox(mailbox -> FetchPage.select(mailbox, request)
+        MessageList fetched = shard.readMailbox(mailbox -> FetchPage.select(mailbox, request)
                 .toResponse(mailbox)
-                .getMessages()
-                .getMessagesList());
-        assertThat(toUidSet(fetched)).isEqualTo(UidSet.of(3, 1023, 2048, 20_000, addedUids.getFirst(0)));
+                .getMessages());
+        assertThat(fetched.getLastUndo()).isEqualTo(1);
+        assertThat(toUidSet(fetched.getMessagesList())).isEqualTo(UidSet.of(3, 1023, 2048, 20_000, addedUids.getFirst(0)));
     }
 
     @Test
