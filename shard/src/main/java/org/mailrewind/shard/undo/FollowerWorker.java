@@ -2,6 +2,7 @@ package org.mailrewind.shard.undo;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
@@ -74,13 +75,15 @@ final class FollowerWorker {
             MailboxQueue queue = new MailboxQueue(task.getAddressesList().stream()
                     .map(address -> new MailboxQueue.Entry(MailboxId.of(new Address(address)), address, 0))
                     .toList());
+            // One failure declines the whole task, so the remaining mailboxes are not attempted.
+            BooleanSupplier isStopped = () -> !current.equals(session) || !queue.listErrors().isEmpty();
             StepContext step = new StepContext(
                     shard,
                     resources,
                     current.plan(),
                     queue,
                     new StepContext.Job(
-                            task.getTerm(), task.getStepId(), () -> !current.equals(session), new ApplyTimer()));
+                            task.getTerm(), task.getStepId(), isStopped, new ApplyTimer()));
             FollowerResult.Builder result = FollowerResult.newBuilder();
             if (state.getStep() == UndoStep.UNDO_STEP_COMMIT) {
                 prepareCutovers(step, current.cache(), view, result);
@@ -90,9 +93,7 @@ final class FollowerWorker {
                 ReplayProcessor.replayMailboxes(step, cache, view, Long.MAX_VALUE, totals);
                 result.setResults(totals.build());
             }
-            return current.equals(session) && queue.listErrors().isEmpty()
-                    ? result.setCompleted(true).build()
-                    : DECLINED;
+            return isStopped.getAsBoolean() ? DECLINED : result.setCompleted(true).build();
         }
     }
 
