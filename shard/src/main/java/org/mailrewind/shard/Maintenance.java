@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A leader's background work: settling staged cutovers, long follow-up notices, retention and correcting the shard's time. It logs one small
- * command at a time and waits for it, which leaves the apply thread to the clients.
+ * A leader's background work: settling staged cutovers, long follow-up notices, retention and correcting the shard's
+ * time. It logs one small command at a time and waits for it, which leaves the apply thread to the clients.
  */
 final class Maintenance {
     private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);

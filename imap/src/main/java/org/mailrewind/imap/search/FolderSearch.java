@@ -20,7 +20,8 @@ import org.mailrewind.model.proto.ShownLevel;
 
 /**
  * One search of the selected folder. Sets narrow the candidates before anything is read, and metadata keys narrow them
- * before any email is. The shard evaluates system flags. Reading for a search shows nothing to the client, so it logs no verb.
+ * before any email is. The shard evaluates system flags. Reading for a search shows nothing to the client, so it logs
+ * no verb.
  */
 public final class FolderSearch {
     private final Session session;

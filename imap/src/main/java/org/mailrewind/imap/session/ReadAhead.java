@@ -39,7 +39,12 @@ final class ReadAhead {
      * @param knownUids those of {@code uids} that the session knows to exist
      * @param pageMessageCount the size of the page before {@code uids}, at least 1
      */
-    ReadAhead(Function<MailboxRequest.Builder, CompletableFuture<MailboxResponse>> caller, FetchMessages request, UidSet uids, UidSet knownUids, int pageMessageCount) {
+    ReadAhead(
+            Function<MailboxRequest.Builder, CompletableFuture<MailboxResponse>> caller,
+            FetchMessages request,
+            UidSet uids,
+            UidSet knownUids,
+            int pageMessageCount) {
         this.caller = caller;
         this.request = request;
         this.uids = uids;

@@ -33,14 +33,18 @@ class ReadAheadTest {
                         PAGE_MESSAGE_COUNT + 2)
                 .readPages(messages::addAll);
 
-        assertThat(messages.stream().map(MessageInfo::getModseq).toList()).isSorted().contains(1L);
-        assertThat(LongStream.concat(messages.stream().mapToLong(MessageInfo::getUid), rest.stream()).toArray())
+        assertThat(messages.stream().map(MessageInfo::getModseq).toList())
+                .isSorted()
+                .contains(1L);
+        assertThat(LongStream.concat(messages.stream().mapToLong(MessageInfo::getUid), rest.stream())
+                        .toArray())
                 .isEqualTo(UIDS.stream().toArray());
     }
 
     /** Each message's MODSEQ is {@code lastUndo}, which identifies its timeline. */
     private static CompletableFuture<MailboxResponse> answerFetch(MailboxRequest.Builder request, long lastUndo) {
-        long[] uids = UidSet.fromProto(request.getFetchMessages().getUids()).stream().toArray();
+        long[] uids =
+                UidSet.fromProto(request.getFetchMessages().getUids()).stream().toArray();
         MailboxResponse.Builder response = MailboxResponse.newBuilder()
                 .setResumeUid(uids.length > PAGE_MESSAGE_COUNT ? (int) uids[PAGE_MESSAGE_COUNT] : 0);
         response.getMessagesBuilder().setLastUndo(lastUndo);

@@ -76,14 +76,14 @@ final class FollowerWorker {
                     .map(address -> new MailboxQueue.Entry(MailboxId.of(new Address(address)), address, 0))
                     .toList());
             // One failure declines the whole task, so the remaining mailboxes are not attempted.
-            BooleanSupplier isStopped = () -> !current.equals(session) || !queue.listErrors().isEmpty();
+            BooleanSupplier isStopped =
+                    () -> !current.equals(session) || !queue.listErrors().isEmpty();
             StepContext step = new StepContext(
                     shard,
                     resources,
                     current.plan(),
                     queue,
-                    new StepContext.Job(
-                            task.getTerm(), task.getStepId(), isStopped, new ApplyTimer()));
+                    new StepContext.Job(task.getTerm(), task.getStepId(), isStopped, new ApplyTimer()));
             FollowerResult.Builder result = FollowerResult.newBuilder();
             if (state.getStep() == UndoStep.UNDO_STEP_COMMIT) {
                 prepareCutovers(step, current.cache(), view, result);
@@ -93,7 +93,9 @@ final class FollowerWorker {
                 ReplayProcessor.replayMailboxes(step, cache, view, Long.MAX_VALUE, totals);
                 result.setResults(totals.build());
             }
-            return isStopped.getAsBoolean() ? DECLINED : result.setCompleted(true).build();
+            return isStopped.getAsBoolean()
+                    ? DECLINED
+                    : result.setCompleted(true).build();
         }
     }
 

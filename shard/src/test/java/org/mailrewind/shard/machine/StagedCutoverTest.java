@@ -201,11 +201,11 @@ class StagedCutoverTest extends ShardFixture {
                 .setUids(UidSet.ofRange(1, addedUids.getFirst(0)).toProto())
                 .setChangedSince(modseq)
                 .build();
-        MessageList fetched = shard.readMailbox(mailbox -> FetchPage.select(mailbox, request)
-                .toResponse(mailbox)
-                .getMessages());
+        MessageList fetched = shard.readMailbox(mailbox ->
+                FetchPage.select(mailbox, request).toResponse(mailbox).getMessages());
         assertThat(fetched.getLastUndo()).isEqualTo(1);
-        assertThat(toUidSet(fetched.getMessagesList())).isEqualTo(UidSet.of(3, 1023, 2048, 20_000, addedUids.getFirst(0)));
+        assertThat(toUidSet(fetched.getMessagesList()))
+                .isEqualTo(UidSet.of(3, 1023, 2048, 20_000, addedUids.getFirst(0)));
     }
 
     @Test

@@ -108,8 +108,6 @@ public final class StorageEngine implements AutoCloseable {
                     .setBottommostCompressionOptions(registerNativeObject(new CompressionOptions())
                             .setLevel(1)
                             .setEnabled(true));
-        }
-        if (family == Family.BODIES) {
             options.setEnableBlobFiles(true)
                     .setMinBlobSize(2 * KIB)
                     .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
