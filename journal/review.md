@@ -189,3 +189,52 @@ nine lines that `InMemoryNetwork` shares with `NettyTransport` only delegate an 
 - The scrub reads the database, not the files that exist only in a checkpoint. On a full node its first pass takes days.
 - SMTP's event loop writes large emails to the spool file, and each TLS handshake reads the modification times of the
   certificate files there, so a stalled disk delays the other connections of that loop.
+
+# Fourth review: the speed changes in the store, the undo and IMAP
+
+It covers the main source of `store`, `shard`, `replay`, `model`, `sieve`, `mime` and `imap` from 521109c to 9b98b8e,
+without the proposer and the read barrier. The method was reading: only the first fix has a new test.
+
+## Fixed
+
+| Defect | Fix |
+| --- | --- |
+| A long `FETCH` keeps three slices in flight, and requests a slice's remainder after later slices. With a cutover in between, one command showed the new timeline and then the old one, which breaks P5. | A page carries the mailbox's last undo, and one that is older than a page already sent is read again. Without the check, 5 of the 7 cases of `ReadAheadTest` fail. |
+| A follower continued a task after a failure, although one failure declines the task. A store that closed under it logged an error per mailbox. | The task ends at its first failure. |
+
+Ordering the pages by the folder's MODSEQ would also work, but a folder that is being written would then have most of
+its slices read twice. Only a cutover needs the order, because other changes are reported after the last page.
+
+## Read and found correct
+
+| Suspicion | Why it does not hold |
+| --- | --- |
+| A read set supplies a stale row. | A later write is either uncommitted, and takes precedence, or committed, which raises the mailbox's write index and drops the current set. A restart or an installed checkpoint creates a writer whose indexes all start at the applied index. Retention writes through the same buffer, and a rollback touches only uncommitted rows. |
+| A mailbox is dropped or counted twice. | A follower's task is totalled or returned to the queue, never both, before its batch ends. A cutover is counted where it applies, behind the mailbox's undo number. |
+| A lagging follower prepares a wrong cutover. | It works only in the leader's step, and the version check at apply time makes an old view a conflict. |
+| The sequencer stops with items waiting. | The proposer fails its future instead of throwing, and every round's completion starts the next. |
+| A stage is published with unwritten bitmap differences. | Every verb and every stage part ends with a flush, and publishing is a later command. |
+| A compressed body is taken for a plain one, or compressed twice. | A frame is always shorter than its body. Each attempt starts from the original request, and the three places that need the size add the saved bytes. |
+| `RecordOutline` misreads a field. | The model has no fixed-width field, and a verb has only its messages and its action. `cancelsOrigin` holds whenever `cancelsVerb` does. |
+| A folder with keywords is marked as having none. | Both writers of keyword rows clear the mark, the stage when it is published. |
+| A flag search skips UIDs between pages. | A fragmented bitmap lowers the resume UID and removes the later candidates together. |
+| Quota reservations differ between replicas. | They are rows, and expire by the shard's time. |
+| `ResponseWriter.write` truncates a non-ASCII character to a line break. | Its callers pass constants, numbers and validated atoms. |
+
+| Assumption about RocksDB 11.8.1, found correct | Where |
+| --- | --- |
+| The record types of a column family's deletion and put are 4 and 5. A batch built from bytes computes its content flags later. | `db/dbformat.h`, `db/write_batch.cc` |
+| The Java MultiGet returns null for a failed read, so the repeated Get is necessary. | `java/rocksjni/jni_multiget_helpers.cc` |
+| A seek checks the upper bound again, also within the current block. | `BlockBasedTableIterator::SeekImpl` |
+| `CompactRange` of one family flushes atomically, so it cannot persist part of a batch. | `db/db_impl/db_impl_compaction_flush.cc` |
+| Reading a value into zero bytes returns its size. A `DirectSlice` does not free the caller's buffer. | `java/rocksjni/iterator.cc`, `DirectSlice.java` |
+
+## Left
+
+- In the commit, one declined task makes the leader replay all of that follower's mailboxes again, even if the follower
+  had only not applied the directive yet. That costs time only.
+- A follower that skips the end of an undo by installing a checkpoint keeps its replays, within the cache's budget, until
+  the next undo's directive.
+- A COPY whose messages are expunged between its pages keeps the unused part of its reservation for a minute.
+- The apply thread can wait for a low-priority worker that compiles the repair's filter under `FollowerWorker`'s lock.
+- `Stage` and `LiveMailbox` have 412 and 435 lines. Each still has one job.
