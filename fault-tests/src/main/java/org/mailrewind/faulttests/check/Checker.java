@@ -10,6 +10,7 @@ public interface Checker {
     /** The checkers whose results do not depend on the speed of the machine. */
     List<Checker> SAFETY = List.of(
             new MessageStateChecker(),
+            new ResponseOrderChecker(),
             new FolderChecker(),
             new IdentityChecker(),
             new UidChecker(),

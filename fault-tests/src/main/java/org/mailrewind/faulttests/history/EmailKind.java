@@ -1,5 +1,6 @@
 package org.mailrewind.faulttests.history;
 
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -19,6 +20,8 @@ public enum EmailKind {
     /** Appended to Trash over IMAP, where a purge removes it. */
     TRASHED;
 
+    private static final String GENERATION_PREFIX = "gen";
+
     /** Body keys make a replay last long enough for a fault to land in it. */
     private static final int BODY_KEY_COUNT = 40;
 
@@ -30,7 +33,16 @@ public enum EmailKind {
     }
 
     public static String getGenerationKeyword(int generation) {
-        return "gen" + generation;
+        return GENERATION_PREFIX + generation;
+    }
+
+    /** Returns the generation whose keyword is among {@code flags}, or 0 if there is none. */
+    public static int findGeneration(Set<String> flags) {
+        return flags.stream()
+                .filter(flag -> flag.startsWith(GENERATION_PREFIX))
+                .mapToInt(flag -> Integer.parseInt(flag.substring(GENERATION_PREFIX.length())))
+                .findAny()
+                .orElse(0);
     }
 
     /** Returns the Sieve script of one generation. */

@@ -95,6 +95,29 @@ class CheckerTest {
     }
 
     @Test
+    void oneFetchMayCrossACutoverOnlyForwards() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        mailbox.addEmail(
+                "delivered2",
+                EmailKind.STABLE,
+                7,
+                new Write(Write.Verb.CREATE, "SMTP", toInterval(0, 2), Outcome.ACKNOWLEDGED, ""));
+        addUndo(toInterval(10, 90));
+        addListing(
+                "INBOX",
+                20,
+                toMessage(1, "gen2"),
+                new Listing.Message(2, "M2", "delivered2", Set.of("gen3"), 7L, null));
+        assertThat(listBrokenPromises()).isEmpty();
+        addListing(
+                "INBOX",
+                21,
+                toMessage(1, "gen3"),
+                new Listing.Message(2, "M2", "delivered2", Set.of("gen2"), 7L, null));
+        assertThat(listBrokenPromises()).containsExactly(Promise.TIMELINE_NEVER_REGRESSES);
+    }
+
+    @Test
     void abortedUndoMustStayInvisible() {
         addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
         addUndo(null);
