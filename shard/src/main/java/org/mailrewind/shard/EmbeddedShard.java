@@ -85,7 +85,7 @@ public final class EmbeddedShard implements MailboxClient, ControlClient, AutoCl
         rpc.close();
     }
 
-    private static final class LocalRaftNode implements RaftNode {
+    static class LocalRaftNode implements RaftNode {
         private final ExecutorService applyThread = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("embedded-shard").daemon().factory());
         private @Nullable LocalRaftGroup<?, ?> group;

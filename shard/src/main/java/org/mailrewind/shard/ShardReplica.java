@@ -44,6 +44,9 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     private volatile ActiveFilter activeFilter = new ActiveFilter(0, "");
     private volatile boolean leading;
 
+    /** Set from a replacement of the rows until the next leadership; meanwhile they may lack acknowledged writes. */
+    private volatile boolean rebuilding;
+
     /** Opens the database. The replica serves nothing before {@link #start}. */
     ShardReplica(
             int shard, Path directory, NodeResources resources, RaftNode raftNode, ShardExtension.Factory<?> factory)
@@ -116,9 +119,14 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         return getGroup().readBarrier();
     }
 
-    /** Runs {@code reader} on the calling thread, on a view of the local state. */
+    /**
+     * Runs a leader's {@code reader} on the calling thread, on a view of the local state.
+     *
+     * @throws RaftException with OUTCOME_UNKNOWN if the rows have been replaced since the last leadership
+     */
     <T> T read(Function<ShardView, T> reader) {
         try (ShardView view = new ShardView(database.openSnapshot())) {
+            checkNotRebuilding();
             return reader.apply(view);
         }
     }
@@ -126,7 +134,17 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     /** Like {@link #read}, for a scan that must not displace the clients' blocks from the cache. */
     <T> T scan(Function<ShardView, T> reader) {
         try (ShardView view = openBulkView()) {
+            checkNotRebuilding();
             return reader.apply(view);
+        }
+    }
+
+    /** A request can wait in a pool's queue long after its barrier. Call this after opening the view. */
+    private void checkNotRebuilding() {
+        if (rebuilding) {
+            throw new RaftException(
+                    RaftException.Reason.OUTCOME_UNKNOWN,
+                    raftNode.getAddress() + " is rebuilding its replica of shard " + shard);
         }
     }
 
@@ -236,6 +254,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
             updateFilter(state);
             countedPosition = state.getPosition();
             watches.open();
+            rebuilding = false;
             leading = true;
         }
 
@@ -244,6 +263,11 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
             leading = false;
             changes.clear();
             watches.close();
+        }
+
+        @Override
+        public void onStateReplacement() {
+            rebuilding = true;
         }
 
         private void updateFilter(ShardWriter state) {

@@ -20,9 +20,14 @@ import org.mailrewind.store.ChangeListener;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.kv.StorageException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies a shard's log to its database. An entry's result has one element per command. */
 public final class ShardStateMachine implements StateMachine<Entry, List<Object>>, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardStateMachine.class);
+
     /** Bounds the heap that a long batch uses while a replica catches up. */
     private static final long MAX_UNCOMMITTED_BYTES = 4 << 20;
 
@@ -39,6 +44,9 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         default void onLeaderStart(ShardWriter shard) {}
 
         default void onLeaderStop() {}
+
+        /** The rows are about to be replaced by a checkpoint's or by none. It never happens during a leadership. */
+        default void onStateReplacement() {}
     }
 
     private final Database database;
@@ -72,13 +80,25 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
             Object result = applier.apply(command);
             results.add(
                     attachment != null && command.hasMailbox() && result instanceof MailboxResponse response
-                            ? listener.extendResponse(shard, command.getMailbox(), response)
+                            ? extendResponse(command.getMailbox(), response)
                             : result);
         }
         if (shard.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
             shard.commit(index);
         }
         return results;
+    }
+
+    /** An exception would rebuild this replica, and the client's retries would do the same to each next leader. */
+    private MailboxResponse extendResponse(MailboxCommand command, MailboxResponse response) {
+        try {
+            return listener.extendResponse(shard, command, response);
+        } catch (StorageException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            LOG.error("Failed to extend the response to a {} request", command.getRequest().getOperationCase(), e);
+            return response;
+        }
     }
 
     private static Entry parseEntry(ByteString bytes) {
@@ -116,6 +136,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     @Override
     public void installCheckpoint(Path directory) throws IOException {
+        listener.onStateReplacement();
         shard.close();
         database.install(directory);
         reopen();
@@ -123,6 +144,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     @Override
     public void reset() throws IOException {
+        listener.onStateReplacement();
         shard.close();
         database.clear();
         reopen();

@@ -70,7 +70,10 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
     @Override
     public CompletableFuture<ControlResponse> handle(ControlRequest request) {
         if (request.hasInspectUndo()) {
-            return shard.readBarrier().thenApplyAsync(_ -> inspect(request.getInspectUndo()), resources.background());
+            CompletableFuture<ControlResponse> result =
+                    shard.readBarrier().thenApplyAsync(_ -> inspect(request.getInspectUndo()), resources.background());
+            // The second barrier fails if the replica began to rebuild its state while the request was queued.
+            return result.handle((_, _) -> shard.readBarrier()).thenCompose(barrier -> barrier).thenCompose(_ -> result);
         }
         UndoDirective directive = request.getDirectUndo();
         return CompletableFuture.supplyAsync(this::readState, resources.urgent())

@@ -52,6 +52,7 @@ final class TestShard implements AutoCloseable {
     final List<Entry> log = new ArrayList<>();
     long timeMs = START_TIME_MS;
     boolean keepsLog = true;
+    ShardStateMachine.Listener listener = (_, _) -> {};
 
     private final StorageEngine engine;
     private final Path directory;
@@ -73,7 +74,7 @@ final class TestShard implements AutoCloseable {
 
     private void open() throws IOException {
         database = new Database(engine, directory);
-        machine = new ShardStateMachine(database, new Extension(), (_, _) -> {}, Runnable::run);
+        machine = new ShardStateMachine(database, new Extension(), listener, Runnable::run);
     }
 
     void restart() throws IOException {
