@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.wal.GroupIndex.Location;
 
 /**
- * One group's share of the {@link WriteAheadLog}. Every change but an append is durable on return. One thread at a time changes the
- * entries; any thread may read them or store the vote.
+ * One group's share of the {@link WriteAheadLog}. Every change but {@link #append} and {@link #truncatePrefix} is
+ * durable on return. One thread at a time changes the entries; any thread may read them or store the vote.
  */
 public final class GroupLog {
     private final WriteAheadLog log;
@@ -112,9 +112,12 @@ public final class GroupLog {
         log.write(index, List.of(index.createStateRecord(getFirstIndex(), term, vote)));
     }
 
-    /** Removes the entries before {@code firstIndexKept}, which may lie beyond the last entry. */
+    /**
+     * Removes the entries before {@code firstIndexKept}, which may lie beyond the last entry. It is durable after
+     * {@link WriteAheadLog#sync}: all groups truncate when a segment starts, and a sync each would stall every append.
+     */
     public synchronized void truncatePrefix(long firstIndexKept) throws IOException {
-        log.write(index, List.of(index.createStateRecord(firstIndexKept, getTerm(), getVote())));
+        log.writeWithoutSync(index, List.of(index.createStateRecord(firstIndexKept, getTerm(), getVote())));
     }
 
     public void truncateSuffix(long lastIndexKept) throws IOException {

@@ -34,6 +34,7 @@ class WalLogManagerTest implements WalLogManager.Listener {
     }
 
     private final List<Repair> repairs = new CopyOnWriteArrayList<>();
+    private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
     private CompletableFuture<Void> writerReleased = new CompletableFuture<>();
 
     @TempDir
@@ -45,7 +46,7 @@ class WalLogManagerTest implements WalLogManager.Listener {
 
     @BeforeEach
     void openManager() throws IOException {
-        log = WriteAheadLog.open(directory, 64 << 10, _ -> {}, new SimpleMeterRegistry());
+        log = WriteAheadLog.open(directory, 64 << 10, _ -> {}, registry);
         writer = new LogWriter(log);
         GroupLog group = log.openGroup("group");
         Repair.Trigger trigger = (repair, _) -> repairs.add(repair);
@@ -176,6 +177,23 @@ class WalLogManagerTest implements WalLogManager.Listener {
         setCheckpoint(3, 1);
         reopenManager();
         assertThat(readPayloads()).containsExactly("3:1", "4:1");
+    }
+
+    @Test
+    void prefixTruncationsShareTheSyncOfTheirCycle() throws IOException {
+        append(1, 1, 1, 1, 1).join();
+        setCheckpoint(3, 1);
+        long initialSyncCount = registry.timer("mailrewind.raft.log.sync").count();
+        blockWriter();
+        LongStream.rangeClosed(2, 4).forEach(manager::truncatePrefix);
+        CompletableFuture<Status> appended = append(5, 1);
+        writerReleased.complete(null);
+        appended.join();
+
+        // The cycle that was blocked may have taken some of the changes.
+        assertThat(registry.timer("mailrewind.raft.log.sync").count() - initialSyncCount).isBetween(1L, 2L);
+        reopenManager();
+        assertThat(readPayloads()).containsExactly("4:1", "5:1");
     }
 
     @Test

@@ -193,6 +193,7 @@ class WriteAheadLogTest {
                 }
                 case 1, 2, 3, 4 -> {
                     group.truncatePrefix(group.getFirstIndex() + position);
+                    log.sync();
                     values.subList(0, position).clear();
                 }
                 case 5 -> {
