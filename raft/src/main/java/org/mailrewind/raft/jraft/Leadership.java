@@ -227,7 +227,10 @@ final class Leadership {
                 latency.record(System.nanoTime() - round.requestNanos);
                 unappliedRounds.add(unconfirmedRounds.removeFirst());
                 confirmed.add(round);
-                confirmedNumber = round.hedged ? number : confirmedNumber;
+                // If a periodic heartbeat confirmed the round, the voters that it asked may be unreachable.
+                if (round.hedged || !fastestVoters.stream().allMatch(peer -> hasAcknowledged(peer, number))) {
+                    confirmedNumber = number;
+                }
             }
             if (confirmedNumber > 0) {
                 long number = confirmedNumber;
