@@ -242,8 +242,8 @@ final class Elector {
                     response.getVotersList().stream().map(NodeAddress::parse).toList());
             replaceFence(fence.withReport(peer, report, createOwnReport()));
             if (!report.lastEntry().isAtLeast(node.getLastEntry())) {
-                precedingVoters.remove(
-                        peer); // Typically the deferred follower, which would not get this replica's vote.
+                // Typically the deferred follower, which would not get this replica's vote.
+                precedingVoters.remove(peer);
             }
             if (response.getWouldVote()) {
                 grantTicks.put(peer, tick);

@@ -15,8 +15,8 @@ import org.mailrewind.rpc.NodeAddress;
  *
  * <p>Of three voters, a commit needs the leader and one follower. The follower that last acknowledged an entry first
  * gets each entry at once. If it is {@linkplain HeartbeatSender#isNearby nearby}, the other is deferred: it gets the
- * entries in batches, every 50 ms or as soon as a commit is late. This only delays messages, so it cannot affect safety.
- * A replicator sends whenever it is woken or has a response, so both are withheld.
+ * entries in batches, every 50 ms or as soon as a commit is late. This only delays messages, so it cannot affect
+ * safety. A replicator sends whenever it is woken or has a response, so both are withheld.
  */
 final class ReplicationPacer implements WalLogManager.Listener {
     /** A batch of this size, counted as in {@link LogTail}, gains nothing from growing. */
@@ -78,7 +78,7 @@ final class ReplicationPacer implements WalLogManager.Listener {
         synchronized (this) {
             suspended = value;
         }
-        flush();
+        flushDeferredSteps();
     }
 
     @Override
@@ -90,7 +90,7 @@ final class ReplicationPacer implements WalLogManager.Listener {
             watchLastEntry(System.nanoTime());
         }
         if (full) {
-            flush();
+            flushDeferredSteps();
         }
     }
 
@@ -111,7 +111,7 @@ final class ReplicationPacer implements WalLogManager.Listener {
                 return;
             }
         }
-        run(step);
+        runStep(step);
     }
 
     /**
@@ -142,10 +142,10 @@ final class ReplicationPacer implements WalLogManager.Listener {
             executor.execute(callback);
         } else if (hasDeferredStep(step.follower())) {
             // The library processes a follower's responses in order, and this one may commit entries.
-            flush();
-            run(step);
+            flushDeferredSteps();
+            runStep(step);
         } else {
-            run(step);
+            runStep(step);
         }
     }
 
@@ -208,11 +208,11 @@ final class ReplicationPacer implements WalLogManager.Listener {
             commitLate = nowNanos - watchedSinceNanos > latency.getHedgeDelayNanos();
         }
         if (flushDue || commitLate) {
-            flush();
+            flushDeferredSteps();
         }
     }
 
-    private void flush() {
+    private void flushDeferredSteps() {
         List<Step> steps;
         synchronized (this) {
             steps = deferredSteps;
@@ -220,11 +220,11 @@ final class ReplicationPacer implements WalLogManager.Listener {
             deferredBytes = 0;
             TIMER.remove(this);
         }
-        steps.forEach(this::run);
+        steps.forEach(this::runStep);
     }
 
     /** A replicator whose follower is behind reads the disk, so it runs on the replication thread. */
-    private void run(Step step) {
+    private void runStep(Step step) {
         long matchIndex;
         synchronized (this) {
             matchIndex = step.follower().matchIndex;

@@ -348,7 +348,7 @@ final class WalLogManager implements LogManager {
         return configurations.get(index);
     }
 
-    /** Returns the latest configuration in the log if its id differs from that of {@code current}, which is null during start-up. */
+    /** Returns the log's latest configuration if its id differs from that of {@code current} (null at start-up). */
     @Override
     public synchronized @Nullable ConfigurationEntry checkAndSetConfiguration(@Nullable ConfigurationEntry current) {
         ConfigurationEntry latest = configurations.getLastConfiguration();

@@ -21,9 +21,10 @@ import org.mailrewind.raft.wal.GroupIndex.Location;
 /**
  * The logs and votes of all groups of a node, in one sequence of checksummed segment files.
  *
- * <p>Entries come from the {@link LogWriter}, votes from any thread. A writer that finds no sync in progress writes and syncs the records of
- * all waiting writers. After a failed write or sync the state of the file is unknown, so every later write fails until
- * the process restarts. A full disk is not such a failure, because it shows before a segment is started.
+ * <p>Entries come from the {@link LogWriter}, votes from any thread. A writer that finds no sync in progress writes
+ * and syncs the records of all waiting writers. After a failed write or sync the state of the file is unknown, so every
+ * later write fails until the process restarts. A full disk is not such a failure, because it shows before a segment is
+ * started.
  *
  * <p>Callers must not be interrupted, since an interrupt closes the shared file channel.
  */
@@ -290,7 +291,8 @@ public final class WriteAheadLog implements Closeable {
 
     /**
      * Recycles the segments that hold no live entry and prepares the next one. If a group keeps too many segments
-     * alive, its entries of at least {@code minCopiedAgeBytes} are copied to the end of the log first. Call periodically, from one thread.
+     * alive, its entries of at least {@code minCopiedAgeBytes} are copied to the end of the log first. Call
+     * periodically, from one thread.
      *
      * @throws DamagedLogException if an entry to copy is damaged; its segment stays until the entry is truncated
      */
