@@ -67,7 +67,8 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
             } finally {
                 poolReleased.complete(null);
             }
-            assertThat(read.handle((_, failure) -> Failures.classify(failure).getCode()).join())
+            assertThat(read.handle((_, failure) -> Failures.classify(failure).getCode())
+                            .join())
                     .isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
 
             replica.getGroup().forceRecover().join();
@@ -80,7 +81,9 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
         CreateMailboxes.Builder mailboxes =
                 CreateMailboxes.newBuilder().addAccounts(Account.newBuilder().setAddress(ADDRESS));
         replica.getControlService()
-                .handle(ControlRequest.newBuilder().setCreateMailboxes(mailboxes).build())
+                .handle(ControlRequest.newBuilder()
+                        .setCreateMailboxes(mailboxes)
+                        .build())
                 .join();
     }
 

@@ -2,6 +2,7 @@ package org.mailrewind.raft.jraft;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
@@ -52,7 +53,12 @@ final class LibraryNode extends NodeImpl {
     private static final VarHandle FSM_CALLER = findField("fsmCaller", FSMCaller.class);
     private static final VarHandle LEADER_ID = findField("leaderId", PeerId.class);
     private static final VarHandle REPLICATOR_OPTIONS = findField(Replicator.class, "options", ReplicatorOptions.class);
-    private static final MethodHandle INCREASE_TERM = findIncreaseTerm();
+    private static final VarHandle REPLICATOR_GROUP = findField("replicatorGroup", ReplicatorGroup.class);
+    private static final VarHandle HAS_SUCCEEDED = findField(Replicator.class, "hasSucceeded", boolean.class);
+    private static final MethodHandle INCREASE_TERM =
+            findMethod(NodeImpl.class, "increaseTermTo", long.class, Status.class);
+    private static final MethodHandle NOTIFY_ON_CAUGHT_UP =
+            findMethod(Replicator.class, "notifyOnCaughtUp", int.class, boolean.class);
 
     /** A holder of the library's lock that takes longer is probably syncing a vote. */
     private static final long MAX_LOCK_WAIT_MICROS = 1000;
@@ -80,13 +86,10 @@ final class LibraryNode extends NodeImpl {
         }
     }
 
-    private static MethodHandle findIncreaseTerm() {
+    private static MethodHandle findMethod(Class<?> owner, String name, Class<?>... parameterTypes) {
         try {
-            return MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup())
-                    .findVirtual(
-                            NodeImpl.class,
-                            "increaseTermTo",
-                            MethodType.methodType(void.class, long.class, Status.class));
+            return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
+                    .findVirtual(owner, name, MethodType.methodType(void.class, parameterTypes));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("unsupported SOFAJRaft version", e);
         }
@@ -311,6 +314,27 @@ final class LibraryNode extends NodeImpl {
             writeLock.unlock();
         }
         done.run(new Status(RaftError.EPERM, "no longer the leader"));
+    }
+
+    /**
+     * Lets a change to {@code membership} proceed if its new voters have caught up. The library tests that only when a
+     * response arrives, so in an idle group it waits forever if the last one arrived before it began to wait.
+     */
+    void recheckCatchUp(Membership membership) {
+        for (PeerId voter : membership.toConfiguration().getPeers()) {
+            ThreadId id = ((ReplicatorGroup) REPLICATOR_GROUP.get(this)).getReplicator(voter);
+            if (id != null && id.lock() instanceof Replicator replicator) {
+                try {
+                    if ((boolean) HAS_SUCCEEDED.get(replicator)) {
+                        NOTIFY_ON_CAUGHT_UP.invoke(replicator, RaftError.SUCCESS.getNumber(), false);
+                    }
+                } catch (Throwable e) {
+                    throw new IllegalStateException("group " + getGroupId() + " failed to check " + voter, e);
+                } finally {
+                    id.unlock();
+                }
+            }
+        }
     }
 
     /** Replaces the configuration in memory; it is logged when this replica next becomes the leader. */

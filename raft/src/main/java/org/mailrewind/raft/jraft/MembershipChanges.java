@@ -20,7 +20,9 @@ final class MembershipChanges {
     private final NodeContext context;
     private final LibraryNode node;
     private final AtomicReference<@Nullable Request> request = new AtomicReference<>();
-    private volatile boolean stepInProgress;
+
+    /** The configuration that the library is changing to. */
+    private volatile @Nullable Membership pendingStep;
 
     MembershipChanges(NodeContext context, LibraryNode node) {
         this.context = context;
@@ -49,7 +51,7 @@ final class MembershipChanges {
 
     /** Fails the open request, unless a step is in progress: that may be the one by which the leader removes itself. */
     void onTickWithoutLeadership() {
-        if (!stepInProgress) {
+        if (pendingStep == null) {
             abandonRequest();
         }
     }
@@ -62,7 +64,9 @@ final class MembershipChanges {
     }
 
     void onTick(Leadership leadership) {
-        if (stepInProgress) {
+        Membership pending = pendingStep;
+        if (pending != null) {
+            Workers.runBlocking(() -> node.recheckCatchUp(pending));
             return;
         }
         Membership current = node.getMembership();
@@ -80,14 +84,14 @@ final class MembershipChanges {
                 leadership::getFollower,
                 NodeContext.toTicks(context.settings().demotionTimeout()));
         if (!next.equals(current)) {
-            stepInProgress = true;
+            pendingStep = next;
             LOG.info(
                     "Group {} changes to voters {} and learners {}", node.getGroupId(), next.voters(), next.learners());
             Workers.runBlocking(() -> node.changeMembership(leadership.getTerm(), next, status -> {
                 if (status.isOk() && open != null && isReached(open, next)) {
                     finish(open, null);
                 }
-                stepInProgress = false;
+                pendingStep = null;
             }));
         }
     }

@@ -191,7 +191,8 @@ class WalLogManagerTest implements WalLogManager.Listener {
         appended.join();
 
         // The cycle that was blocked may have taken some of the changes.
-        assertThat(registry.timer("mailrewind.raft.log.sync").count() - initialSyncCount).isBetween(1L, 2L);
+        assertThat(registry.timer("mailrewind.raft.log.sync").count() - initialSyncCount)
+                .isBetween(1L, 2L);
         reopenManager();
         assertThat(readPayloads()).containsExactly("4:1", "5:1");
     }

@@ -96,7 +96,10 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         } catch (StorageException e) {
             throw e;
         } catch (RuntimeException e) {
-            LOG.error("Failed to extend the response to a {} request", command.getRequest().getOperationCase(), e);
+            LOG.error(
+                    "Failed to extend the response to a {} request",
+                    command.getRequest().getOperationCase(),
+                    e);
             return response;
         }
     }

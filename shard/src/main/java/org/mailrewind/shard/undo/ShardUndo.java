@@ -73,7 +73,9 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
             CompletableFuture<ControlResponse> result =
                     shard.readBarrier().thenApplyAsync(_ -> inspect(request.getInspectUndo()), resources.background());
             // The second barrier fails if the replica began to rebuild its state while the request was queued.
-            return result.handle((_, _) -> shard.readBarrier()).thenCompose(barrier -> barrier).thenCompose(_ -> result);
+            return result.handle((_, _) -> shard.readBarrier())
+                    .thenCompose(barrier -> barrier)
+                    .thenCompose(_ -> result);
         }
         UndoDirective directive = request.getDirectUndo();
         return CompletableFuture.supplyAsync(this::readState, resources.urgent())
