@@ -7,13 +7,16 @@ import java.lang.invoke.MethodHandle;
 import java.util.concurrent.ThreadFactory;
 
 /**
- * Creates threads that get only the CPU time that others leave. The JVM ignores
- * {@link Thread#setPriority} on Linux, so this calls {@code nice}.
+ * Creates threads that yield the CPU to others. The JVM ignores
+ * {@link Thread#setPriority} on Linux, so this calls {@code setpriority}.
  */
 public final class BackgroundThreads {
-    private static final int NICE_INCREMENT = 15;
+    /** A fifth of an ordinary thread's weight. Much less would stall an undo for minutes on a saturated machine. */
+    private static final int NICE_VALUE = 7;
 
-    /** Elsewhere, {@code nice} would lower the whole process. */
+    private static final int PRIO_PROCESS = 0;
+
+    /** Elsewhere, {@code setpriority} would lower the whole process. */
     private static final boolean HAS_PER_THREAD_NICE = "Linux".equals(System.getProperty("os.name"));
 
     private BackgroundThreads() {}
@@ -30,13 +33,14 @@ public final class BackgroundThreads {
 
     private static void lowerCurrentPriority() {
         Linker linker = Linker.nativeLinker();
-        MethodHandle nice = linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("nice"),
-                FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
+        MethodHandle setPriority = linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("setpriority"),
+                FunctionDescriptor.of(
+                        ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
         try {
-            nice.invoke(NICE_INCREMENT);
+            setPriority.invoke(PRIO_PROCESS, 0, NICE_VALUE);
         } catch (Throwable e) {
-            throw new IllegalStateException("nice(" + NICE_INCREMENT + ") failed", e);
+            throw new IllegalStateException("setpriority(" + NICE_VALUE + ") failed", e);
         }
     }
 }

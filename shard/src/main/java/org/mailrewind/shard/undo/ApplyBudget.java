@@ -9,12 +9,12 @@ final class ApplyBudget {
      * Preparing, replicating and flushing cost about three times as much again. The share is fixed, because a leader's
      * own clients do not show when it overloads a slower follower (journal/undo-throttle.md).
      */
-    private static final double CPU_SHARE = 0.16;
+    private static final double CPU_SHARE = 0.14;
 
     /** A node applies its own leaders' commands and, as a follower, about twice as many. */
     private static final int REPLICA_COUNT = 3;
 
-    /** A stall while a command applies is not CPU time, and must not pause the commit for long. */
+    /** The first commands of a process run in the interpreter, and must not pause the commit for long. */
     private static final long MAX_DELAY_NANOS = 100_000_000;
 
     private final double delayPerApplyTime;

@@ -1,22 +1,43 @@
 package org.mailrewind.shard.undo;
 
-/** Measures how long undo commands occupy one replica's apply thread. Thread-safe. */
-final class ApplyTimer {
-    private long elapsedNanos;
-    private long lastEndNanos;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-    synchronized void recordCommand(long startNanos, long endNanos) {
-        elapsedNanos += endNanos - startNanos;
-        lastEndNanos = endNanos;
+/**
+ * Measures the CPU time that undo commands take on one replica's apply thread. Elapsed time would include waits for a
+ * core, and so slow the commit down twice on a busy machine. Thread-safe.
+ */
+final class ApplyTimer {
+    private final LongSupplier threadCpuClock;
+    private long totalNanos;
+    private long lastEndNanos;
+    private @Nullable Thread applyThread;
+
+    ApplyTimer(LongSupplier threadCpuClock) {
+        this.threadCpuClock = threadCpuClock;
+    }
+
+    <T> T measure(Supplier<T> command) {
+        long startNanos = threadCpuClock.getAsLong();
+        T result = command.get();
+        synchronized (this) {
+            lastEndNanos = threadCpuClock.getAsLong();
+            totalNanos += lastEndNanos - startNanos;
+            applyThread = Thread.currentThread();
+        }
+        return result;
     }
 
     /**
      * Returns the time since the previous call. Call it as a command's future completes: the store is written between
      * the end of the command and that moment, which takes as long as the command itself.
      */
-    synchronized long takeElapsedNanos(long nowNanos) {
-        long result = elapsedNanos == 0 ? 0 : elapsedNanos + nowNanos - lastEndNanos;
-        elapsedNanos = 0;
+    synchronized long takeNanos() {
+        long writeNanos = Thread.currentThread().equals(applyThread) ? threadCpuClock.getAsLong() - lastEndNanos : 0;
+        long result = totalNanos + writeNanos;
+        totalNanos = 0;
+        applyThread = null;
         return result;
     }
 }

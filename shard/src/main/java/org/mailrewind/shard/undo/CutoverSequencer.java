@@ -79,7 +79,7 @@ final class CutoverSequencer {
         long startNanos = resources.nanoClock().getAsLong();
         propose(round).whenComplete((_, _) -> {
             long nowNanos = resources.nanoClock().getAsLong();
-            long applyNanos = step.getApplyTimer().takeElapsedNanos(nowNanos);
+            long applyNanos = step.getApplyTimer().takeNanos();
             pacer.recordRound(round.stream().mapToInt(Item::getSizeBytes).sum(), applyNanos, nowNanos - startNanos);
             long delayNanos = resources.applyBudget().charge(applyNanos, startNanos, nowNanos);
             if (delayNanos == 0) {

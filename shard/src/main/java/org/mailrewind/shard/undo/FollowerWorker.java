@@ -83,7 +83,8 @@ final class FollowerWorker {
                     resources,
                     current.plan(),
                     queue,
-                    new StepContext.Job(task.getTerm(), task.getStepId(), isStopped, new ApplyTimer()));
+                    new StepContext.Job(
+                            task.getTerm(), task.getStepId(), isStopped, new ApplyTimer(resources.threadCpuClock())));
             FollowerResult.Builder result = FollowerResult.newBuilder();
             if (state.getStep() == UndoStep.UNDO_STEP_COMMIT) {
                 prepareCutovers(step, current.cache(), view, result);

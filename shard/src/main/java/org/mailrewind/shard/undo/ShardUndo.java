@@ -26,7 +26,7 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
     private final ShardContext<List<CutoverOutcome>> shard;
     private final UndoResources resources;
     private final FollowerWorker followerWorker;
-    private final ApplyTimer applyTimer = new ApplyTimer();
+    private final ApplyTimer applyTimer;
 
     // The leader's state, guarded by this.
     private boolean leading;
@@ -38,15 +38,13 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
     ShardUndo(ShardContext<List<CutoverOutcome>> shard, UndoResources resources) {
         this.shard = shard;
         this.resources = resources;
+        applyTimer = new ApplyTimer(resources.threadCpuClock());
         followerWorker = new FollowerWorker(shard, resources);
     }
 
     @Override
     public List<CutoverOutcome> apply(ByteString bytes, ShardTransaction transaction) {
-        long startNanos = resources.nanoClock().getAsLong();
-        List<CutoverOutcome> outcomes = apply(UndoRows.parse(UndoCommand.parser(), bytes), transaction);
-        applyTimer.recordCommand(startNanos, resources.nanoClock().getAsLong());
-        return outcomes;
+        return applyTimer.measure(() -> apply(UndoRows.parse(UndoCommand.parser(), bytes), transaction));
     }
 
     private List<CutoverOutcome> apply(UndoCommand command, ShardTransaction transaction) {

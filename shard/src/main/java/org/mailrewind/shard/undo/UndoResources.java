@@ -19,6 +19,7 @@ record UndoResources(
         Executor background,
         Executor urgent,
         LongSupplier nanoClock,
+        LongSupplier threadCpuClock,
         ApplyBudget applyBudget,
         ReplayBatchQueue ownReplays,
         AtomicLong cachedBytes,
@@ -27,7 +28,12 @@ record UndoResources(
         Counter followerMailboxes) {
 
     static UndoResources create(
-            UndoOptions options, Executor background, Executor urgent, LongSupplier nanoClock, MeterRegistry registry) {
+            UndoOptions options,
+            Executor background,
+            Executor urgent,
+            LongSupplier nanoClock,
+            LongSupplier threadCpuClock,
+            MeterRegistry registry) {
         AtomicLong cachedBytes = new AtomicLong();
         registry.gauge("mailrewind.undo.cache.bytes", cachedBytes);
         return new UndoResources(
@@ -35,6 +41,7 @@ record UndoResources(
                 background,
                 urgent,
                 nanoClock,
+                threadCpuClock,
                 new ApplyBudget(options.workerCount(), nanoClock.getAsLong()),
                 new ReplayBatchQueue(background),
                 cachedBytes,

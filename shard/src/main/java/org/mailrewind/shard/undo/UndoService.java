@@ -2,6 +2,7 @@ package org.mailrewind.shard.undo;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -39,13 +40,19 @@ public final class UndoService implements ShardExtension.Factory<List<CutoverOut
                 UndoThrottle.INTERVAL_MS,
                 TimeUnit.MILLISECONDS);
         ownedExecutors = List.of(timer, background, urgent);
-        resources = UndoResources.create(options, background, urgent, System::nanoTime, registry);
+        resources = UndoResources.create(
+                options,
+                background,
+                urgent,
+                System::nanoTime,
+                ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+                registry);
     }
 
     /** Runs all work on {@code executor} and measures no time, so that a simulation can decide the order. */
     public UndoService(UndoOptions options, Executor executor, MeterRegistry registry) {
         ownedExecutors = List.of();
-        resources = UndoResources.create(options, executor, executor, () -> 0, registry);
+        resources = UndoResources.create(options, executor, executor, () -> 0, () -> 0, registry);
     }
 
     @Override

@@ -27,7 +27,7 @@ class ApplyBudgetTest {
     }
 
     @Test
-    void stallDoesNotPauseTheCommitForAsLong() {
+    void verySlowRoundDoesNotPauseTheCommitForAsLong() {
         ApplyBudget smallBudget = new ApplyBudget(1, 0);
         long stallNanos = 5000 * MILLISECOND_NANOS;
 
