@@ -238,3 +238,52 @@ its slices read twice. Only a cutover needs the order, because other changes are
 - A COPY whose messages are expunged between its pages keeps the unused part of its reservation for a minute.
 - The apply thread can wait for a low-priority worker that compiles the repair's filter under `FollowerWorker`'s lock.
 - `Stage` and `LiveMailbox` have 412 and 435 lines. Each still has one job.
+
+# Fifth review: the speed changes in Raft
+
+A model that wrote none of the code read the changes since 521109c in `raft`, `rpc` and the request path of `shard`,
+against the sources of SOFAJRaft 1.4.1. It found no path that acknowledges an entry before a quorum has synced it, or
+that loses or reorders one.
+
+## Fixed, most harmful first
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| A read waits in a pool's queue after its barrier, and opens its view only then. If a repair had emptied the database or installed a checkpoint meanwhile, it answered `NO_SUCH_MAILBOX` or from an older state. The defect is older than the speed changes. | From a replacement of the rows until the next leadership, reads fail with a retryable code. `undo inspect` passes a second barrier. | `ShardReplicaTest`; none for `inspect` |
+| The library tests whether a new voter has caught up only when a response arrives. If the probe's response was handled before `waitForCaughtUp`, an idle group stayed in that step forever, with no further membership change. | The leader repeats the test on each tick. | See below |
+| `extendResponse` ran outside the guard of `CommandApplier`. An exception would rebuild the leader's state, and the client's retry would do the same to the next leader. No input that throws is known. | It is logged, and the request pool reads the changes. | `ResponseExtensionTest` |
+| All groups truncate their prefix on the tick after a segment starts. Each truncation synced by itself on the one writer thread, so every commit of the node waited for one sync per replica. The effect on latency was not measured. | The writer's cycle syncs them together. The random test of `WriteAheadLogTest` now syncs after a truncation, as it does after an append. | `WalLogManagerTest` |
+| Only a hedged round changed the follower that confirms reads, and only a second, concurrent read hedges. While that follower was down, each sequential read waited for the periodic heartbeat. | A round that another follower confirms changes it too. | None: only the latency differs |
+
+The three new tests fail without their fixes. The promotion race was not found by reading:
+`ReplicationTest.movesAllReplicasThroughACheckpoint` timed out once, and then stuck once more in about 75 repetitions
+on a loaded machine, with both learners current and no joint entry. With a 300 ms pause inserted before
+`waitForCaughtUp` in a temporary copy of the library, it timed out without the fix and passed with it (one run each). The
+library has no hook there, so no committed test forces the race.
+
+## Read and found correct
+
+| Assumption | Where |
+| --- | --- |
+| A follower's acknowledgement, also of duplicates, follows a sync that covers all earlier changes. The library withholds it if the term has changed. | `WalLogManager.submit`, `FollowerStableClosure` |
+| A probe succeeds without a sync, but counts towards no commit. | `Replicator.onAppendEntriesReturned` |
+| Changes reach the writer in the order of memory. An entry leaves memory only once that same object is durable, so a replaced entry is never read from the disk. After a failed change, nothing is written or acknowledged. | `WalLogManager`, `LogTail.markDurable` |
+| Conflict resolution and the three cases of `setSnapshot` match the library's. A truncation that a crash loses is repeated when the checkpoint loads. | `LogManagerImpl` |
+| No prefix is removed beyond the last checkpoint, which flushes the store. A segment is recycled only after the truncations that emptied it are synced. | `truncatePrefix`, `reclaimSegments` |
+| The library waits for a durable last entry only after releasing its lock, so the writer's callbacks cannot deadlock with an election. | `electSelf`, `handleRequestVoteRequest` |
+| Inline proposals take the node's lock before a replicator's, as the library does. Failed calls are handed to another thread. | `NodeImpl.stepDown`, `OutboundMessages` |
+| Proposals keep their order, because one that is queued makes the executor busy for the next. | `Proposals.submit`, `Proposer.drain` |
+| A response is deferred only if its entries are committed, and the timer runs while any step is deferred. A withheld commit index travels with the next heartbeat. | `ReplicationPacer`, `ApplyPacer` |
+| A leader serves after its first entry has applied, and answers a write after the store's commit. So `confirmLeadership` needs no wait for the apply thread. | `StateMachineDriver`, `ConfigurationCtx.flush` |
+| A request is copied into its frame before the library can recycle its buffer. | `PeerLink.call` |
+| A time correction depends only on its entry, keeps the time index ordered between pages, and counts a silent voter against itself. | `ShardWriter.correctTime`, `ClockQuorum` |
+
+Netty's source was not read again; the third review covers it.
+
+## Left
+
+- A replicator that runs inline can read the disk on an RPC thread if its next entry is evicted just after the pacer's
+  check. That costs latency only.
+- The library's own callback for a configuration entry does not check the term. It would count the leader wrongly only
+  if it were delayed past a truncation and that replica's next election.
+- `WalLogManager` has 412 lines. It implements one interface of the library under one monitor, and was not split.
