@@ -9,7 +9,7 @@ final class ApplyBudget {
      * Preparing, replicating and flushing cost about three times as much again. The share is fixed, because a leader's
      * own clients do not show when it overloads a slower follower (journal/undo-throttle.md).
      */
-    private static final double CPU_SHARE = 0.14;
+    private static final double CPU_SHARE = 0.11;
 
     /** A node applies its own leaders' commands and, as a follower, about twice as many. */
     private static final int REPLICA_COUNT = 3;

@@ -11,7 +11,7 @@ class ApplyBudgetTest {
 
     @Test
     void roundTripCountsAsWaiting() {
-        assertThat(budget.charge(3 * MILLISECOND_NANOS, 0, 10 * MILLISECOND_NANOS))
+        assertThat(budget.charge(3 * MILLISECOND_NANOS, 0, 20 * MILLISECOND_NANOS))
                 .isZero();
     }
 
