@@ -68,6 +68,9 @@ but the log and the store also changed between the runs: `STORE 1:*`, which only
   5 to 11 and 13 to 30 ms on the idle cluster, 7 and 30 to 43 ms during text searches, 10 and 25 ms during `STORE 1:*`, and 12
   and 70 ms during a first `FETCH 1:*`, which now has up to three verbs of 500 messages in the log. Bodies are not read ahead,
   because they would count as shown to a client that may never receive them.
+- **Reading ahead first had a defect,** which a review found. The remainder of a slice is requested after later slices, so
+  a cutover between them let one command show the new timeline and then the old one. A slice from an older timeline is now
+  read again. The published run on a million messages precedes that fix; a later run on 10,000 was no slower.
 
 ## Not done
 
