@@ -111,7 +111,7 @@ took 1.1 of the 7.2 points, so contexts are now reused.
 
 | Change | Result |
 | --- | --- |
-| Transparent huge pages for the heap | +17%, +20% and -7% in three passes side by side, and it was committed. With the two sets of cores swapped it gave -10%, -8% and +5% (that run also had two carrier threads), so the gain belonged to the cores. Reverted. |
+| Transparent huge pages for the heap | +17%, +20% and -7% in three passes side by side, and it was committed. With the two sets of cores swapped it gave -10%, -8% and +5% (that run also had two carrier threads), so the gain probably belonged to the cores. Reverted. |
 | Huge pages for `malloc` (`hugetlb=1`, `top_pad` of 64 MiB) | +26% and +6%; swapped, +13%, +3% and -6%. The resident set grew by a fifth. |
 | Followers commit to RocksDB every 100 ms | Written and dropped unmeasured: followers now apply in batches anyway. |
 | One carrier thread for the sessions | 12% of the CPU instead of 17%, but one large `BODYSTRUCTURE` would stall every session. |
@@ -122,7 +122,7 @@ Switching a setting every second within one run removes most of the noise. Over 
 | Partial entries in flight | Commands/s | µs of CPU per command | Syncs/s |
 | --- | --- | --- | --- |
 | 1 | 12,593 | 258 | 198 |
-| 2 (kept) | 11,033, with a stall; 12,330 without it | 271 | 314 |
+| 2 (kept) | 11,033, with a stall; 12,310 without it | 271 | 314 |
 | 4 | 12,269 | 261 | 463 |
 | 32 | 11,750 | 285 | 659 |
 | 2, with `SCHED_BATCH` | 13,084 | 242 | 340 |
