@@ -151,6 +151,12 @@ through eight to ten thread hand-offs and the batches move as a convoy. Twice Do
 per core that runs a session, its RPC and its shard to completion. Blocking sessions on virtual threads cannot be placed
 on an event loop with the JDK's public API, so that means rewriting the commands as state machines. It was not attempted.
 
+The final comparison ran at a load average of up to 215 and gave only 7,100 to 10,600 commands/s, level with Dovecot. That
+was the machine and no regression: afterwards the same commit served 11,837 and 10,659 beside 11,353 and 9,971 for the
+commit profiled above. Old and new code were never timed side by side with all changes, so their sum is not known better
+than that. Against Dovecot, the worst IMAP pass went from 0.85 to 0.89, and the worst 32 KB pass from 1.5 to 1.98, the
+latter on a faster disk.
+
 ## Commands by mailbox size
 
 | Gap, at 1,000 messages | Cause | After, at 10,000 messages |
