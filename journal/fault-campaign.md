@@ -67,13 +67,14 @@ Faults in checked rounds, or up to a violation. Rounds that were cut short to mo
 | With fix 5 | 216 | 109 | 1: bug 7 |
 | With fix 6 | 46 | 24 | 0 |
 
-docs/reliability.md has the counts with all seven fixes, at f283b94 and d2390c1.
+With all seven fixes there were 376 faults and 180 undos at f283b94, and at d2390c1 391 faults and 194 undos on one machine
+and 86 faults and 60 undos on six.
 
 One run at d2390c1 still got stuck. A table file of one shard, shared with its checkpoint, was damaged on one node. The
 node restarted twice and was reported healthy, and noticed the damage 42 s later, 160 ms after a second node lost power.
 The damaged replica must not vote without its data, so the shard rightly waited for the second node, which the runner
-keeps off until service resumes. That round's record was not checked. The check was left as it is and the seed was not
-run again. A replica's files are now verified as soon as it starts ([third review](review.md#third-review-known-defects-and-netty)).
+keeps off until service resumes. That round's record was not checked. The check was left as it is. A replica's files are
+now verified right after its start; the last section has the repeat of that seed.
 
 ## Seeded bugs
 
