@@ -76,13 +76,57 @@ The damaged replica must not vote without its data, so the shard rightly waited 
 keeps off until service resumes. That round's record was not checked. The check was left as it is. A replica's files are
 now verified right after its start; the last section has the repeat of that seed.
 
+## A second reading of the checker
+
+It was made by someone who had written neither the product nor the checker. These checks could not fail, or not always:
+
+| Hole | Now |
+| --- | --- |
+| Any IMAP `NO` or `BAD` counted as a retryable refusal, so a server that rejected every write passed. | Only `NO [UNAVAILABLE]` does. |
+| A read that timed out or got `BYE` on an open session was retried without a record, so P6 never saw it. | It counts if the session had answered during that undo. |
+| Each email of a listing was judged alone. A code review found a `FETCH` that could show the new timeline and then the old one, which would have passed. | `ResponseOrderChecker` |
+| An outage of 2 minutes ended the run with its record unchecked. | The fault is removed, and the mailboxes are read and checked. |
+| `undo verify` could pass on no mailboxes, and a missing libfaketime made a clock fault a no-op. | Both are errors. |
+
+Folder verbs and purges fit the prefix model by belonging to one email: a folder is created for a single message, and a
+cancelled write is skipped from the cancelling undo's generation on. No second model was needed.
+
+Followers replay for a leader only while it has a backlog. Making one with verbs would take minutes per round, so the
+mailboxes are chosen by hash to share a shard, and the filter has body keys that cost a pass each. A counter in the product
+tells the runner when a follower is working. Waiting for it has a cost: 12 of 47 faults that were meant for a commit came
+after its end, and only 6 hit a follower that had accepted cutovers in it.
+
+### Bug 8: followers starved their leader
+
+With 400 body keys, the first suite run left a replay at 406 of 634 mailboxes after 2 minutes. One follower task held the
+rest of the queue and ran into the leader's 5 s timeout. The other follower then took the same mailboxes at once, so the
+leader's workers got a few per timeout. The first guess was that the filter was simply too slow for a busy machine, and
+the keys were cut to 40, which passed. That was wrong: thread dumps of another run showed that the whole replay needed
+only about 20 s of CPU time. A follower now waits ten times as long as its failed task took. The suite then passed with 400
+keys in every filter; one filter in four still has them. A task that has timed out still runs to its end on the follower.
+
+### Starved workers
+
+Seed 803 on four nodes failed `UNDO_COMPLETES_OR_ABORTS` before 531fea4: an undo took about 135 s, at a load average of
+about 150 on 32 cores and with elections that no fault had caused. It ended by itself, and its record was right. The suite
+failed the same way on that machine. The workers' nice value then went from 15 to 7, and the commit's budget from wall time
+to CPU time. The unchanged seed and the suite passed at 531fea4, at a load average of 100 to 160.
+
+### Seed 713 again
+
+At 531fea4, with the earlier workload, the seed passed: 26 faults and 12 undos. That is weak evidence, since a seed does
+not fix which file is damaged, and this time none of the three was a table file. A run of only damaged files (11) and power
+losses (16) passed too. The window is shorter, not closed: a second node can still fail before the scrub has read the damage.
+
 ## Seeded bugs
 
-The patches apply to f283b94. Each run is `fault-tests/run suite`; the counts are messages in listings, not incidents.
+The patches apply to 531fea4. Each run is `fault-tests/run suite`, and the last `campaign --minutes 1 --faults CUT_LINK`.
+The counts are messages in listings, not incidents.
 
 | Patch | Violations |
 | --- | --- |
-| [reply-before-fsync](seeded-bugs/reply-before-fsync.patch) | 331 `ACKNOWLEDGED_VERB_SURVIVES`, 280 `DELIVERED_EXACTLY_ONCE`, and eight other checks |
-| [stale-read](seeded-bugs/stale-read.patch) | 2 `READS_ARE_NEVER_STALE` |
-| [verb-applied-twice](seeded-bugs/verb-applied-twice.patch) | 57 `VERB_APPLIES_ONCE`, 55 `IDENTITY_IS_STABLE` |
-| [cutover-lost](seeded-bugs/cutover-lost.patch) | 135,847 `TIMELINE_NEVER_REGRESSES`, 3,558 `ONE_NOTICE_PER_UNDO`, and three other checks |
+| [reply-before-fsync](seeded-bugs/reply-before-fsync.patch) | 14 `ACKNOWLEDGED_VERB_SURVIVES`, 7 `DELIVERED_EXACTLY_ONCE`, 164 `FOLDER_VERB_SURVIVES`, and eight other checks |
+| [stale-read](seeded-bugs/stale-read.patch) | 6 `READS_ARE_NEVER_STALE`, and three other checks |
+| [verb-applied-twice](seeded-bugs/verb-applied-twice.patch) | 638 `VERB_APPLIES_ONCE`, 577 `IDENTITY_IS_STABLE`, 1 `SERVICE_RESUMES` |
+| [cutover-lost](seeded-bugs/cutover-lost.patch) | 379,768 `TIMELINE_NEVER_REGRESSES`, 7,057 `ONE_NOTICE_PER_UNDO`, and five other checks |
+| [follower-conflict-dropped](seeded-bugs/follower-conflict-dropped.patch) | 10,146 `TIMELINE_NEVER_REGRESSES`, 598 `SHOWN_MESSAGE_SURVIVES`, and three other checks |
