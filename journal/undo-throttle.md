@@ -47,7 +47,7 @@ because one shard on a slow VM committed only 47 mailboxes per second. Its worke
 batch only after the previous one had applied, and the profile showed it reading headers for notices and newer
 deliveries. Three batches are now prepared at once, while still only one is in the log.
 
-The final series ([figures](../docs/performance.md)) had no allocation stall and half the p99, and a killed node cost 8%.
+The series of `5ecc905` had no allocation stall and half the p99, and a killed node cost 8%.
 But its first undo took 76 s, longer than the 69 s above. It differed in several ways at once: 12 load machines instead of
 16, the soft heap limit, less JIT inlining, and 53 more of our own VMs busy on the same provider. Which of them cost the
 time is not known. The next steps, by expected gain, became [the second design](#the-second-design):
@@ -82,7 +82,11 @@ sixteenth of what the node spends, so the first two budgets limited nothing. The
 
 The share also followed the latency throttle for a while, from 17% to 32%. That gave 19.4 s at a p99 of 34 ms on equal
 machines, but 101 ms with one slow machine: its peers' clients were fast, so its peers flooded it with commands to apply
-as a follower. An undo ends with its slowest leader anyway, so the share is now a fixed 16%.
+as a follower. An undo ends with its slowest leader anyway, so the share became a fixed 16% (`64d74cc`).
+
+On an overloaded machine the fault suite's undo then missed its two-minute limit. The likely causes: at nice 15 a worker got
+under 1% of a core, and the budget counted waits for a core as work. Workers now run at nice 7, and the share is 11% of
+*CPU* time (`531fea4`). The suite and the failed campaign seed passed afterwards. The two changes were not measured apart.
 
 ### A fixed against a latency-driven replay throttle
 
