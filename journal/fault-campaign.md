@@ -130,3 +130,8 @@ The counts are messages in listings, not incidents.
 | [verb-applied-twice](seeded-bugs/verb-applied-twice.patch) | 638 `VERB_APPLIES_ONCE`, 577 `IDENTITY_IS_STABLE`, 1 `SERVICE_RESUMES` |
 | [cutover-lost](seeded-bugs/cutover-lost.patch) | 379,768 `TIMELINE_NEVER_REGRESSES`, 7,057 `ONE_NOTICE_PER_UNDO`, and five other checks |
 | [follower-conflict-dropped](seeded-bugs/follower-conflict-dropped.patch) | 10,146 `TIMELINE_NEVER_REGRESSES`, 598 `SHOWN_MESSAGE_SURVIVES`, and three other checks |
+
+## 531fea4 on separate machines
+
+The run was made later with the same harness and scripts, by the author of the undo scheduler, with a new random fault
+plan: 26 faults, 24 committed undos and no violation. Followers replayed 14,049 mailboxes and prepared 7,375 cutovers.
