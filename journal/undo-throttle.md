@@ -118,6 +118,14 @@ One storage node was confined to 3 of its 8 cores, of which it also lost a third
 That is one run each. Four more runs took 27.8, 16.4, 31.4 and 20.4 s, but the script probably switched the variant one
 run early, so they prove nothing. The commit cannot be shared: every replica must apply every cutover.
 
+### The full size
+
+`531fea4` took 52.6 s at a p99 of 84 ms, against 47 ms before the undo. So the time goal is met and the latency goal is not.
+The 20-node runs of `64d74cc` had a p99 of 43 to 59 ms. The cause of the difference is not known: the candidates are nice 7
+instead of 15, a budget in CPU time, which no longer slows down on a machine that loses its cores to other tenants, and
+slower machines, since loading also took a quarter longer. That run was not profiled. Compare the two commits on the same
+machines next.
+
 ## Keeping replays for the commit
 
 With the cache disabled, on a cluster like those above, `undo run` took 23.9, 35.0 and 35.5 s against 20.2, 15.1 and 13.3 s
