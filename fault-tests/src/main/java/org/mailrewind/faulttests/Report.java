@@ -50,6 +50,15 @@ final class Report {
                         write.cancellingGeneration() == Write.NEVER_CANCELLED ? "writes_by_verb" : "cancelled_writes",
                         write.verb().name(),
                         1));
+        mailbox.emailsBySubject().values().stream()
+                .flatMap(email -> email.writes().stream())
+                .filter(write -> write.targetCount() > 1)
+                .forEach(write -> addCount(
+                        write.verb() == Write.Verb.CREATE
+                                ? "targets_of_multi_recipient_deliveries"
+                                : "targets_of_multi_message_writes",
+                        write.outcome().name(),
+                        1));
         for (Attempt attempt : mailbox.attempts()) {
             addCount(
                     "totals",

@@ -3,6 +3,7 @@ package org.mailrewind.faulttests.check;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +33,11 @@ import org.mailrewind.faulttests.history.Write;
  */
 final class MessageStateChecker implements Checker {
     /** Inclusive bounds on the applied writes and the filter generation. */
-    private record Bounds(int minWrites, int maxWrites, int minGeneration, int maxGeneration, boolean shown) {}
+    private record Bounds(int minWrites, int maxWrites, int minGeneration, int maxGeneration, boolean shown) {
+        Bounds withMinWrites(int count) {
+            return new Bounds(count, maxWrites, minGeneration, maxGeneration, shown);
+        }
+    }
 
     /** What listings have proved about one email. */
     private record Progress(int writeCount, int generation, boolean shown) {
@@ -94,6 +99,7 @@ final class MessageStateChecker implements Checker {
                         Promise.BYTES_ARE_INTACT, listing.describe() + " has a message that nobody sent: " + message));
             }
         }
+        Set<Write> appliedWrites = listAppliedMultiMessageWrites(mailbox, knownProgress);
         Map<String, Progress> provedProgress = new HashMap<>();
         for (EmailHistory email : mailbox.emailsBySubject().values()) {
             List<Listing.Message> messages = messagesBySubject.getOrDefault(email.subject(), List.of());
@@ -111,6 +117,21 @@ final class MessageStateChecker implements Checker {
                         listing.describe() + " shows " + messages + " outside " + bounds + " for " + email));
                 continue;
             }
+            if (email.endsWithUnansweredMultiMessageWrite()
+                    && appliedWrites.contains(email.writes().getLast())
+                    && findEarliestMatch(
+                                    email,
+                                    listing,
+                                    messages,
+                                    bounds.withMinWrites(email.writes().size()),
+                                    timelines::isAborted)
+                            == null) {
+                violations.accept(new Violation(
+                        Promise.MULTI_MESSAGE_WRITE_IS_ATOMIC,
+                        listing.describe() + " shows " + messages
+                                + " without the last write, which an earlier read showed on another message, for "
+                                + email));
+            }
             provedProgress.put(email.subject(), progress);
             // Mail that was stored before a commit began can reach that generation only through the cutover.
             Write creation = email.getCreation();
@@ -122,6 +143,22 @@ final class MessageStateChecker implements Checker {
             }
         }
         return new Proof(read.endNanos(), provedProgress, provedCutover);
+    }
+
+    /** Returns the unanswered IMAP writes to several messages that a listing has shown on at least one of them. */
+    private static Set<Write> listAppliedMultiMessageWrites(
+            MailboxHistory mailbox, Map<String, Progress> knownProgress) {
+        Set<Write> writes = new HashSet<>();
+        for (EmailHistory email : mailbox.emailsBySubject().values()) {
+            if (email.endsWithUnansweredMultiMessageWrite()
+                    && knownProgress
+                                    .getOrDefault(email.subject(), Progress.NONE)
+                                    .writeCount()
+                            == email.writes().size()) {
+                writes.add(email.writes().getLast());
+            }
+        }
+        return writes;
     }
 
     /** Returns the lowest write count and the lowest generation of the states that fit, or null if none does. */

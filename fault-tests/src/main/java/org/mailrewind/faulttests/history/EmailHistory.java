@@ -5,14 +5,22 @@ import java.util.List;
 /**
  * One email and the writes to it, starting with its creation. The writes are sequential, and no acknowledged write
  * follows one that was not acknowledged, so the email's possible states are the prefixes of this list.
+ *
+ * @param hasUnansweredAttempt whether an attempt to create the email got no reply, and so may arrive at any later time
  */
-public record EmailHistory(String subject, EmailKind kind, long bodyChecksum, List<Write> writes) {
+public record EmailHistory(
+        String subject, EmailKind kind, long bodyChecksum, boolean hasUnansweredAttempt, List<Write> writes) {
     public Write getCreation() {
         return writes.getFirst();
     }
 
     public boolean isFullyAcknowledged() {
         return writes.getLast().outcome() == Outcome.ACKNOWLEDGED;
+    }
+
+    public boolean endsWithUnansweredMultiMessageWrite() {
+        Write last = writes.getLast();
+        return last.outcome() == Outcome.UNKNOWN && last.verb() != Write.Verb.CREATE && last.targetCount() > 1;
     }
 
     /** Returns the length of the shortest prefix that {@code read} may show. */

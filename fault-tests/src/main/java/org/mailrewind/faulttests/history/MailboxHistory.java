@@ -27,8 +27,19 @@ public record MailboxHistory(
     }
 
     public void addEmail(String subject, EmailKind kind, long bodyChecksum, Write creation) {
+        addEmail(subject, kind, bodyChecksum, creation, creation.outcome() == Outcome.UNKNOWN);
+    }
+
+    public void addEmail(
+            String subject, EmailKind kind, long bodyChecksum, Write creation, boolean hasUnansweredAttempt) {
         emailsBySubject.put(
-                subject, new EmailHistory(subject, kind, bodyChecksum, new CopyOnWriteArrayList<>(List.of(creation))));
+                subject,
+                new EmailHistory(
+                        subject,
+                        kind,
+                        bodyChecksum,
+                        hasUnansweredAttempt,
+                        new CopyOnWriteArrayList<>(List.of(creation))));
     }
 
     public List<Listing> sortListingsByStart() {

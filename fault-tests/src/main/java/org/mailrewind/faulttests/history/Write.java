@@ -6,9 +6,16 @@ package org.mailrewind.faulttests.history;
  * @param argument the flag or the folder, or for {@code CREATE} the protocol
  * @param reply the server's last reply, or the client's error
  * @param cancellingGeneration the first generation whose repair cancels this write, or {@link #NEVER_CANCELLED}
+ * @param targetCount the recipients of the delivery, or the messages of the IMAP command; each has an equal write
  */
 public record Write(
-        Verb verb, String argument, Interval interval, Outcome outcome, String reply, int cancellingGeneration) {
+        Verb verb,
+        String argument,
+        Interval interval,
+        Outcome outcome,
+        String reply,
+        int cancellingGeneration,
+        int targetCount) {
     public static final int NEVER_CANCELLED = Integer.MAX_VALUE;
 
     public enum Verb {
@@ -28,11 +35,15 @@ public record Write(
     }
 
     public Write(Verb verb, String argument, Interval interval, Outcome outcome, String reply) {
-        this(verb, argument, interval, outcome, reply, NEVER_CANCELLED);
+        this(verb, argument, interval, outcome, reply, NEVER_CANCELLED, 1);
     }
 
     public Write cancelFrom(int generation) {
-        return new Write(verb, argument, interval, outcome, reply, generation);
+        return new Write(verb, argument, interval, outcome, reply, generation, targetCount);
+    }
+
+    public Write withTargetCount(int count) {
+        return new Write(verb, argument, interval, outcome, reply, cancellingGeneration, count);
     }
 
     public boolean appliesIn(int generation) {

@@ -113,7 +113,8 @@ public final class Incidents {
                     : List.of(Map.entry(Write.Verb.ADD_FLAG, MailboxWriter.DELETED), Map.entry(Write.Verb.EXPUNGE, ""));
             for (Map.Entry<Write.Verb, String> action : actions) {
                 Write write = email.isFullyAcknowledged()
-                        ? writer.writeMessage(frontend, "INBOX", message.uid(), action.getKey(), action.getValue())
+                        ? writer.writeMessage(
+                                frontend, "INBOX", List.of(message.uid()), action.getKey(), action.getValue())
                         : null;
                 if (write == null) {
                     break;
@@ -133,7 +134,8 @@ public final class Incidents {
             Outcome outcome = email.getCreation().outcome();
             if (email.kind() == EmailKind.TRASHED) {
                 // An APPEND without a reply may apply after the purge, so the purge is only as certain as the APPEND.
-                email.writes().add(new Write(Write.Verb.PURGE, "", interval, outcome, id, cancellingGeneration));
+                email.writes()
+                        .add(new Write(Write.Verb.PURGE, "", interval, outcome, id).cancelFrom(cancellingGeneration));
             }
         }
         return id;

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Listing;
@@ -21,6 +23,7 @@ import org.mailrewind.faulttests.history.Write;
 final class MailboxUser implements Closeable {
     private static final List<String> FLAGS = List.of("\\Seen", "\\Draft", "red", "green");
     private static final List<String> WRITABLE_FOLDERS = List.of("INBOX", "Junk", "Archive", "Sent");
+    private static final int MAX_MESSAGES_PER_WRITE = 6;
     private static final int MAX_WRITES_PER_EMAIL = 12;
 
     /** Where the user last saw an email's original message. */
@@ -53,7 +56,7 @@ final class MailboxUser implements Closeable {
         } else if (choice < 30 || locations.isEmpty()) {
             listFolder(frontend, WRITABLE_FOLDERS.get(random.nextInt(WRITABLE_FOLDERS.size())));
         } else {
-            writeMessage(frontend, locations.get(random.nextInt(locations.size())));
+            writeMessages(frontend, locations.get(random.nextInt(locations.size())));
         }
     }
 
@@ -79,32 +82,78 @@ final class MailboxUser implements Closeable {
                 && email.isFullyAcknowledged();
     }
 
-    private void writeMessage(Frontend frontend, Location location) {
-        EmailHistory email = requireNonNull(history.emailsBySubject().get(location.subject()));
+    private void writeMessages(Frontend frontend, Location location) {
+        EmailHistory email = getEmail(location);
         Action action = chooseAction(email, location.folder());
-        Write write =
-                writer.writeMessage(frontend, location.folder(), location.uid(), action.verb(), action.argument());
+        List<Location> targets = chooseTargets(location, action);
+        Write write = writer.writeMessage(
+                frontend,
+                location.folder(),
+                targets.stream().map(Location::uid).toList(),
+                action.verb(),
+                action.argument());
         if (write == null) {
             return;
         }
-        email.writes().add(write);
         boolean relocated = action.verb() == Write.Verb.MOVE || action.verb() == Write.Verb.RENAME_FOLDER;
         boolean removed = action.verb() == Write.Verb.EXPUNGE || action.verb() == Write.Verb.DELETE_FOLDER;
-        if (relocated || removed || !isWritable(email)) {
-            locations.remove(location);
+        for (Location target : targets) {
+            getEmail(target).writes().add(write);
+            if (relocated || removed || !isWritable(getEmail(target))) {
+                locations.remove(target);
+            }
         }
         if (relocated && isWritable(email) && !WRITABLE_FOLDERS.contains(action.argument())) {
             listFolder(frontend, action.argument());
         }
     }
 
-    private Action chooseAction(EmailHistory email, String folder) {
+    /** Returns {@code first} and, for every third action, other messages of its folder. */
+    private List<Location> chooseTargets(Location first, Action action) {
+        int otherCount = action.verb() == Write.Verb.EXPUNGE || random.nextInt(3) == 0
+                ? random.nextInt(1, MAX_MESSAGES_PER_WRITE)
+                : 0;
+        Stream<Location> others = locations.reversed().stream()
+                .filter(other -> !other.equals(first)
+                        && other.folder().equals(first.folder())
+                        && canShareAction(getEmail(other), action));
+        return Stream.concat(Stream.of(first), others.limit(otherCount)).toList();
+    }
+
+    private static boolean canShareAction(EmailHistory email, Action action) {
+        Action required = findRequiredAction(email);
+        if (required != null) {
+            return required.equals(action);
+        }
+        return switch (action.verb()) {
+            case ADD_FLAG, REMOVE_FLAG -> !action.argument().equals(MailboxWriter.DELETED) || !isDisplaceable(email);
+            case MOVE -> WRITABLE_FOLDERS.contains(action.argument());
+            case COPY -> !hasWrite(email, Write.Verb.COPY);
+            default -> false;
+        };
+    }
+
+    /** Returns the action that completes the email's last write, or null if that needs none. */
+    private static @Nullable Action findRequiredAction(EmailHistory email) {
         Write previous = email.writes().getLast();
         if (previous.argument().equals(MailboxWriter.DELETED)) {
             return new Action(Write.Verb.EXPUNGE, "");
         }
-        if (previous.verb() == Write.Verb.CREATE_FOLDER) {
-            return new Action(Write.Verb.MOVE, previous.argument());
+        return previous.verb() == Write.Verb.CREATE_FOLDER ? new Action(Write.Verb.MOVE, previous.argument()) : null;
+    }
+
+    private static boolean isDisplaceable(EmailHistory email) {
+        return email.kind() == EmailKind.MISFILED && !hasWrite(email, Write.Verb.MOVE);
+    }
+
+    private EmailHistory getEmail(Location location) {
+        return requireNonNull(history.emailsBySubject().get(location.subject()));
+    }
+
+    private Action chooseAction(EmailHistory email, String folder) {
+        Action required = findRequiredAction(email);
+        if (required != null) {
+            return required;
         }
         String newFolder = email.subject() + "-" + email.writes().size();
         if (!WRITABLE_FOLDERS.contains(folder) && random.nextBoolean()) {
@@ -112,13 +161,12 @@ final class MailboxUser implements Closeable {
                     ? new Action(Write.Verb.RENAME_FOLDER, newFolder)
                     : new Action(Write.Verb.DELETE_FOLDER, "");
         }
-        boolean displaceable = email.kind() == EmailKind.MISFILED && !hasWrite(email, Write.Verb.MOVE);
         int choice = random.nextInt(100);
         if (choice < 15) {
             return new Action(Write.Verb.MOVE, folder.equals("Archive") ? "Sent" : "Archive");
         } else if (choice < 30 && !hasWrite(email, Write.Verb.COPY)) {
             return new Action(Write.Verb.COPY, "Drafts");
-        } else if (choice < 40 && !displaceable) {
+        } else if (choice < 40 && !isDisplaceable(email)) {
             return new Action(Write.Verb.ADD_FLAG, MailboxWriter.DELETED);
         } else if (choice >= 94 && !hasWrite(email, Write.Verb.CREATE_FOLDER)) {
             return new Action(Write.Verb.CREATE_FOLDER, newFolder);

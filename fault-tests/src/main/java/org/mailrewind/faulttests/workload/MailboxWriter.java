@@ -1,8 +1,10 @@
 package org.mailrewind.faulttests.workload;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailKind;
@@ -31,18 +33,20 @@ record MailboxWriter(MailboxHistory history, MailboxReader reader) {
 
     /** Returns null if the session failed before the command was sent. */
     @Nullable
-    Write writeMessage(Frontend frontend, String folder, long uid, Write.Verb verb, String argument) {
+    Write writeMessage(Frontend frontend, String folder, List<Long> uids, Write.Verb verb, String argument) {
+        String uidSet = uids.stream().map(String::valueOf).collect(Collectors.joining(","));
         String command = switch (verb) {
-            case ADD_FLAG -> "UID STORE " + uid + " +FLAGS (" + argument + ")";
-            case REMOVE_FLAG -> "UID STORE " + uid + " -FLAGS (" + argument + ")";
-            case MOVE, COPY -> "UID " + verb + " " + uid + " " + argument;
-            case EXPUNGE -> "UID EXPUNGE " + uid;
+            case ADD_FLAG -> "UID STORE " + uidSet + " +FLAGS (" + argument + ")";
+            case REMOVE_FLAG -> "UID STORE " + uidSet + " -FLAGS (" + argument + ")";
+            case MOVE, COPY -> "UID " + verb + " " + uidSet + " " + argument;
+            case EXPUNGE -> "UID EXPUNGE " + uidSet;
             case CREATE_FOLDER -> "CREATE " + argument;
             case RENAME_FOLDER -> "RENAME " + folder + " " + argument;
             case DELETE_FOLDER -> "DELETE " + folder;
             case CREATE, PURGE -> throw new IllegalArgumentException(verb + " is not an IMAP write to a message");
         };
-        return sendWrite(frontend, folder, command, verb, argument);
+        Write write = sendWrite(frontend, folder, command, verb, argument);
+        return write == null ? null : write.withTargetCount(uids.size());
     }
 
     private @Nullable Write sendWrite(

@@ -2,9 +2,11 @@ package org.mailrewind.faulttests.workload;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,6 +21,7 @@ import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
 import org.mailrewind.faulttests.history.Attempt;
+import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.MailboxHistory;
@@ -37,8 +40,10 @@ public final class Workload implements AutoCloseable {
     private static final int INITIAL_EMAIL_COUNT = 3;
     private static final int VISITOR_COUNT = 4;
     private static final int ACTIONS_PER_VISIT = 5;
+    private static final int MAX_RECIPIENT_COUNT = 4;
     private static final Duration SENDER_PAUSE = Duration.ofMillis(12);
     private static final Duration BACKGROUND_SENDER_PAUSE = Duration.ofMillis(30);
+    private static final Duration MULTI_RECIPIENT_SENDER_PAUSE = Duration.ofMillis(100);
     private static final Duration USER_PAUSE = Duration.ofMillis(40);
     private static final Duration READER_PAUSE = Duration.ofMillis(250);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
@@ -68,11 +73,13 @@ public final class Workload implements AutoCloseable {
                         .toList(),
                 (mailbox, random) -> {
                     for (int count = 0; count < INITIAL_EMAIL_COUNT; count++) {
-                        deliverEmail(mailbox, random, false);
+                        deliverEmail(List.of(mailbox), random, false);
                     }
                 });
-        startClient(random -> sendMail(mailboxes.listActive(), SENDER_PAUSE, random));
-        startClient(random -> sendMail(background, BACKGROUND_SENDER_PAUSE, random));
+        startClient(random -> sendMail(mailboxes.listActive(), 1, SENDER_PAUSE, random));
+        startClient(
+                random -> sendMail(mailboxes.listActive(), MAX_RECIPIENT_COUNT, MULTI_RECIPIENT_SENDER_PAUSE, random));
+        startClient(random -> sendMail(background, 1, BACKGROUND_SENDER_PAUSE, random));
         for (MailboxHistory mailbox : mailboxes.interactive()) {
             startClient(random -> {
                 try (MailboxUser user = new MailboxUser(mailbox, frontends, random)) {
@@ -90,7 +97,7 @@ public final class Workload implements AutoCloseable {
 
     /** Returns when every active mailbox has accepted a new email and every front-end has accepted one. */
     public void waitUntilServing() {
-        visitMailboxes(mailboxes.listActive(), (mailbox, random) -> deliverEmail(mailbox, random, false));
+        visitMailboxes(mailboxes.listActive(), (mailbox, random) -> deliverEmail(List.of(mailbox), random, false));
         throwDeliveryTimeout();
     }
 
@@ -108,6 +115,11 @@ public final class Workload implements AutoCloseable {
                 (mailbox, random) -> Waits.waitUntil("a complete read of " + mailbox.address(), () -> {
                     try (MailboxReader reader = new MailboxReader(mailbox)) {
                         reader.readEverything(pickElement(frontends, random));
+                        // A listing is compared only with those that ended before it.
+                        if (mailbox.emailsBySubject().values().stream()
+                                .anyMatch(EmailHistory::endsWithUnansweredMultiMessageWrite)) {
+                            reader.readEverything(pickElement(frontends, random));
+                        }
                         return true;
                     }
                 }));
@@ -156,14 +168,18 @@ public final class Workload implements AutoCloseable {
     }
 
     /** Starts deliveries whether or not earlier ones have ended, so that one failed shard does not idle the others. */
-    private void sendMail(List<MailboxHistory> recipients, Duration meanPause, Random random) {
+    private void sendMail(List<MailboxHistory> candidates, int maxRecipientCount, Duration meanPause, Random random) {
         List<Future<?>> deliveries = new ArrayList<>();
         Semaphore permits = new Semaphore(MAX_DELIVERIES_IN_FLIGHT);
         repeatAction(meanPause, random, () -> {
-            if (!recipients.isEmpty() && permits.tryAcquire()) {
-                MailboxHistory mailbox = recipients.get((int) (Math.pow(random.nextDouble(), 2) * recipients.size()));
+            if (!candidates.isEmpty() && permits.tryAcquire()) {
+                List<MailboxHistory> recipients = random.doubles(maxRecipientCount)
+                        .mapToInt(draw -> (int) (draw * draw * candidates.size()))
+                        .distinct()
+                        .mapToObj(candidates::get)
+                        .toList();
                 deliveries.add(submitTask(deliveryRandom -> {
-                    deliverEmail(mailbox, deliveryRandom, true);
+                    deliverEmail(recipients, deliveryRandom, true);
                     permits.release();
                 }));
             }
@@ -180,35 +196,59 @@ public final class Workload implements AutoCloseable {
     }
 
     /**
-     * Retries like an MTA. With {@code interactive}, it changes front-end, and gives up on half of the mail that was
-     * only ever refused, which must then never appear.
+     * Retries the remaining recipients like an MTA. With {@code interactive}, it changes front-end, and for half of the
+     * mail gives up on a recipient that was only ever refused, whose mailbox must then never show it.
      */
-    private void deliverEmail(MailboxHistory mailbox, Random random, boolean interactive) {
+    private void deliverEmail(List<MailboxHistory> recipients, Random random, boolean interactive) {
         int number = deliveryCounter.incrementAndGet();
         TestEmail email = TestEmail.generate("delivered" + number, pickElement(DELIVERY_KINDS, random), random);
         boolean lmtp = random.nextBoolean();
         boolean mayGiveUp = interactive && random.nextBoolean();
         long startNanos = System.nanoTime();
         Frontend frontend = frontends.get(number % frontends.size());
-        Outcome outcome = Outcome.REFUSED;
+        Set<String> unansweredAddresses = new HashSet<>();
+        List<MailboxHistory> pending = recipients;
         while (true) {
-            Attempt attempt = SmtpClient.send(frontend, lmtp, mailbox.address(), email);
-            mailbox.attempts().add(attempt);
-            if (attempt.outcome() == Outcome.ACKNOWLEDGED || attempt.outcome() == Outcome.UNKNOWN) {
-                outcome = attempt.outcome();
-            }
+            List<Attempt> attempts = SmtpClient.send(
+                    frontend,
+                    lmtp,
+                    pending.stream().map(MailboxHistory::address).toList(),
+                    email);
             Interval interval = Interval.endNow(startNanos);
-            boolean finished = outcome == Outcome.ACKNOWLEDGED || (mayGiveUp && outcome == Outcome.REFUSED);
-            if (finished || interval.toDuration().compareTo(Waits.TIMEOUT) > 0) {
+            List<MailboxHistory> remaining = new ArrayList<>();
+            for (int index = 0; index < pending.size(); index++) {
+                MailboxHistory mailbox = pending.get(index);
+                Attempt attempt = attempts.get(index);
+                mailbox.attempts().add(attempt);
+                if (attempt.outcome() == Outcome.UNKNOWN) {
+                    unansweredAddresses.add(mailbox.address());
+                }
+                boolean unanswered = unansweredAddresses.contains(mailbox.address());
+                Outcome outcome = attempt.outcome() == Outcome.ACKNOWLEDGED
+                        ? Outcome.ACKNOWLEDGED
+                        : unanswered ? Outcome.UNKNOWN : Outcome.REFUSED;
+                boolean finished = outcome == Outcome.ACKNOWLEDGED || (mayGiveUp && outcome == Outcome.REFUSED);
+                if (!finished && interval.toDuration().compareTo(Waits.TIMEOUT) <= 0) {
+                    remaining.add(mailbox);
+                    continue;
+                }
                 Write write = new Write(Write.Verb.CREATE, lmtp ? "LMTP" : "SMTP", interval, outcome, attempt.reply());
-                mailbox.addEmail(email.subject(), email.kind(), TestEmail.computeChecksum(email.body()), write);
+                mailbox.addEmail(
+                        email.subject(),
+                        email.kind(),
+                        TestEmail.computeChecksum(email.body()),
+                        write.withTargetCount(recipients.size()),
+                        unanswered);
                 if (!finished) {
                     deliveryTimeout = new ViolationException(
                             Promise.SERVICE_RESUMES,
                             mailbox.address() + " accepted no mail for " + Waits.TIMEOUT + ": " + attempt);
                 }
+            }
+            if (remaining.isEmpty()) {
                 return;
             }
+            pending = remaining;
             Waits.sleep(RETRY_PAUSE);
             if (interactive) {
                 frontend = pickElement(frontends, random);

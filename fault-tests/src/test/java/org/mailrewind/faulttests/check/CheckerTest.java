@@ -97,23 +97,11 @@ class CheckerTest {
     @Test
     void oneFetchMayCrossACutoverOnlyForwards() {
         addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
-        mailbox.addEmail(
-                "delivered2",
-                EmailKind.STABLE,
-                7,
-                new Write(Write.Verb.CREATE, "SMTP", toInterval(0, 2), Outcome.ACKNOWLEDGED, ""));
+        addSecondDelivery(0);
         addUndo(toInterval(10, 90));
-        addListing(
-                "INBOX",
-                20,
-                toMessage(1, "gen2"),
-                new Listing.Message(2, "M2", "delivered2", Set.of("gen3"), 7L, null));
+        addListing("INBOX", 20, toMessage(1, "gen2"), toSecondMessage("gen3"));
         assertThat(listBrokenPromises()).isEmpty();
-        addListing(
-                "INBOX",
-                21,
-                toMessage(1, "gen3"),
-                new Listing.Message(2, "M2", "delivered2", Set.of("gen2"), 7L, null));
+        addListing("INBOX", 21, toMessage(1, "gen3"), toSecondMessage("gen2"));
         assertThat(listBrokenPromises()).containsExactly(Promise.TIMELINE_NEVER_REGRESSES);
     }
 
@@ -200,7 +188,7 @@ class CheckerTest {
         mailbox.emailsBySubject()
                 .get(SUBJECT)
                 .writes()
-                .add(new Write(Write.Verb.PURGE, "", toInterval(3, 4), Outcome.ACKNOWLEDGED, "op1", 3));
+                .add(new Write(Write.Verb.PURGE, "", toInterval(3, 4), Outcome.ACKNOWLEDGED, "op1").cancelFrom(3));
         addUndo(toInterval(20, 30));
         addListing("Trash", 10);
         addListing("Trash", 40, toMessage(2));
@@ -209,6 +197,31 @@ class CheckerTest {
         addListing("Trash", 50);
         assertThat(listBrokenPromises())
                 .containsExactly(Promise.UNCOMMITTED_UNDO_IS_INVISIBLE, Promise.TIMELINE_NEVER_REGRESSES);
+    }
+
+    @Test
+    void unansweredWriteMustApplyToAllOfItsMessagesOrNone() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addSecondDelivery(0);
+        Write write = new Write(Write.Verb.ADD_FLAG, "red", toInterval(10, 12), Outcome.UNKNOWN, "").withTargetCount(2);
+        mailbox.emailsBySubject().values().forEach(email -> email.writes().add(write));
+        addListing("INBOX", 20, toMessage(1, "gen2"), toSecondMessage("gen2"));
+        addListing("INBOX", 30, toMessage(1, "gen2"), toSecondMessage("gen2", "red"));
+        assertThat(listBrokenPromises()).isEmpty();
+        addListing("INBOX", 40, toMessage(1, "gen2"), toSecondMessage("gen2", "red"));
+        assertThat(listBrokenPromises()).containsExactly(Promise.MULTI_MESSAGE_WRITE_IS_ATOMIC);
+    }
+
+    private void addSecondDelivery(long start) {
+        mailbox.addEmail(
+                "delivered2",
+                EmailKind.STABLE,
+                7,
+                new Write(Write.Verb.CREATE, "SMTP", toInterval(start, start + 2), Outcome.ACKNOWLEDGED, ""));
+    }
+
+    private static Listing.Message toSecondMessage(String... flags) {
+        return new Listing.Message(5, "M2", "delivered2", Set.of(flags), 7L, null);
     }
 
     private void addFolderList(long start, String... privateFolders) {
