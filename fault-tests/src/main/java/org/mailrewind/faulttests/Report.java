@@ -42,6 +42,12 @@ final class Report {
 
     void countTraffic(MailboxHistory mailbox) {
         addCount("totals", "listings", mailbox.listings().size());
+        mailbox.listings()
+                .forEach(listing ->
+                        addCount("listings_by_source", listing.source().name(), 1));
+        mailbox.idleDelays()
+                .forEach(delay -> getSection("maxima")
+                        .merge("idle_delay_millis", delay.toDuration().toMillis(), Math::max));
         addCount("totals", "emails", mailbox.emailsBySubject().size());
         mailbox.emailsBySubject().values().stream()
                 .flatMap(email -> email.writes().stream())
@@ -82,6 +88,10 @@ final class Report {
     }
 
     private long addCount(String section, String name, long count) {
-        return sections.computeIfAbsent(section, _ -> new TreeMap<>()).merge(name, count, Long::sum);
+        return getSection(section).merge(name, count, Long::sum);
+    }
+
+    private Map<String, Long> getSection(String section) {
+        return sections.computeIfAbsent(section, _ -> new TreeMap<>());
     }
 }

@@ -191,6 +191,9 @@ final class MessageStateChecker implements Checker {
 
     private static Promise classifyMismatch(
             EmailHistory email, Listing listing, List<Listing.Message> messages, Bounds bounds, Timelines timelines) {
+        if (listing.source() != Listing.Source.FETCH) {
+            return Promise.CLIENT_CACHE_CONVERGES;
+        }
         boolean delivered = email.kind().isDelivered();
         if (messages.size() > 1) {
             boolean copied = email.writes().stream()

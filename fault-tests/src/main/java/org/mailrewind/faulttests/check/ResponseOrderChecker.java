@@ -13,6 +13,9 @@ final class ResponseOrderChecker implements Checker {
     @Override
     public void check(MailboxHistory mailbox, Timelines timelines, Consumer<Violation> violations) {
         for (Listing listing : mailbox.listings()) {
+            if (listing.source() != Listing.Source.FETCH) {
+                continue;
+            }
             int cutoverGeneration = 0;
             for (Listing.Message message : listing.messages()) {
                 EmailHistory email = mailbox.emailsBySubject().get(message.subject());

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param uidNext as reported before the messages were fetched, or 0 if the session had the folder selected already
  * @param quiescent whether every writer had stopped before the read
+ * @param source how the client learned the contents
  */
 public record Listing(
         String folder,
@@ -17,7 +18,27 @@ public record Listing(
         long uidValidity,
         long uidNext,
         boolean quiescent,
-        List<Message> messages) {
+        List<Message> messages,
+        Source source) {
+    /** All but {@code FETCH} are a client's cache, updated only with the changes that the server reported. */
+    public enum Source {
+        FETCH,
+        IDLE,
+        QRESYNC,
+        CONDSTORE
+    }
+
+    public Listing(
+            String folder,
+            String frontend,
+            Interval interval,
+            long uidValidity,
+            long uidNext,
+            boolean quiescent,
+            List<Message> messages) {
+        this(folder, frontend, interval, uidValidity, uidNext, quiescent, messages, Source.FETCH);
+    }
+
     /**
      * One FETCH response.
      *
@@ -30,9 +51,13 @@ public record Listing(
             String subject,
             Set<String> flags,
             @Nullable Long bodyChecksum,
-            @Nullable String noticeUndoId) {}
+            @Nullable String noticeUndoId) {
+        public Message withFlags(Set<String> newFlags) {
+            return new Message(uid, emailId, subject, newFlags, bodyChecksum, noticeUndoId);
+        }
+    }
 
     public String describe() {
-        return "the listing of " + folder + " through " + frontend + " at " + interval;
+        return "the " + source + " listing of " + folder + " through " + frontend + " at " + interval;
     }
 }

@@ -8,18 +8,24 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** Everything that clients sent to one mailbox and received from it. Any thread may add to the collections. */
+/**
+ * Everything that clients sent to one mailbox and received from it. Any thread may add to the collections.
+ *
+ * @param idleDelays periods in which a session in IDLE lacked a change that a read had shown
+ */
 public record MailboxHistory(
         String address,
         Map<String, EmailHistory> emailsBySubject,
         Queue<Listing> listings,
         Queue<FolderList> folderLists,
         Queue<Notice> notices,
-        Queue<Attempt> attempts) {
+        Queue<Attempt> attempts,
+        Queue<Interval> idleDelays) {
     public MailboxHistory(String address) {
         this(
                 address,
                 new ConcurrentHashMap<>(),
+                new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),

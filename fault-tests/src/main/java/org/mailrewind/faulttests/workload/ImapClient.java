@@ -1,10 +1,13 @@
 package org.mailrewind.faulttests.workload;
 
+import static org.mailrewind.faulttests.workload.ImapResponse.extractGroup;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -12,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -24,11 +26,18 @@ import org.mailrewind.faulttests.history.Notice;
 
 /** One IMAP session. After an {@link IOException} it must be closed. */
 final class ImapClient implements Closeable {
-    /** One untagged response, with the contents of its literals kept apart. */
-    record Response(String text, List<String> literals) {}
+    /** A tagged NO or BAD, which proves that the connection worked. */
+    static final class RefusalException extends IOException {
+        RefusalException(String message) {
+            super(message);
+        }
+    }
+
+    /** @param highestModSeq 0 unless the response has one */
+    record Selection(long uidValidity, long uidNext, long highestModSeq, List<ImapResponse> responses) {}
 
     /** @param status the tagged line without its tag */
-    record Reply(String status, List<Response> responses) {
+    record Reply(String status, List<ImapResponse> responses) {
         boolean isOk() {
             return status.startsWith("OK");
         }
@@ -37,16 +46,9 @@ final class ImapClient implements Closeable {
     private static final Pattern LITERAL = Pattern.compile("\\{(\\d+)}$");
     private static final Pattern UID_VALIDITY = Pattern.compile("\\[UIDVALIDITY (\\d+)]");
     private static final Pattern UID_NEXT = Pattern.compile("\\[UIDNEXT (\\d+)]");
-    private static final Pattern UID = Pattern.compile("[( ]UID (\\d+)");
-    private static final Pattern FLAGS = Pattern.compile("FLAGS \\(([^)]*)\\)");
-    private static final Pattern EMAIL_ID = Pattern.compile("EMAILID \\(([^)]*)\\)");
+    private static final Pattern HIGHEST_MOD_SEQ = Pattern.compile("\\[HIGHESTMODSEQ (\\d+)]");
     private static final Pattern FOLDER_NAME = Pattern.compile(" \"?([^ \"]+)\"?$");
-    private static final Pattern SUBJECT = Pattern.compile("(?m)^Subject: (.*)$");
-    private static final Pattern UNDO_HEADER = Pattern.compile("(?m)^X-Mailrewind-Undo: (.*)$");
     private static final ObjectMapper JSON = new ObjectMapper();
-
-    /** Listings repeat the same few flag sets and strings millions of times. */
-    private static final Map<String, Set<String>> FLAG_SETS = new ConcurrentHashMap<>();
 
     private final Frontend frontend;
     private final LineConnection connection;
@@ -56,11 +58,15 @@ final class ImapClient implements Closeable {
     private long lastReplyNanos;
 
     ImapClient(Frontend frontend, String address, @Nullable String sourceHost) throws IOException {
+        this(frontend, address, Workload.PASSWORD, sourceHost);
+    }
+
+    ImapClient(Frontend frontend, String address, String password, @Nullable String sourceHost) throws IOException {
         this.frontend = frontend;
         connection = new LineConnection(frontend.host(), frontend.imapPort(), sourceHost);
         try {
             connection.readLine();
-            requireOk("LOGIN " + address + " " + Workload.PASSWORD);
+            requireOk("LOGIN " + address + " " + password);
         } catch (IOException e) {
             close();
             throw e;
@@ -68,26 +74,51 @@ final class ImapClient implements Closeable {
     }
 
     Reply execute(String command) throws IOException {
+        return readReply(sendCommand(command));
+    }
+
+    /** Returns the command's tag, followed by a space. */
+    String sendCommand(String command) throws IOException {
         String tag = "a" + ++tagCounter + " ";
         connection.writeLine(tag + command);
-        List<Response> responses = new ArrayList<>();
-        for (String line = connection.readLine(); ; line = connection.readLine()) {
-            if (line.startsWith(tag)) {
+        return tag;
+    }
+
+    /** Returns the next line that the server sends during IDLE, or null if none begins within {@code timeout}. */
+    @Nullable
+    ImapResponse pollResponse(Duration timeout) throws IOException {
+        return connection.awaitInput(timeout) ? readResponse() : null;
+    }
+
+    Reply endIdle(String tag) throws IOException {
+        connection.writeLine("DONE");
+        return readReply(tag);
+    }
+
+    private Reply readReply(String tag) throws IOException {
+        List<ImapResponse> responses = new ArrayList<>();
+        for (ImapResponse response = readResponse(); ; response = readResponse()) {
+            if (response.text().startsWith(tag)) {
                 lastReplyNanos = System.nanoTime();
-                return new Reply(line.substring(tag.length()), responses);
+                return new Reply(response.text().substring(tag.length()), responses);
             }
-            if (line.startsWith("* BYE")) {
-                throw new EOFException(line);
-            }
-            StringBuilder text = new StringBuilder(line);
-            List<String> literals = new ArrayList<>();
-            for (Matcher literal = LITERAL.matcher(line); literal.find(); literal = LITERAL.matcher(line)) {
-                literals.add(connection.readBytes(Integer.parseInt(literal.group(1))));
-                line = connection.readLine();
-                text.append(line);
-            }
-            responses.add(new Response(text.toString(), literals));
+            responses.add(response);
         }
+    }
+
+    private ImapResponse readResponse() throws IOException {
+        String line = connection.readLine();
+        if (line.startsWith("* BYE")) {
+            throw new EOFException(line);
+        }
+        StringBuilder text = new StringBuilder(line);
+        List<String> literals = new ArrayList<>();
+        for (Matcher literal = LITERAL.matcher(line); literal.find(); literal = LITERAL.matcher(line)) {
+            literals.add(connection.readBytes(Integer.parseInt(literal.group(1))));
+            line = connection.readLine();
+            text.append(line);
+        }
+        return new ImapResponse(text.toString(), literals);
     }
 
     long getLastReplyNanos() {
@@ -106,7 +137,7 @@ final class ImapClient implements Closeable {
     /** Selects {@code folder} unless it is selected, in which case the session keeps its possibly outdated view. */
     void ensureSelected(String folder) throws IOException {
         if (!selectedFolder.equals(folder)) {
-            selectFolder(folder);
+            selectFolder(folder, "");
         }
     }
 
@@ -115,16 +146,15 @@ final class ImapClient implements Closeable {
         long startNanos = System.nanoTime();
         long uidNext = 0;
         if (reselect || !selectedFolder.equals(folder)) {
-            uidNext = selectFolder(folder);
+            uidNext = selectFolder(folder, "").uidNext();
         } else {
             requireOk("NOOP");
         }
-        Reply reply = requireOk("UID FETCH 1:* (UID FLAGS EMAILID BODY.PEEK[HEADER.FIELDS (Subject X-Mailrewind-Undo)]"
-                + (withBodies ? " BODY.PEEK[TEXT])" : ")"));
+        List<ImapResponse> responses = fetchMessages("1:*", withBodies);
         Interval interval = Interval.endNow(startNanos);
-        List<Listing.Message> messages = reply.responses().stream()
-                .filter(response -> !response.literals().isEmpty())
-                .map(response -> parseMessage(response, withBodies))
+        List<Listing.Message> messages = responses.stream()
+                .filter(ImapResponse::hasHeader)
+                .map(response -> response.parseMessage(withBodies))
                 .toList();
         return new Listing(folder, frontend.name(), interval, uidValidity, uidNext, quiescent, messages);
     }
@@ -146,45 +176,44 @@ final class ImapClient implements Closeable {
         return new Notice(notice.required("undo_id").asText(), compensationBySubject);
     }
 
-    /** Returns the folder's UIDNEXT. */
-    private long selectFolder(String folder) throws IOException {
-        String responses = requireOk("SELECT " + folder).responses().toString();
-        selectedFolder = folder;
-        uidValidity = Long.parseLong(extractGroup(UID_VALIDITY, responses));
-        return Long.parseLong(extractGroup(UID_NEXT, responses));
+    List<ImapResponse> fetchMessages(String uidSet, boolean withBodies) throws IOException {
+        return requireOk(formatFetch(uidSet, withBodies)).responses();
     }
 
-    private Reply requireOk(String command) throws IOException {
+    static String formatFetch(String uidSet, boolean withBodies) {
+        return "UID FETCH " + uidSet + " (UID FLAGS EMAILID BODY.PEEK[HEADER.FIELDS (Subject X-Mailrewind-Undo)]"
+                + (withBodies ? " BODY.PEEK[TEXT])" : ")");
+    }
+
+    Set<Long> searchUids(String keys) throws IOException {
+        return requireOk("UID SEARCH " + keys).responses().stream()
+                .filter(response -> response.text().startsWith("* SEARCH"))
+                .flatMap(response -> Arrays.stream(response.text().split(" ")).skip(2))
+                .map(Long::valueOf)
+                .collect(Collectors.toSet());
+    }
+
+    /** @param parameters empty, or a space and a parenthesized list */
+    Selection selectFolder(String folder, String parameters) throws IOException {
+        List<ImapResponse> responses =
+                requireOk("SELECT " + folder + parameters).responses();
+        String text = responses.toString();
+        selectedFolder = folder;
+        uidValidity = Long.parseLong(extractGroup(UID_VALIDITY, text));
+        Matcher modSeq = HIGHEST_MOD_SEQ.matcher(text);
+        return new Selection(
+                uidValidity,
+                Long.parseLong(extractGroup(UID_NEXT, text)),
+                modSeq.find() ? Long.parseLong(modSeq.group(1)) : 0,
+                responses);
+    }
+
+    Reply requireOk(String command) throws IOException {
         Reply reply = execute(command);
         if (!reply.isOk()) {
-            throw new IOException(command + " got " + reply.status());
+            throw new RefusalException(command + " got " + reply.status());
         }
         return reply;
-    }
-
-    private static Listing.Message parseMessage(Response response, boolean withBody) {
-        String header = response.literals().getFirst();
-        Matcher undoHeader = UNDO_HEADER.matcher(header);
-        Set<String> flags = FLAG_SETS.computeIfAbsent(
-                extractGroup(FLAGS, response.text()),
-                names -> Arrays.stream(names.split(" "))
-                        .filter(name -> !name.isEmpty() && !name.equals("\\Recent"))
-                        .collect(Collectors.toUnmodifiableSet()));
-        return new Listing.Message(
-                Long.parseLong(extractGroup(UID, response.text())),
-                extractGroup(EMAIL_ID, response.text()).intern(),
-                extractGroup(SUBJECT, header).intern(),
-                flags,
-                withBody ? TestEmail.computeChecksum(response.literals().getLast()) : null,
-                undoHeader.find() ? undoHeader.group(1) : null);
-    }
-
-    private static String extractGroup(Pattern pattern, String text) {
-        Matcher matcher = pattern.matcher(text);
-        if (!matcher.find()) {
-            throw new IllegalStateException("The IMAP response does not match " + pattern + ": " + text);
-        }
-        return matcher.group(1);
     }
 
     @Override

@@ -48,11 +48,13 @@ final class MailboxReader implements Closeable {
 
     /**
      * Records a failed read and closes its session. A connection may have broken at any time since its last reply, so
-     * the attempt starts there: a fault before an undo does not count against that undo.
+     * without a refusal the attempt starts there: a fault before an undo does not count against that undo.
      */
     void recordFailure(Frontend frontend, long startNanos, IOException failure) {
         ImapClient session = sessions.get(frontend);
-        long earliestNanos = session == null ? startNanos : Math.min(startNanos, session.getLastReplyNanos());
+        long earliestNanos = session == null || failure instanceof ImapClient.RefusalException
+                ? startNanos
+                : Math.min(startNanos, session.getLastReplyNanos());
         history.attempts().add(new Attempt(false, Interval.endNow(earliestNanos), Outcome.REFUSED, failure.toString()));
         closeSession(frontend);
     }

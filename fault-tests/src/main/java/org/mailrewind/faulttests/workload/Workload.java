@@ -8,10 +8,12 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,6 +40,7 @@ public final class Workload implements AutoCloseable {
     private static final int MAX_DELIVERIES_IN_FLIGHT = 256;
     private static final int MAX_CONCURRENT_MAILBOX_COUNT = 48;
     private static final int INITIAL_EMAIL_COUNT = 3;
+    private static final int CACHED_MAILBOX_COUNT = 10;
     private static final int VISITOR_COUNT = 4;
     private static final int ACTIONS_PER_VISIT = 5;
     private static final int MAX_RECIPIENT_COUNT = 4;
@@ -46,6 +49,7 @@ public final class Workload implements AutoCloseable {
     private static final Duration MULTI_RECIPIENT_SENDER_PAUSE = Duration.ofMillis(100);
     private static final Duration USER_PAUSE = Duration.ofMillis(40);
     private static final Duration READER_PAUSE = Duration.ofMillis(250);
+    private static final List<Duration> RESYNC_PAUSES = List.of(Duration.ofSeconds(1), Duration.ofSeconds(20));
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final List<EmailKind> DELIVERY_KINDS =
             List.of(EmailKind.STABLE, EmailKind.STABLE, EmailKind.MISFILED, EmailKind.MISFILED, EmailKind.DISCARDED);
@@ -56,8 +60,8 @@ public final class Workload implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Future<?>> clients = new ArrayList<>();
     private final AtomicInteger deliveryCounter = new AtomicInteger();
-    private volatile boolean stopping;
-    private volatile @Nullable ViolationException deliveryTimeout;
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private volatile @Nullable ViolationException clientViolation;
 
     public Workload(MailboxSet mailboxes, List<Frontend> frontends, long seed) {
         this.mailboxes = mailboxes;
@@ -89,6 +93,8 @@ public final class Workload implements AutoCloseable {
             startReaders(mailbox);
         }
         startReaders(mailboxes.hijacked());
+        mailboxes.interactive().subList(0, CACHED_MAILBOX_COUNT).forEach(this::startCachingClients);
+        startCachingClients(mailboxes.hijacked());
         int partitionSize = background.size() / VISITOR_COUNT;
         for (int index = 0; index < VISITOR_COUNT && partitionSize > 0; index++) {
             startVisitor(background.subList(index * partitionSize, (index + 1) * partitionSize));
@@ -98,14 +104,14 @@ public final class Workload implements AutoCloseable {
     /** Returns when every active mailbox has accepted a new email and every front-end has accepted one. */
     public void waitUntilServing() {
         visitMailboxes(mailboxes.listActive(), (mailbox, random) -> deliverEmail(List.of(mailbox), random, false));
-        throwDeliveryTimeout();
+        throwClientViolation();
     }
 
     /** Stops the clients. Each sender first retries its email until it is accepted. */
     public void stop() {
-        stopping = true;
+        stopSignal.countDown();
         clients.forEach(Waits::awaitTask);
-        throwDeliveryTimeout();
+        throwClientViolation();
     }
 
     /** Records the complete contents of {@code targets}. The clients must have stopped. */
@@ -139,6 +145,25 @@ public final class Workload implements AutoCloseable {
                     });
                 }
             });
+        }
+    }
+
+    private void startCachingClients(MailboxHistory mailbox) {
+        for (String folder : List.of("INBOX", "Junk")) {
+            startClient(random -> repeatAction(
+                    RETRY_PAUSE,
+                    random,
+                    () -> new IdleClient(mailbox, pickElement(frontends, random), folder, random, this::isStopping)
+                            .runSession()));
+            for (Duration pause : RESYNC_PAUSES) {
+                startClient(random -> {
+                    ResyncClient client = new ResyncClient(mailbox, folder);
+                    Runnable synchronization =
+                            () -> client.synchronizeCache(pickElement(frontends, random), random.nextBoolean());
+                    repeatAction(pause, random, synchronization);
+                    synchronization.run();
+                });
+            }
         }
     }
 
@@ -187,11 +212,11 @@ public final class Workload implements AutoCloseable {
         deliveries.forEach(Waits::awaitTask);
     }
 
-    private void throwDeliveryTimeout() {
-        ViolationException timeout = deliveryTimeout;
-        if (timeout != null) {
-            deliveryTimeout = null;
-            throw timeout;
+    private void throwClientViolation() {
+        ViolationException violation = clientViolation;
+        if (violation != null) {
+            clientViolation = null;
+            throw violation;
         }
     }
 
@@ -240,7 +265,7 @@ public final class Workload implements AutoCloseable {
                         write.withTargetCount(recipients.size()),
                         unanswered);
                 if (!finished) {
-                    deliveryTimeout = new ViolationException(
+                    clientViolation = new ViolationException(
                             Promise.SERVICE_RESUMES,
                             mailbox.address() + " accepted no mail for " + Waits.TIMEOUT + ": " + attempt);
                 }
@@ -256,8 +281,15 @@ public final class Workload implements AutoCloseable {
         }
     }
 
+    /** A violation ends only that client, so that {@link #stop} still waits for the others. */
     private void startClient(Consumer<Random> client) {
-        clients.add(submitTask(client));
+        clients.add(submitTask(random -> {
+            try {
+                client.accept(random);
+            } catch (ViolationException e) {
+                clientViolation = e;
+            }
+        }));
     }
 
     private Future<?> submitTask(Consumer<Random> task) {
@@ -266,10 +298,18 @@ public final class Workload implements AutoCloseable {
     }
 
     private void repeatAction(Duration meanPause, Random random, Runnable action) {
-        while (!stopping) {
-            action.run();
-            Waits.sleep(Duration.ofNanos(random.nextLong(2 * meanPause.toNanos())));
+        try {
+            do {
+                action.run();
+            } while (!stopSignal.await(random.nextLong(2 * meanPause.toNanos()), TimeUnit.NANOSECONDS));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
         }
+    }
+
+    private boolean isStopping() {
+        return stopSignal.getCount() == 0;
     }
 
     private static <T> T pickElement(List<T> elements, Random random) {
@@ -278,7 +318,7 @@ public final class Workload implements AutoCloseable {
 
     @Override
     public void close() {
-        stopping = true;
+        stopSignal.countDown();
         threads.shutdownNow();
     }
 }

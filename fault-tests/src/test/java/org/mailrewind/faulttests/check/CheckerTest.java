@@ -212,6 +212,26 @@ class CheckerTest {
         assertThat(listBrokenPromises()).containsExactly(Promise.MULTI_MESSAGE_WRITE_IS_ATOMIC);
     }
 
+    @Test
+    void cacheMustHaveEveryChangeFromBeforeItsUpdate() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.ADD_FLAG, "red", 10, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.MOVE, "Archive", 30, Outcome.ACKNOWLEDGED);
+        addCache(Listing.Source.IDLE, 20, toMessage(1, "gen2", "red"));
+        addCache(Listing.Source.QRESYNC, 50);
+        assertThat(listBrokenPromises()).isEmpty();
+        addCache(Listing.Source.IDLE, 21, toMessage(1, "gen2"));
+        addCache(Listing.Source.QRESYNC, 40, toMessage(1, "gen2", "red"));
+        assertThat(listBrokenPromises())
+                .containsExactly(Promise.CLIENT_CACHE_CONVERGES, Promise.CLIENT_CACHE_CONVERGES);
+    }
+
+    private void addCache(Listing.Source source, long start, Listing.Message... messages) {
+        mailbox.listings()
+                .add(new Listing(
+                        "INBOX", "frontend1", toInterval(start, start + 2), 1, 0, false, List.of(messages), source));
+    }
+
     private void addSecondDelivery(long start) {
         mailbox.addEmail(
                 "delivered2",
