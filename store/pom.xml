@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-mime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
       <artifactId>mailrewind-model</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,6 +1,5 @@
 package org.mailrewind.shard;
 
-import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -19,13 +18,13 @@ import org.mailrewind.raft.RaftException;
 import org.mailrewind.shard.machine.EmailCommands;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.IncomingEmail;
+import org.mailrewind.shard.machine.PackedBodies;
 import org.mailrewind.shard.machine.Retry;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
-import org.mailrewind.store.BodyCompression;
 import org.mailrewind.store.StoredMailbox;
 
-/** Prepares deliveries and appends on the leader, off the apply thread: it parses the header, runs the filter and compresses the body. */
+/** Prepares deliveries, appends and chunks on the leader, off the apply thread: it parses the header, runs the filter and packs the body. */
 final class EmailIntake {
     private static final long RETRY_DELAY_MS = 5;
     private static final int MAX_ATTEMPT_COUNT = 200;
@@ -49,7 +48,8 @@ final class EmailIntake {
 
     private CompletableFuture<MailboxResponse> runAttempt(
             MailboxId id, MailboxRequest request, int attemptNumber, Executor executor) {
-        int queuedBytes = getContent(request).getData().size();
+        int queuedBytes = getContent(request).getData().size()
+                + request.getUploadChunk().getData().size();
         resources.availableWriteBytes.addAndGet(-queuedBytes);
         return CompletableFuture.supplyAsync(
                         () -> {
@@ -79,7 +79,9 @@ final class EmailIntake {
         boolean needsStore = getContent(request).hasUploadId()
                 || request.getDeliver().getAnonymous()
                 || (request.hasDeliver() && filter.getScript().readsFolders());
-        if (!needsStore) {
+        if (request.hasUploadChunk()) {
+            PackedBodies.packChunk(command);
+        } else if (!needsStore) {
             describeEmail(command, filter, null);
         } else {
             boolean inProgress = replica.read(view -> {
@@ -102,9 +104,6 @@ final class EmailIntake {
                 return CompletableFuture.completedFuture(Retry.DELIVERY_IN_PROGRESS);
             }
         }
-        if (command.hasEmail()) {
-            compressBody(command);
-        }
         if (command.hasVerdict()) {
             resources.verdicts.recordVerdict(command.getVerdict());
         }
@@ -126,23 +125,10 @@ final class EmailIntake {
                             deliver.getEnvelope(),
                             IncomingEmail.getSizeBytes(content),
                             ByteBuffer.wrap(email.getHeader()),
-                            email::readWhole,
+                            email.openSource(),
                             name -> mailbox.get().getFolders().find(FolderNames.normalize(name)) != null));
         }
-    }
-
-    private static void compressBody(MailboxCommand.Builder command) {
-        ByteString email = getContent(command.getRequest()).getData();
-        ByteString compressed =
-                BodyCompression.compressBody(email, command.getEmail().getHeaderSizeBytes());
-        if (compressed.size() < email.size()) {
-            command.getEmailBuilder().setSavedBytes(email.size() - compressed.size());
-            MailboxRequest.Builder request = command.getRequestBuilder();
-            EmailContent.Builder content = request.hasDeliver()
-                    ? request.getDeliverBuilder().getContentBuilder()
-                    : request.getAppendBuilder().getContentBuilder();
-            content.setData(compressed);
-        }
+        PackedBodies.packBody(command, email);
     }
 
     private static EmailContent getContent(MailboxRequest request) {

@@ -45,12 +45,11 @@ final class MailboxService {
                 read(id, request);
             case WATCH -> watch(id, request);
             case FETCH_MESSAGES -> fetch(id, request);
-            case DELIVER, APPEND -> addChanges(id, request, emailIntake.submit(id, request));
+            case DELIVER, APPEND, UPLOAD_CHUNK -> addChanges(id, request, emailIntake.submit(id, request));
             case EXPUNGE, DELETE_FOLDER, STORE_FLAGS -> write(id, request, Priority.REMOVAL);
             // SELECT claims \Recent, and must work while the disk is full or the mailbox is held.
             case CLAIM_RECENT, COMPLETE_DELIVERY -> write(id, request, Priority.ESSENTIAL);
-            case UPLOAD_CHUNK, COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE ->
-                write(id, request, Priority.WRITE);
+            case COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE -> write(id, request, Priority.WRITE);
             case OPERATION_NOT_SET -> throw new IllegalArgumentException("the request has no known operation");
         };
     }

@@ -13,7 +13,7 @@ interface BodySource extends ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
             return new ByteRange[] {
-                ByteRange.of(evaluation.getParts().getFirst().getBody())
+                ByteRange.of(evaluation.getWholeParts().getFirst().getBody())
             };
         }
     }
@@ -23,14 +23,21 @@ interface BodySource extends ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
             List<ByteRange> values = new ArrayList<>();
-            for (MimePart part : evaluation.getParts()) {
-                if (hasType(part, "text/html") || hasType(part, "application/xhtml+xml")) {
-                    values.add(HtmlText.extract(ByteRange.of(part.decodeText())));
-                } else if (hasType(part, "text")) {
-                    values.add(ByteRange.of(part.decodeText()));
+            for (MimePart part : evaluation.getParts(Text::isSearched)) {
+                if (isSearched(part)) {
+                    ByteRange text = ByteRange.of(part.decodeText());
+                    values.add(isHtml(part) ? HtmlText.extract(text) : text);
                 }
             }
             return values.toArray(ByteRange[]::new);
+        }
+
+        private static boolean isSearched(MimePart part) {
+            return hasType(part, "text") || isHtml(part);
+        }
+
+        private static boolean isHtml(MimePart part) {
+            return hasType(part, "text/html") || hasType(part, "application/xhtml+xml");
         }
     }
 
@@ -39,8 +46,8 @@ interface BodySource extends ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
             List<ByteRange> values = new ArrayList<>();
-            for (MimePart part : evaluation.getParts()) {
-                if (types.stream().noneMatch(type -> hasType(part, type))) {
+            for (MimePart part : evaluation.getParts(this::isSearched)) {
+                if (!isSearched(part)) {
                     continue;
                 }
                 switch (part.getKind()) {
@@ -54,6 +61,10 @@ interface BodySource extends ValueSource {
                 }
             }
             return values.toArray(ByteRange[]::new);
+        }
+
+        private boolean isSearched(MimePart part) {
+            return types.stream().anyMatch(type -> hasType(part, type));
         }
     }
 

@@ -3,7 +3,9 @@ package org.mailrewind.sieve;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.AbridgedEmail;
 import org.mailrewind.mime.Address;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderBlock;
@@ -28,7 +30,8 @@ final class Evaluation {
     private final long[] searchResults;
     private final boolean[] searchesDone;
     private @Nullable HeaderIndex headers;
-    private @Nullable List<MimePart> parts;
+    private @Nullable AbridgedEmail abridged;
+    private @Nullable List<MimePart> wholeParts;
 
     private final List<SieveTarget> targets = new ArrayList<>(1);
     private FlagSet flags = Flags.NONE;
@@ -140,11 +143,24 @@ final class Evaluation {
     }
 
     /** Returns the email's MIME parts, the root first. */
-    List<MimePart> getParts() {
-        if (parts == null) {
-            parts = MimePart.parse(input.email().get()).flatten();
+    List<MimePart> getWholeParts() {
+        if (wholeParts == null) {
+            wholeParts = abridged != null && abridged.isWhole()
+                    ? abridged.getParts()
+                    : MimePart.parse(input.email().readWhole()).flatten();
         }
-        return parts;
+        return wholeParts;
+    }
+
+    /** Like {@link #getWholeParts}, but only the leaves for which {@code isNeeded} is true are sure to have their bodies. */
+    List<MimePart> getParts(Predicate<MimePart> isNeeded) {
+        if (wholeParts != null) {
+            return wholeParts;
+        }
+        if (abridged == null) {
+            abridged = input.email().readAbridged();
+        }
+        return abridged.isCompleteFor(isNeeded) ? abridged.getParts() : getWholeParts();
     }
 
     ByteRange[] getValues(int sourceId) {

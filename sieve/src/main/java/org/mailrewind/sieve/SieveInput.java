@@ -2,7 +2,7 @@ package org.mailrewind.sieve;
 
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import org.mailrewind.mime.EmailSource;
 
 /**
  * What a script can observe about one delivery. Buffers are read from position to limit and left unchanged. A callback
@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  * @param recipient the envelope recipient as the sender gave it, with any {@code +tag}
  * @param sizeBytes the size of the whole email
  * @param headers the header block, optionally followed by the body; not copied if it has an accessible array
- * @param email supplies the whole email; called at most once, and only when a {@code body} test is reached
+ * @param email each of its methods is called at most once, and only when a {@code body} test is reached
  * @param folderExists answers {@code mailboxexists}
  */
 public record SieveInput(
@@ -20,5 +20,5 @@ public record SieveInput(
         String recipient,
         long sizeBytes,
         ByteBuffer headers,
-        Supplier<ByteBuffer> email,
+        EmailSource email,
         Predicate<String> folderExists) {}

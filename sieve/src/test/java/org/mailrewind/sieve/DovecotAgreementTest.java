@@ -83,7 +83,7 @@ class DovecotAgreementTest {
 
     private String runDovecot(String script, SieveInput input) throws Exception {
         Files.writeString(directory.resolve("script.sieve"), script);
-        Files.write(directory.resolve("email.eml"), input.email().get().array());
+        Files.write(directory.resolve("email.eml"), input.email().readWhole().array());
         List<String> command = new ArrayList<>(List.of(SIEVE_TEST.toString(), "-C", "-c", "dovecot.conf"));
         command.addAll(List.of("-f", input.sender(), "-a", input.recipient(), "-r", input.recipient()));
         command.addAll(List.of(directory + "/script.sieve", directory + "/email.eml"));

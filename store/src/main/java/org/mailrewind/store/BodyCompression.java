@@ -12,13 +12,9 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.mailrewind.store.kv.StorageException;
 
-/**
- * Compresses the body of an inline email once, before it is logged, so that every replica sends, logs and stores fewer
- * bytes. A body row that is shorter than its body is a Zstandard frame. Unlike the blob files' LZ4, Zstandard's entropy
- * coding also shrinks base64 (journal/serving-speed.md).
- */
-public final class BodyCompression {
-    private static final int MIN_BODY_BYTES = 4096;
+/** Compresses the parts of a {@link PackedBody}. Stored bytes that are fewer than the original's are a Zstandard frame. */
+final class BodyCompression {
+    private static final int MIN_INPUT_BYTES = 2048;
     private static final int LEVEL = 1;
 
     // Idle contexts, at most one per thread that has used them at once. Creating one costs a fifth of a compression.
@@ -27,41 +23,50 @@ public final class BodyCompression {
 
     private BodyCompression() {}
 
-    /** Returns {@code email} with its body compressed, or unchanged if that would save less than an eighth of the body. */
-    public static ByteString compressBody(ByteString email, int headerSizeBytes) {
-        int bodyBytes = email.size() - headerSizeBytes;
-        if (bodyBytes < MIN_BODY_BYTES) {
-            return email;
+    /** Returns a frame, or {@code bytes} itself if a frame would save less than an eighth. */
+    static ByteString compress(byte[] bytes) {
+        if (bytes.length < MIN_INPUT_BYTES) {
+            return UnsafeByteOperations.unsafeWrap(bytes);
         }
-        byte[] body = email.substring(headerSizeBytes).toByteArray();
-        byte[] output = new byte[headerSizeBytes + (int) Zstd.compressBound(bodyBytes)];
+        byte[] frame = new byte[(int) Zstd.compressBound(bytes.length)];
         ZstdCompressCtx context =
                 requireNonNullElseGet(COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(LEVEL));
-        int frameBytes =
-                context.compressByteArray(output, headerSizeBytes, output.length - headerSizeBytes, body, 0, bodyBytes);
+        int frameBytes = context.compress(frame, bytes);
         COMPRESSORS.add(context);
-        if (frameBytes > bodyBytes - bodyBytes / 8) {
-            return email;
-        }
-        email.substring(0, headerSizeBytes).copyTo(output, 0);
-        return UnsafeByteOperations.unsafeWrap(output, 0, headerSizeBytes + frameBytes);
+        return frameBytes > bytes.length - bytes.length / 8
+                ? UnsafeByteOperations.unsafeWrap(bytes)
+                : UnsafeByteOperations.unsafeWrap(frame, 0, frameBytes);
     }
 
-    /** Writes the {@code bodyBytes} bytes that the first {@code frameBytes} of {@code frame} hold to {@code target} at {@code offset}. */
-    static void decompress(byte[] frame, int frameBytes, byte[] target, int offset, int bodyBytes) {
+    /** Returns the {@code sizeBytes} bytes that {@link #compress} turned into {@code stored}. */
+    static byte[] decompress(byte[] stored, int sizeBytes) {
+        if (stored.length == sizeBytes) {
+            return stored;
+        }
+        byte[] bytes = new byte[sizeBytes];
+        decompress(stored, 0, stored.length, bytes, 0, sizeBytes);
+        return bytes;
+    }
+
+    /** Writes the {@code sizeBytes} bytes that {@code stored[start, end)} holds to {@code target} at {@code offset}. */
+    static void decompress(byte[] stored, int start, int end, byte[] target, int offset, int sizeBytes) {
+        if (end - start == sizeBytes) {
+            System.arraycopy(stored, start, target, offset, sizeBytes);
+            return;
+        }
         ZstdDecompressCtx context = requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
-        int sizeBytes;
+        int actualBytes;
         try {
-            sizeBytes = context.decompressByteArray(target, offset, bodyBytes, frame, 0, frameBytes);
+            actualBytes = context.decompressByteArray(target, offset, sizeBytes, stored, start, end - start);
         } catch (ZstdException e) {
             throw new StorageException(StorageException.Kind.CORRUPT, "a compressed body is unreadable", e);
         } finally {
             DECOMPRESSORS.add(context);
         }
-        if (sizeBytes != bodyBytes) {
+        if (actualBytes != sizeBytes) {
             throw new StorageException(
                     StorageException.Kind.CORRUPT,
-                    "a compressed body holds " + sizeBytes + " bytes, expected " + bodyBytes,
+                    "a compressed body holds " + actualBytes + " bytes, expected " + sizeBytes,
                     null);
         }
     }

@@ -1,71 +1,145 @@
 package org.mailrewind.store;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.mailrewind.mime.AbridgedEmail;
+import org.mailrewind.mime.EmailSource;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.store.kv.Cursor;
 
 /**
- * Reads whole emails one after another into one buffer, which spares each of them two allocations and a copy.
+ * Reads emails for a filter, one after another into the same buffers.
  *
  * <p>It scans one row instead of getting it. A bulk view bypasses the block cache, so a get would read and decompress
  * the filter and data blocks for every email, while the view's iterator keeps them (journal/replay-cost.md).
  */
 public final class EmailReader {
-    /** Below this size, the buffer grows to twice what an email needs. */
+    /** Below this size, a buffer grows to twice what an email needs. */
     private static final int MAX_SPARE_CAPACITY_BYTES = 400 * 1024;
 
     private final EmailTable emails;
-    private final ValueBuffer frames = new ValueBuffer(0);
-    private byte[] buffer = Keys.EMPTY_VALUE;
+    private final ValueBuffer rowBuffer = new ValueBuffer(0);
+    private final EmailBuffer whole = new EmailBuffer(false);
+    private final EmailBuffer abridged = new EmailBuffer(true);
 
     EmailReader(EmailTable emails) {
         this.emails = emails;
     }
 
     /**
-     * Returns the email's bytes, which are valid until the next call.
+     * Returns a source whose bytes are valid until another source of this reader is read.
      *
      * @param header the result of {@link HeaderCursor#read}, which the caller already has
      */
-    public ByteBuffer read(EmailId id, ByteBuffer header) {
-        StoredEmail email = emails.get(id);
-        if (buffer.length < email.sizeBytes()) {
-            buffer = new byte[Math.max(email.sizeBytes(), Math.min(2 * email.sizeBytes(), MAX_SPARE_CAPACITY_BYTES))];
-        }
-        if (email.chunkSizeBytes() != 0) {
-            readChunks(id, email);
-        } else {
-            header.get(header.position(), buffer, 0, header.remaining());
-            if (email.sizeBytes() > header.remaining()) {
-                readBody(id, header.remaining(), email.sizeBytes() - header.remaining());
-            }
-        }
-        return ByteBuffer.wrap(buffer, 0, email.sizeBytes());
+    public EmailSource openEmail(EmailId id, ByteBuffer header) {
+        return createSource(buffer -> readEmail(id, header, buffer));
     }
 
-    private void readBody(EmailId id, int offset, int bodySizeBytes) {
+    /** Like {@link #openEmail}, for a complete upload. */
+    public EmailSource openUpload(long uploadId, int sizeBytes) {
+        return createSource(buffer -> readChunks(uploadId, sizeBytes, buffer));
+    }
+
+    private EmailSource createSource(Consumer<EmailBuffer> reader) {
+        return new EmailSource() {
+            @Override
+            public ByteBuffer readWhole() {
+                return whole.refill(reader);
+            }
+
+            @Override
+            public AbridgedEmail readAbridged() {
+                return new AbridgedEmail(abridged.refill(reader), abridged.gapIndexes);
+            }
+        };
+    }
+
+    private void readEmail(EmailId id, ByteBuffer header, EmailBuffer buffer) {
+        // Most emails have a body row, and then need no read of their metadata.
         try (Cursor row = emails.scanBody(id)) {
-            if (!row.next()) {
-                throw new IllegalStateException("email " + id + " lacks its body row");
+            if (row.next()) {
+                buffer.appendHeader(header);
+                buffer.appendRow(row);
+                return;
             }
-            // No byte fits at the end of the buffer, so this only returns the size.
-            if (row.readValue(buffer, buffer.length) < bodySizeBytes) {
-                int frameSizeBytes = frames.read(row);
-                BodyCompression.decompress(frames.getArray(), frameSizeBytes, buffer, offset, bodySizeBytes);
-            } else {
-                row.readValue(buffer, offset);
-            }
+        }
+        StoredEmail email = emails.get(id);
+        if (email.chunkSizeBytes() != 0) {
+            readChunks(email.uploadId(), email.sizeBytes(), buffer);
+        } else if (email.sizeBytes() == header.remaining()) {
+            buffer.appendHeader(header);
+        } else {
+            throw new IllegalStateException("email " + id + " lacks its body row");
         }
     }
 
-    private void readChunks(EmailId id, StoredEmail email) {
-        try (Cursor chunks = emails.scanChunks(email)) {
-            for (int offset = 0; offset < email.sizeBytes(); offset += email.chunkSizeBytes()) {
-                int expectedSizeBytes = Math.min(email.chunkSizeBytes(), email.sizeBytes() - offset);
-                if (!chunks.next() || chunks.readValue(buffer, offset) < expectedSizeBytes) {
-                    throw new IllegalStateException("email " + id + " lacks its chunk at offset " + offset);
-                }
+    private void readChunks(long uploadId, int sizeBytes, EmailBuffer buffer) {
+        int remainingBytes = sizeBytes;
+        buffer.maxCapacityBytes = Math.max(sizeBytes, MAX_SPARE_CAPACITY_BYTES);
+        try (Cursor chunks = emails.scanChunks(uploadId)) {
+            while (remainingBytes > 0 && chunks.next()) {
+                remainingBytes -= buffer.appendRow(chunks);
             }
+        }
+        if (remainingBytes != 0) {
+            throw new IllegalStateException(
+                    "upload " + uploadId + " has " + (sizeBytes - remainingBytes) + " bytes, expected " + sizeBytes);
+        }
+    }
+
+    /** Collects one email, with or without its base64 runs. */
+    private final class EmailBuffer {
+        final List<Integer> gapIndexes = new ArrayList<>();
+        int maxCapacityBytes = MAX_SPARE_CAPACITY_BYTES;
+
+        private final boolean omitsRuns;
+        private byte[] bytes = Keys.EMPTY_VALUE;
+        private int sizeBytes;
+
+        EmailBuffer(boolean omitsRuns) {
+            this.omitsRuns = omitsRuns;
+        }
+
+        ByteBuffer refill(Consumer<EmailBuffer> reader) {
+            sizeBytes = 0;
+            gapIndexes.clear();
+            reader.accept(this);
+            return ByteBuffer.wrap(bytes, 0, sizeBytes);
+        }
+
+        void appendHeader(ByteBuffer header) {
+            int offset = reserveBytes(header.remaining());
+            header.get(header.position(), bytes, offset, header.remaining());
+        }
+
+        /** Appends the body or chunk under {@code cursor}, and returns its size with its runs. */
+        int appendRow(Cursor cursor) {
+            int rowBytes = rowBuffer.read(cursor);
+            BodyRow row = new BodyRow(rowBuffer.getArray(), rowBytes);
+            int offset = reserveBytes(omitsRuns ? row.getTextSizeBytes() : row.getSizeBytes());
+            if (omitsRuns) {
+                row.unpackText(bytes, offset);
+                int omittedBytes = 0;
+                for (Base64Run run : row.getRuns()) {
+                    gapIndexes.add(offset + run.offset() - omittedBytes);
+                    omittedBytes += run.getSizeBytes();
+                }
+            } else {
+                row.unpack(() -> emails.scanAttachmentRow(cursor.getKey()), bytes, offset);
+            }
+            return row.getSizeBytes();
+        }
+
+        /** Extends the email by {@code byteCount} bytes, and returns the index of the first. */
+        private int reserveBytes(int byteCount) {
+            sizeBytes += byteCount;
+            if (sizeBytes > bytes.length) {
+                bytes = Arrays.copyOf(bytes, (int) Math.max(sizeBytes, Math.min(2L * sizeBytes, maxCapacityBytes)));
+            }
+            return sizeBytes - byteCount;
         }
     }
 }

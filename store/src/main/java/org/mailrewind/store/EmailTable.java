@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import static org.mailrewind.store.kv.Family.ATTACHMENTS;
 import static org.mailrewind.store.kv.Family.BODIES;
 import static org.mailrewind.store.kv.Family.HEADERS;
 import static org.mailrewind.store.kv.Family.STATE;
@@ -24,7 +25,7 @@ import org.mailrewind.store.kv.Rows;
 
 /**
  * One mailbox's emails and uploads. A small email is a header row and a body row. A large one is the chunks of its
- * upload, and a copy of its header block.
+ * upload, and a copy of its header block. Bodies and chunks are {@linkplain PackedBody packed}.
  */
 public final class EmailTable {
     /** Filters see no more of a header block than this, live and in replay. */
@@ -84,7 +85,7 @@ public final class EmailTable {
             if (isReadInBatch(message, length)) {
                 headerKeys.add(Keys.ofPosition(mailbox, message.emailId().value()));
                 if (length > message.headerSizeBytes()) {
-                    bodyKeys.add(Keys.of(mailbox, Keys.BODY, message.emailId().value()));
+                    bodyKeys.add(getBodyKey(message.emailId()));
                 }
             }
         }
@@ -96,10 +97,13 @@ public final class EmailTable {
             ByteString bytes = ByteString.EMPTY;
             if (isReadInBatch(message, length)) {
                 byte[] header = headers.next();
-                byte[] body = length > message.headerSizeBytes() ? bodies.next() : Keys.EMPTY_VALUE;
-                if (header != null && body != null) {
-                    byte[] expanded = expandBody(body, Math.max(0, length - message.headerSizeBytes()));
-                    bytes = UnsafeByteOperations.unsafeWrap(header).concat(UnsafeByteOperations.unsafeWrap(expanded));
+                int bodyBytes = length - message.headerSizeBytes();
+                byte[] bodyRow = bodyBytes > 0 ? bodies.next() : null;
+                if (header != null) {
+                    bytes = UnsafeByteOperations.unsafeWrap(header);
+                    if (bodyRow != null) {
+                        bytes = bytes.concat(unpackPrefix(getBodyKey(message.emailId()), bodyRow, bodyBytes));
+                    }
                 }
             }
             // An uploaded email has chunks instead of a body row.
@@ -121,13 +125,19 @@ public final class EmailTable {
 
     /** Scans a small email's body row, which is absent if the body is empty. */
     Cursor scanBody(EmailId id) {
-        return rows.scan(BODIES, Keys.of(mailbox, Keys.BODY, id.value()), Keys.of(mailbox, Keys.BODY, id.value() + 1));
+        return rows.scan(BODIES, getBodyKey(id), Keys.of(mailbox, Keys.BODY, id.value() + 1));
     }
 
     /** Scans a large email's chunks in order. */
-    Cursor scanChunks(StoredEmail email) {
-        int chunkCount = Math.ceilDiv(email.sizeBytes(), email.chunkSizeBytes());
-        return rows.scan(BODIES, getChunkKey(email.uploadId(), 0), getChunkKey(email.uploadId(), chunkCount));
+    Cursor scanChunks(long uploadId) {
+        return rows.scanPrefix(BODIES, Keys.of(mailbox, Keys.UPLOAD_CHUNK, uploadId));
+    }
+
+    /** Returns the attachment row of the body or chunk with this key. {@link EmailReader} says why it scans. */
+    byte[] scanAttachmentRow(byte[] key) {
+        try (Cursor row = rows.scanPrefix(ATTACHMENTS, key)) {
+            return requireRow(ATTACHMENTS, row.next() ? row.getValue() : null);
+        }
     }
 
     public ByteString readWhole(EmailId id) {
@@ -147,22 +157,18 @@ public final class EmailTable {
         if (email.chunkSizeBytes() != 0) {
             return readUpload(email.uploadId(), email.chunkSizeBytes(), start, end);
         }
-        ByteString body = UnsafeByteOperations.unsafeWrap(readBody(id, email.sizeBytes() - headerSize));
+        ByteString body = readPrefix(getBodyKey(id), end - headerSize);
         return read(id, email, start, headerSize)
                 .concat(body.substring(Math.max(0, start - headerSize), end - headerSize));
     }
 
-    private byte[] readBody(EmailId id, int bodyBytes) {
-        return expandBody(getRequired(BODIES, Keys.of(mailbox, Keys.BODY, id.value())), bodyBytes);
+    /** Returns at least the first {@code length} bytes of a body or chunk, or all if it has fewer. */
+    private ByteString readPrefix(byte[] key, int length) {
+        return unpackPrefix(key, getRequired(BODIES, key), length);
     }
 
-    private static byte[] expandBody(byte[] row, int bodyBytes) {
-        if (row.length == bodyBytes) {
-            return row;
-        }
-        byte[] body = new byte[bodyBytes];
-        BodyCompression.decompress(row, row.length, body, 0, bodyBytes);
-        return body;
+    private ByteString unpackPrefix(byte[] key, byte[] bodyRow, int length) {
+        return new BodyRow(bodyRow, bodyRow.length).unpackPrefix(length, () -> getRequired(ATTACHMENTS, key));
     }
 
     public @Nullable Upload findUpload(long uploadId) {
@@ -175,7 +181,7 @@ public final class EmailTable {
         ByteString bytes = ByteString.EMPTY;
         for (int index = start / chunkSizeBytes; (long) index * chunkSizeBytes < end; index++) {
             int offset = index * chunkSizeBytes;
-            ByteString chunk = UnsafeByteOperations.unsafeWrap(getRequired(BODIES, getChunkKey(uploadId, index)));
+            ByteString chunk = readPrefix(getChunkKey(uploadId, index), end - offset);
             bytes = bytes.concat(chunk.substring(Math.max(0, start - offset), Math.min(chunk.size(), end - offset)));
         }
         return bytes;
@@ -194,8 +200,8 @@ public final class EmailTable {
         }
     }
 
-    /** Stores, replaces or, for empty {@code data}, removes a chunk, unless its upload is published. */
-    void putChunk(long uploadId, int index, ByteString data, long timeMs) {
+    /** Stores, replaces or, if {@code chunk} is empty, removes a chunk, unless its upload is published. */
+    void putChunk(long uploadId, int index, PackedBody chunk, long timeMs) {
         Upload upload = findUpload(uploadId);
         if (upload == null) {
             upload = new Upload(timeMs, 0, 0, false);
@@ -204,26 +210,20 @@ public final class EmailTable {
         }
         byte[] key = getChunkKey(uploadId, index);
         byte[] replaced = index < upload.chunkCount() ? rows.get(BODIES, key) : null;
-        if (data.isEmpty()) {
-            rows.delete(BODIES, key);
-        } else {
-            rows.put(BODIES, key, data.toByteArray());
+        long sizeBytes = upload.sizeBytes() + chunk.getSizeBytes();
+        if (replaced != null) {
+            sizeBytes -= new BodyRow(replaced, replaced.length).getSizeBytes();
+            deleteChunk(key);
         }
-        long sizeBytes = upload.sizeBytes() + data.size() - (replaced == null ? 0 : replaced.length);
+        putBody(key, chunk);
         putUpload(uploadId, new Upload(timeMs, Math.max(upload.chunkCount(), index + 1), sizeBytes, false));
     }
 
-    /** Stores an email from {@code data}, whose body may be {@linkplain BodyCompression compressed}, or from its complete upload. */
-    void create(EmailId id, StoredEmail email, ByteString data) {
-        ByteString header;
+    /** Stores an email from {@code inlineHeader} and {@code body}, or from its complete upload. */
+    void create(EmailId id, StoredEmail email, ByteString inlineHeader, PackedBody body) {
+        ByteString header = inlineHeader;
         if (email.chunkSizeBytes() == 0) {
-            header = data.substring(0, email.headerSizeBytes());
-            if (data.size() > header.size()) {
-                rows.put(
-                        BODIES,
-                        Keys.of(mailbox, Keys.BODY, id.value()),
-                        data.substring(header.size()).toByteArray());
-            }
+            putBody(getBodyKey(id), body);
         } else {
             int storedSize = Math.min(email.headerSizeBytes(), MAX_STORED_HEADER_BYTES);
             header = readUpload(email.uploadId(), email.chunkSizeBytes(), 0, storedSize);
@@ -232,6 +232,15 @@ public final class EmailTable {
         }
         rows.put(HEADERS, Keys.ofPosition(mailbox, id.value()), header.toByteArray());
         rows.put(STATE, Keys.of(mailbox, Keys.EMAIL, id.value()), email.encode());
+    }
+
+    private void putBody(byte[] key, PackedBody body) {
+        if (body.getSizeBytes() > 0) {
+            rows.put(BODIES, key, body.bodyRow().toByteArray());
+        }
+        if (!body.attachmentRow().isEmpty()) {
+            rows.put(ATTACHMENTS, key, body.attachmentRow().toByteArray());
+        }
     }
 
     /** Changes an email's usage, and returns the change of the retained bytes. */
@@ -276,15 +285,23 @@ public final class EmailTable {
         if (email.chunkSizeBytes() != 0) {
             deleteUpload(email.uploadId(), Math.ceilDiv(email.sizeBytes(), email.chunkSizeBytes()));
         } else if (email.sizeBytes() > email.headerSizeBytes()) {
-            rows.delete(BODIES, Keys.of(mailbox, Keys.BODY, id.value()));
+            rows.delete(BODIES, getBodyKey(id));
+            if (email.hasAttachmentRow()) {
+                rows.delete(ATTACHMENTS, getBodyKey(id));
+            }
         }
     }
 
     void deleteUpload(long uploadId, int chunkCount) {
         rows.delete(STATE, Keys.of(mailbox, Keys.UPLOAD, uploadId));
         for (int index = 0; index < chunkCount; index++) {
-            rows.delete(BODIES, getChunkKey(uploadId, index));
+            deleteChunk(getChunkKey(uploadId, index));
         }
+    }
+
+    private void deleteChunk(byte[] key) {
+        rows.delete(BODIES, key);
+        rows.delete(ATTACHMENTS, key);
     }
 
     private void putUpload(long uploadId, Upload upload) {
@@ -297,12 +314,19 @@ public final class EmailTable {
         rows.put(STATE, Keys.of(mailbox, Keys.UPLOAD, uploadId), value);
     }
 
+    private byte[] getBodyKey(EmailId id) {
+        return Keys.of(mailbox, Keys.BODY, id.value());
+    }
+
     private byte[] getChunkKey(long uploadId, int index) {
         return Keys.of(mailbox, Keys.UPLOAD_CHUNK, uploadId, index);
     }
 
     private byte[] getRequired(Family family, byte[] key) {
-        byte[] value = rows.get(family, key);
+        return requireRow(family, rows.get(family, key));
+    }
+
+    private byte[] requireRow(Family family, byte @Nullable [] value) {
         if (value == null) {
             throw new IllegalStateException("an email of mailbox " + mailbox + " lacks a row of " + family);
         }

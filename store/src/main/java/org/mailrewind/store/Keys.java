@@ -46,7 +46,7 @@ final class Keys {
     /** Above every tag. */
     static final char LAST = '~';
 
-    // BODIES: the mailbox id, a tag, then the fields.
+    // BODIES and ATTACHMENTS: the mailbox id, a tag, then the fields.
     static final char BODY = 'b'; // email id
     static final char UPLOAD_CHUNK = 'u'; // upload id, chunk index
 

@@ -57,13 +57,13 @@ public final class LiveMailbox extends StoredMailbox {
         return new EmailId(shard.getPosition() + 1);
     }
 
-    /** Stores the email that the next verb files: {@code data}, or else the complete upload that it names. */
-    public void createEmail(EmailId emailId, StoredEmail email, ByteString data) {
+    /** Stores the email that the next verb files: {@code header} and {@code body}, or else the complete upload that it names. */
+    public void createEmail(EmailId emailId, StoredEmail email, ByteString header, PackedBody body) {
         boolean discarded = emailId.value() <= shard.getPosition() && isDiscarded(emailId);
         if (discarded) {
             rows.delete(STATE, Keys.of(id, Keys.DISCARD_MARK, emailId.value()));
         }
-        emails.create(emailId, email.withUsage(new Usage(0, 0, shard.getPosition() + 1, discarded)), data);
+        emails.create(emailId, email.withUsage(new Usage(0, 0, shard.getPosition() + 1, discarded)), header, body);
         shard.counters.retainedBytes += email.sizeBytes();
     }
 
@@ -75,8 +75,8 @@ public final class LiveMailbox extends StoredMailbox {
                 usage -> new Usage(usage.messageCount(), usage.messageIdXor(), nextPosition, usage.discarded()));
     }
 
-    public void putUploadChunk(long uploadId, int index, ByteString data) {
-        emails.putChunk(uploadId, index, data, shard.getTimeMs());
+    public void putUploadChunk(long uploadId, int index, PackedBody chunk) {
+        emails.putChunk(uploadId, index, chunk, shard.getTimeMs());
     }
 
     public void putDuplicate(ByteString fingerprint, EmailId emailId) {

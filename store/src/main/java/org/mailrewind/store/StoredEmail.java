@@ -8,6 +8,7 @@ import org.mailrewind.store.kv.Encoder;
  *
  * @param messageIdHash a hash of the Message-ID header, or zero
  * @param chunkSizeBytes nonzero if the bytes are the chunks of upload {@code uploadId}
+ * @param hasAttachmentRow whether the body of a small email has base64 runs
  * @param usage what refers to the email
  */
 public record StoredEmail(
@@ -17,6 +18,7 @@ public record StoredEmail(
         long messageIdHash,
         int chunkSizeBytes,
         long uploadId,
+        boolean hasAttachmentRow,
         Usage usage) {
 
     /**
@@ -32,7 +34,14 @@ public record StoredEmail(
 
     StoredEmail withUsage(Usage newUsage) {
         return new StoredEmail(
-                sizeBytes, headerSizeBytes, internalDateMs, messageIdHash, chunkSizeBytes, uploadId, newUsage);
+                sizeBytes,
+                headerSizeBytes,
+                internalDateMs,
+                messageIdHash,
+                chunkSizeBytes,
+                uploadId,
+                hasAttachmentRow,
+                newUsage);
     }
 
     /** Returns the bytes that count against the retention budget. */
@@ -49,6 +58,7 @@ public record StoredEmail(
                 in.readOrdered(),
                 in.readInt(),
                 in.readOrdered(),
+                in.readBoolean(),
                 new Usage(in.readVarint(), in.readVarint(), in.readVarint(), in.readBoolean()));
     }
 
@@ -60,6 +70,7 @@ public record StoredEmail(
                 .putOrdered(messageIdHash)
                 .putVarint(chunkSizeBytes)
                 .putOrdered(uploadId)
+                .putBoolean(hasAttachmentRow)
                 .putVarint(usage.messageCount())
                 .putVarint(usage.messageIdXor())
                 .putVarint(usage.releasePosition())

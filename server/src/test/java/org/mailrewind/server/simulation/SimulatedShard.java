@@ -96,7 +96,7 @@ final class SimulatedShard implements AutoCloseable {
                         deliver.getEnvelope(),
                         deliver.getContent().getSizeBytes(),
                         ByteBuffer.wrap(email.getHeader()),
-                        email::readWhole,
+                        email.openSource(),
                         _ -> true));
         return term.log(Command.newBuilder().setMailbox(command))
                 .thenApply(result ->

@@ -16,6 +16,7 @@ import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.Reclaimer;
 import org.mailrewind.store.ReplyTable;
 import org.mailrewind.store.ShardWriter;
@@ -134,7 +135,10 @@ final class CommandApplier {
             case EXPUNGE -> messages.expunge(request.getExpunge());
             case UPLOAD_CHUNK -> {
                 UploadChunk chunk = request.getUploadChunk();
-                EmailCommands.putUploadChunk(mailbox, chunk.getUploadId(), chunk.getIndex(), chunk.getData());
+                PackedBody packed = command.hasPackedChunk()
+                        ? PackedBodies.fromProto(command.getPackedChunk())
+                        : PackedBody.wrap(chunk.getData());
+                EmailCommands.putUploadChunk(mailbox, chunk.getUploadId(), chunk.getIndex(), packed);
                 yield MailboxResponse.getDefaultInstance();
             }
             case DELIVER -> new EmailCommands(log).deliver(command);

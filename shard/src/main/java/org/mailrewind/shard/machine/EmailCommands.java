@@ -21,6 +21,7 @@ import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredMailbox;
@@ -52,10 +53,10 @@ public final class EmailCommands {
         return first != null && Math.abs(timeMs - first.timeMs()) < OPEN_TRANSACTION_TIMEOUT_MS;
     }
 
-    static void putUploadChunk(LiveMailbox mailbox, long uploadId, int index, ByteString data) {
+    static void putUploadChunk(LiveMailbox mailbox, long uploadId, int index, PackedBody chunk) {
         Refusals.checkLimit(Integer.toUnsignedLong(index) + 1, MAX_UPLOAD_CHUNK_COUNT, "chunks of an upload");
-        Refusals.checkLimit(data.size(), EmailUploader.CHUNK_SIZE_BYTES, "bytes of a chunk");
-        mailbox.putUploadChunk(uploadId, index, data);
+        Refusals.checkLimit(chunk.getSizeBytes(), EmailUploader.CHUNK_SIZE_BYTES, "bytes of a chunk");
+        mailbox.putUploadChunk(uploadId, index, chunk);
     }
 
     /** Returns a {@link MailboxResponse} or a {@link Retry}. */

@@ -2,9 +2,9 @@ package org.mailrewind.shard.machine;
 
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.mime.EmailSource;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.Target;
@@ -31,17 +31,17 @@ public final class FilterEvaluator {
      * Returns the verdict for one delivery.
      *
      * @param header the header block as the store keeps it
-     * @param wholeEmail called only if a {@code body} test is reached
+     * @param email read only if a {@code body} test is reached
      */
     public static Verdict evaluate(
             SieveScript script,
             Envelope envelope,
             int sizeBytes,
             ByteBuffer header,
-            Supplier<ByteBuffer> wholeEmail,
+            EmailSource email,
             Predicate<String> folderExists) {
-        SieveInput input = new SieveInput(
-                envelope.getSender(), envelope.getRecipient(), sizeBytes, header, wholeEmail, folderExists);
+        SieveInput input =
+                new SieveInput(envelope.getSender(), envelope.getRecipient(), sizeBytes, header, email, folderExists);
         Verdict.Builder verdict = Verdict.newBuilder();
         for (SieveTarget sieveTarget : script.evaluate(input)) {
             Target.Builder target =

@@ -9,14 +9,17 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.mime.EmailSource;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.StoredEmail;
 
 /** An email that is not stored yet: inline bytes, or an upload. */
@@ -27,6 +30,7 @@ public final class IncomingEmail {
     private final Supplier<EmailTable> emails;
     private final byte[] header;
     private final int headerSizeBytes;
+    private byte @Nullable [] inlineBytes;
 
     /**
      * Reads the header block.
@@ -37,7 +41,7 @@ public final class IncomingEmail {
         this.content = content;
         this.emails = emails;
         int sizeBytes = getSizeBytes(content);
-        int length = Math.min(sizeBytes, content.hasUploadId() ? CHUNK_SIZE_BYTES : TYPICAL_MAX_HEADER_BYTES);
+        int length = Math.min(sizeBytes, TYPICAL_MAX_HEADER_BYTES);
         byte[] prefix = read(length).toByteArray();
         int end = HeaderBlock.findEnd(ByteBuffer.wrap(prefix));
         while (end == length && length < sizeBytes) {
@@ -55,9 +59,12 @@ public final class IncomingEmail {
                 : content.getData().size();
     }
 
-    /** Returns the size of an email in the log, whose body may be compressed. */
+    /** Returns the size of an email in the log, whose body may be packed. */
     static int getSizeBytes(EmailContent content, EmailSummary summary) {
-        return getSizeBytes(content) + summary.getSavedBytes();
+        return getSizeBytes(content)
+                + (summary.hasPackedBody()
+                        ? PackedBodies.fromProto(summary.getPackedBody()).getSizeBytes()
+                        : 0);
     }
 
     /** Returns whether the content is inline, or an upload that has all its bytes and belongs to no email. */
@@ -74,8 +81,24 @@ public final class IncomingEmail {
         return header;
     }
 
-    public ByteBuffer readWhole() {
-        return ByteBuffer.wrap(read(getSizeBytes(content)).toByteArray());
+    public EmailSource openSource() {
+        return content.hasUploadId()
+                ? emails.get().createReader().openUpload(content.getUploadId(), content.getSizeBytes())
+                : () -> ByteBuffer.wrap(getInlineBytes());
+    }
+
+    /** Returns the packed body of an inline email, or null for an upload or a small body. */
+    public @Nullable PackedBody packBody() {
+        return content.getData().size() - headerSizeBytes < PackedBody.MIN_PACKED_BYTES || content.hasUploadId()
+                ? null
+                : PackedBody.pack(getInlineBytes(), headerSizeBytes);
+    }
+
+    private byte[] getInlineBytes() {
+        if (inlineBytes == null) {
+            inlineBytes = content.getData().toByteArray();
+        }
+        return inlineBytes;
     }
 
     public EmailSummary summarize() {
@@ -92,6 +115,11 @@ public final class IncomingEmail {
         if (!isComplete(content, mailbox.getEmails())) {
             throw createIncompleteRefusal();
         }
+        ByteString data = content.getData();
+        int inlineHeaderBytes = Math.min(data.size(), summary.getHeaderSizeBytes());
+        PackedBody body = summary.hasPackedBody()
+                ? PackedBodies.fromProto(summary.getPackedBody())
+                : PackedBody.wrap(data.substring(inlineHeaderBytes));
         StoredEmail email = new StoredEmail(
                 getSizeBytes(content, summary),
                 summary.getHeaderSizeBytes(),
@@ -99,8 +127,9 @@ public final class IncomingEmail {
                 summary.getMessageIdHash(),
                 content.hasUploadId() ? CHUNK_SIZE_BYTES : 0,
                 content.getUploadId(),
+                !body.attachmentRow().isEmpty(),
                 StoredEmail.Usage.NONE);
-        mailbox.createEmail(id, email, content.getData());
+        mailbox.createEmail(id, email, data.substring(0, inlineHeaderBytes), body);
     }
 
     /** Stores the notice that the mailbox's next verb files. */

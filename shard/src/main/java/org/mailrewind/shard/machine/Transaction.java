@@ -12,6 +12,7 @@ import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.extension.ShardTransaction;
 import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 
@@ -105,7 +106,7 @@ final class Transaction implements ShardTransaction {
 
     @Override
     public void putUploadChunk(MailboxId id, long uploadId, int index, ByteString data) {
-        EmailCommands.putUploadChunk(getMailbox(id), uploadId, index, data);
+        EmailCommands.putUploadChunk(getMailbox(id), uploadId, index, PackedBody.wrap(data));
     }
 
     private Verb.Builder prepareCutover(

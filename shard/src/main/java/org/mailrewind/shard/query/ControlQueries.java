@@ -150,7 +150,7 @@ public final class ControlQueries {
                                 deliver.getEnvelope(),
                                 deliver.getSizeBytes(),
                                 header,
-                                () -> bodies.read(id, header),
+                                bodies.openEmail(id, header),
                                 name -> mailbox.getFolders().find(FolderNames.normalize(name)) != null);
                         scan.charge(10 + (script.readsBody() ? deliver.getSizeBytes() / 512 : 0));
                         VerdictKey key = new VerdictKey(

@@ -225,7 +225,7 @@ final class MailboxReplayer {
                 deliver.getEnvelope(),
                 deliver.getSizeBytes(),
                 header,
-                () -> Objects.requireNonNull(bodies).read(emailId, header),
+                Objects.requireNonNull(bodies).openEmail(emailId, header),
                 folderExists);
         if (undo == plan.getUndo()) {
             verdicts.add(deliver.getVerdict(), verdict);

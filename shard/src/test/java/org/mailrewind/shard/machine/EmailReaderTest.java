@@ -18,11 +18,7 @@ import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.proto.MailboxDiff;
-import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.CutoverNotice;
-import org.mailrewind.shard.proto.EmailSummary;
-import org.mailrewind.shard.proto.MailboxCommand;
-import org.mailrewind.store.BodyCompression;
 import org.mailrewind.store.EmailReader;
 import org.mailrewind.store.EmailTable;
 
@@ -46,46 +42,13 @@ class EmailReaderTest {
                 List<ByteString> contents = new ArrayList<>();
                 for (int position = 1; position <= emails.size(); position++) {
                     EmailId id = new EmailId(position);
-                    contents.add(ByteString.copyFrom(reader.read(id, ByteBuffer.wrap(table.readHeader(id)))));
+                    contents.add(ByteString.copyFrom(reader.openEmail(id, ByteBuffer.wrap(table.readHeader(id)))
+                            .readWhole()));
                 }
                 return contents;
             });
             assertThat(actual).isEqualTo(emails);
         }
-    }
-
-    @Test
-    void compressedBodyIsReadWholeAndInRanges(@TempDir Path directory) throws IOException {
-        ByteString header = ByteString.copyFromUtf8("Subject: text\r\n\r\n");
-        ByteString email = header.concat(ByteString.copyFromUtf8("some text\r\n".repeat(5000)));
-        ByteString compressed = BodyCompression.compressBody(email, header.size());
-        assertThat(compressed.size()).isLessThan(email.size() / 10);
-        try (TestShard shard = new TestShard(directory)) {
-            MailboxRequest.Builder request = deliver("compressed");
-            request.getDeliverBuilder().getContentBuilder().setData(compressed);
-            MailboxCommand.Builder command = MailboxCommand.newBuilder()
-                    .setMailboxId(MAILBOX.value())
-                    .setRequest(request)
-                    .setEmail(EmailSummary.newBuilder()
-                            .setHeaderSizeBytes(header.size())
-                            .setSavedBytes(email.size() - compressed.size()));
-            shard.apply(Command.newBuilder().setMailbox(command));
-
-            EmailId id = new EmailId(1);
-            List<ByteString> actual = shard.readMailbox(mailbox -> {
-                EmailTable table = mailbox.getEmails();
-                return List.of(
-                        ByteString.copyFrom(table.createReader().read(id, ByteBuffer.wrap(table.readHeader(id)))),
-                        table.read(id, table.get(id), 5, 30_000));
-            });
-            assertThat(actual).containsExactly(email, email.substring(5, 30_000));
-        }
-    }
-
-    @Test
-    void incompressibleBodyStaysUnchanged() {
-        ByteString email = generateEmail(50_000);
-        assertThat(BodyCompression.compressBody(email, email.size() - 50_000)).isEqualTo(email);
     }
 
     /** Stores {@code email} as the notice of an empty cutover. */

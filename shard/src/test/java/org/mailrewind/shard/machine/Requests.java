@@ -39,6 +39,17 @@ public final class Requests {
         return EmailContent.newBuilder().setData(ByteString.copyFromUtf8(text)).build();
     }
 
+    /** Returns an email whose body ends with a base64 run. */
+    static ByteString createEmailWithAttachment(String subject) {
+        return createEmail(subject).getData().concat(ByteString.copyFromUtf8(("QUJD".repeat(19) + "\r\n").repeat(100)));
+    }
+
+    static MailboxRequest.Builder deliverWithAttachment(String subject) {
+        MailboxRequest.Builder request = deliver(subject);
+        request.getDeliverBuilder().getContentBuilder().setData(createEmailWithAttachment(subject));
+        return request;
+    }
+
     public static CutoverNotice createNotice() {
         return CutoverNotice.newBuilder().setContent(createEmail("notice")).build();
     }

@@ -69,8 +69,7 @@ class RetentionTest extends ShardFixture {
         shard.write(deliver("kept"), "INBOX");
         shard.write(deliver("discarded"));
         deliverAndExpunge("expunged");
-        shard.write(Requests.start()
-                .setUploadChunk(UploadChunk.newBuilder().setUploadId(5).setData(ByteString.copyFromUtf8("x"))));
+        uploadChunk(ByteString.copyFromUtf8("x"));
         expireAfter(WINDOW_MS + 1);
 
         assertThat(shard.listHistory()).isEmpty();
@@ -80,6 +79,31 @@ class RetentionTest extends ShardFixture {
         assertThat(readEmail(1)).contains("About kept");
         assertThatThrownBy(() -> resolve(Point.newBuilder().setTimeMs(START_TIME_MS)))
                 .hasMessageContaining(Instant.ofEpochMilli(START_TIME_MS + 1).toString());
+    }
+
+    @Test
+    void attachmentRowsAreReclaimedWithTheirEmailsAndUploads() {
+        shard.write(Requests.deliverWithAttachment("kept"), "INBOX");
+        shard.write(Requests.deliverWithAttachment("discarded"));
+        uploadChunk(Requests.createEmailWithAttachment("abandoned"));
+        assertThat(shard.dumpRows(Family.ATTACHMENTS)).hasSize(3);
+
+        expireAfter(WINDOW_MS + 1);
+
+        assertThat(shard.dumpRows(Family.ATTACHMENTS)).hasSize(1);
+        assertThat(readEmail(1))
+                .isEqualTo(Requests.createEmailWithAttachment("kept").toStringUtf8());
+    }
+
+    @Test
+    void replacedChunkLeavesNoAttachmentRow() {
+        uploadChunk(Requests.createEmailWithAttachment("replaced"));
+        uploadChunk(ByteString.copyFromUtf8("x"));
+
+        assertThat(shard.dumpRows(Family.ATTACHMENTS)).isEmpty();
+        long sizeBytes =
+                shard.readMailbox(mailbox -> mailbox.getEmails().findUpload(5).sizeBytes());
+        assertThat(sizeBytes).isEqualTo(1);
     }
 
     @Test
@@ -183,6 +207,11 @@ class RetentionTest extends ShardFixture {
         assertThat(shard.read(ShardView::getMailboxCount)).isEqualTo(1);
         assertThat(shard.getFolder("INBOX").getId()).isGreaterThan(oldFolder.getId());
         assertThat(shard.getFolder("INBOX").getUidValidity()).isGreaterThan(oldFolder.getUidValidity());
+    }
+
+    private void uploadChunk(ByteString data) {
+        shard.write(Requests.start()
+                .setUploadChunk(UploadChunk.newBuilder().setUploadId(5).setData(data)));
     }
 
     private void deliverAndExpunge(String subject) {

@@ -3,7 +3,6 @@ package org.mailrewind.shard.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.addFlags;
 import static org.mailrewind.shard.machine.Requests.append;
-import static org.mailrewind.shard.machine.Requests.createEmail;
 import static org.mailrewind.shard.machine.Requests.createFolder;
 import static org.mailrewind.shard.machine.Requests.deliver;
 import static org.mailrewind.shard.machine.Requests.select;
@@ -38,7 +37,7 @@ class StorageFormatTest {
     public static void main(String[] arguments) throws IOException {
         Path directory = Files.createTempDirectory("storage-format");
         try (TestShard shard = new TestShard(directory)) {
-            shard.write(deliver("misfiled"), "Junk");
+            shard.write(Requests.deliverWithAttachment("misfiled"), "Junk");
             shard.write(deliver("discarded"));
             shard.write(createFolder("Work"));
             shard.write(append("Work", "appended").setRequestId(REQUEST_ID));
@@ -83,7 +82,7 @@ class StorageFormatTest {
                             .getPosition())
                     .isEqualTo(4);
             ByteString email = shard.readMailbox(mailbox -> mailbox.getEmails().readWhole(new EmailId(1)));
-            assertThat(email).isEqualTo(createEmail("misfiled").getData());
+            assertThat(email).isEqualTo(Requests.createEmailWithAttachment("misfiled"));
 
             shard.write(append("Work", "appended").setRequestId(REQUEST_ID));
             shard.write(deliver("misfiled"), "INBOX");

@@ -133,7 +133,10 @@ final class TestShard implements AutoCloseable {
             EmailContent content = request.hasDeliver()
                     ? request.getDeliver().getContent()
                     : request.getAppend().getContent();
-            command.setEmail(new IncomingEmail(content, () -> null).summarize());
+            IncomingEmail email = new IncomingEmail(content, () -> null);
+            PackedBodies.packBody(command.setEmail(email.summarize()), email);
+        } else if (request.hasUploadChunk()) {
+            PackedBodies.packChunk(command);
         }
         Verdict.Builder verdict = command.getVerdictBuilder();
         for (String folder : folders) {

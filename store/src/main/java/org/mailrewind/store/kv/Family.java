@@ -11,12 +11,18 @@ public enum Family {
     /** Header blocks in delivery order per mailbox, so that a header filter never reads a body. */
     HEADERS("headers"),
     /** Bodies and uploaded chunks. Large values are kept in blob files, which compaction does not rewrite. */
-    BODIES("bodies");
+    BODIES("bodies"),
+    /** The decoded base64 of the BODIES row with the same key, so that a filter on text never reads an attachment. */
+    ATTACHMENTS("attachments");
 
     private final String rocksName;
 
     Family(String rocksName) {
         this.rocksName = rocksName;
+    }
+
+    boolean hasBlobFiles() {
+        return this == BODIES || this == ATTACHMENTS;
     }
 
     String getRocksName() {

@@ -45,7 +45,7 @@ public final class Snapshot implements RowReader, AutoCloseable {
     }
 
     private ReadOptions getPointReadOptions(Family family) {
-        return family == Family.BODIES ? scanOptions : cachedOptions;
+        return family.hasBlobFiles() ? scanOptions : cachedOptions;
     }
 
     @Override

@@ -1,6 +1,8 @@
 package org.mailrewind.store.kv;
 
 import java.io.File;
+import java.util.EnumMap;
+import java.util.Map;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
@@ -25,7 +27,7 @@ final class SpaceReclaimer {
     private final Generation generation;
     private final RocksDB rocks;
     private final File directory;
-    private double blobAgeCutoff;
+    private final Map<Family, Double> blobAgeCutoffs = new EnumMap<>(Family.class);
 
     SpaceReclaimer(Generation generation, File directory) {
         this.generation = generation;
@@ -58,8 +60,8 @@ final class SpaceReclaimer {
     }
 
     private void rewrite(Family family) throws RocksDBException {
-        if (family == Family.BODIES) {
-            setBlobAgeCutoff(1);
+        if (family.hasBlobFiles()) {
+            setBlobAgeCutoff(family, 1);
         }
         try (CompactRangeOptions options = new CompactRangeOptions()) {
             options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
@@ -71,7 +73,11 @@ final class SpaceReclaimer {
 
     /** Applies {@link BlobCollectionPolicy} to the later compactions. */
     synchronized void updateBlobCollection() throws RocksDBException {
-        setBlobAgeCutoff(computeBlobAgeCutoff(generation.getHandle(Family.BODIES)));
+        for (Family family : Family.values()) {
+            if (family.hasBlobFiles()) {
+                setBlobAgeCutoff(family, computeBlobAgeCutoff(generation.getHandle(family)));
+            }
+        }
     }
 
     private double computeBlobAgeCutoff(ColumnFamilyHandle handle) throws RocksDBException {
@@ -80,16 +86,16 @@ final class SpaceReclaimer {
                 rocks.getLongProperty(handle, "rocksdb.live-blob-file-garbage-size"));
     }
 
-    private void setBlobAgeCutoff(double ageCutoff) throws RocksDBException {
-        if (ageCutoff != blobAgeCutoff) {
+    private void setBlobAgeCutoff(Family family, double ageCutoff) throws RocksDBException {
+        if (ageCutoff != blobAgeCutoffs.getOrDefault(family, 0.0)) {
             rocks.setOptions(
-                    generation.getHandle(Family.BODIES),
+                    generation.getHandle(family),
                     MutableColumnFamilyOptions.builder()
                             .setBlobGarbageCollectionAgeCutoff(ageCutoff)
                             // A threshold of 1 keeps RocksDB from starting a second rewrite of all files by itself.
                             .setBlobGarbageCollectionForceThreshold(ageCutoff < 1 ? MIN_GARBAGE_FRACTION : 1)
                             .build());
-            blobAgeCutoff = ageCutoff;
+            blobAgeCutoffs.put(family, ageCutoff);
         }
     }
 }

@@ -77,7 +77,7 @@ public final class StorageEngine implements AutoCloseable {
 
     private ColumnFamilyOptions createFamilyOptions(Family family) {
         long blockSizeBytes = switch (family) {
-            case META, STATE -> 4 * KIB;
+            case META, STATE, ATTACHMENTS -> 4 * KIB;
             case HISTORY, BODIES -> 16 * KIB;
             case HEADERS -> 32 * KIB;
         };
@@ -107,10 +107,12 @@ public final class StorageEngine implements AutoCloseable {
             options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
                     .setBottommostCompressionOptions(registerNativeObject(new CompressionOptions())
                             .setLevel(1)
-                            .setEnabled(true));
+                            .setEnabled(true))
+                    .setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
+        }
+        if (family.hasBlobFiles()) {
             options.setEnableBlobFiles(true)
                     .setMinBlobSize(2 * KIB)
-                    .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
                     .setEnableBlobGarbageCollection(true)
                     // Each checkpoint sets the cutoff.
                     .setBlobGarbageCollectionAgeCutoff(0)

@@ -1,0 +1,15 @@
+package org.mailrewind.mime;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Reads one email on demand. The result of one method stays valid when the other is called. */
+@FunctionalInterface
+public interface EmailSource {
+    ByteBuffer readWhole();
+
+    /** Returns the email without the base64 lines that are costly to read. By default it omits nothing. */
+    default AbridgedEmail readAbridged() {
+        return new AbridgedEmail(readWhole(), List.of());
+    }
+}
