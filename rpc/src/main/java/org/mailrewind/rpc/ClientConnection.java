@@ -21,6 +21,7 @@ final class ClientConnection extends FrameDecoder {
     private final EventLoop eventLoop;
     private final byte[] clientNonce = ClusterSecret.generateNonce();
     private @Nullable Channel channel;
+    private @Nullable FrameWriter writer;
     private boolean authenticated;
     private boolean closed;
 
@@ -44,6 +45,7 @@ final class ClientConnection extends FrameDecoder {
         } else if (!closed) {
             ChannelFuture connecting = transport.connect(eventLoop, address, resolved, this);
             channel = connecting.channel();
+            writer = new FrameWriter(channel);
             connecting.addListener(result -> {
                 if (result.isSuccess()) {
                     write(Frames.encode(Frames.HELLO, 0, clientNonce));
@@ -66,12 +68,11 @@ final class ClientConnection extends FrameDecoder {
     }
 
     void write(ByteBuf frame) {
-        Channel target = Objects.requireNonNull(channel);
-        target.write(frame, target.voidPromise());
+        Objects.requireNonNull(writer).write(frame);
     }
 
     void flush() {
-        Objects.requireNonNull(channel).flush();
+        Objects.requireNonNull(writer).flush();
     }
 
     @Override

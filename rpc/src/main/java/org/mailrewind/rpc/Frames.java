@@ -4,6 +4,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -11,6 +12,9 @@ import java.io.UncheckedIOException;
 final class Frames {
     static final int HEADER_BYTES = 13;
     static final int CALL_ID_OFFSET = 5;
+
+    /** A larger frame is encoded into a direct buffer, which {@link FrameWriter} does not copy. */
+    static final int MAX_HEAP_FRAME_BYTES = 2048;
 
     /** Client to server: a nonce. */
     static final byte HELLO = 1;
@@ -36,7 +40,9 @@ final class Frames {
         int size = message.getSerializedSize();
         ByteBuf frame = allocate(type, callId, methodId, size);
         try {
-            CodedOutputStream output = CodedOutputStream.newInstance(frame.nioBuffer(HEADER_BYTES, size));
+            CodedOutputStream output = frame.hasArray()
+                    ? CodedOutputStream.newInstance(frame.array(), frame.arrayOffset() + HEADER_BYTES, size)
+                    : CodedOutputStream.newInstance(frame.nioBuffer(HEADER_BYTES, size));
             message.writeTo(output);
             output.flush();
         } catch (IOException e) {
@@ -51,11 +57,10 @@ final class Frames {
     }
 
     private static ByteBuf allocate(byte type, int callId, int methodId, int payloadBytes) {
-        return ByteBufAllocator.DEFAULT
-                .ioBuffer(HEADER_BYTES + payloadBytes)
-                .writeInt(payloadBytes)
-                .writeByte(type)
-                .writeInt(callId)
-                .writeInt(methodId);
+        int frameBytes = HEADER_BYTES + payloadBytes;
+        ByteBuf frame = frameBytes <= MAX_HEAP_FRAME_BYTES
+                ? Unpooled.wrappedBuffer(new byte[frameBytes]).clear()
+                : ByteBufAllocator.DEFAULT.directBuffer(frameBytes);
+        return frame.writeInt(payloadBytes).writeByte(type).writeInt(callId).writeInt(methodId);
     }
 }

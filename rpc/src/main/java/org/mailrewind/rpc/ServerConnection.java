@@ -22,6 +22,7 @@ final class ServerConnection extends FrameDecoder {
     private final Channel channel;
     private final ClusterSecret secret;
     private final MethodTable methods;
+    private final FrameWriter writer;
     private final BatchingQueue<ByteBuf> responses;
     private final byte[] clientNonce = new byte[ClusterSecret.NONCE_BYTES];
     private final byte[] serverNonce = ClusterSecret.generateNonce();
@@ -32,7 +33,8 @@ final class ServerConnection extends FrameDecoder {
         this.channel = channel;
         this.secret = secret;
         this.methods = methods;
-        this.responses = new BatchingQueue<>(channel.eventLoop(), this::write, this::flush);
+        this.writer = new FrameWriter(channel);
+        this.responses = new BatchingQueue<>(channel.eventLoop(), writer::write, this::flush);
         channel.eventLoop().schedule(this::closeUnlessAuthenticated, HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
@@ -89,19 +91,9 @@ final class ServerConnection extends FrameDecoder {
         return Frames.encode(Frames.HANDLER_FAILED, callId, cause.getBytes(StandardCharsets.UTF_8));
     }
 
-    private void write(ByteBuf frame) {
-        if (channel.isActive()) {
-            channel.write(frame, channel.voidPromise());
-        } else {
-            frame.release();
-        }
-    }
-
     private void flush() {
-        if (channel.isActive()) {
-            lastFlushNanos = System.nanoTime();
-            channel.flush();
-        }
+        lastFlushNanos = System.nanoTime();
+        writer.flush();
     }
 
     /** Answers any input, even part of a large frame, so that the client can tell a busy peer from a frozen one. */
