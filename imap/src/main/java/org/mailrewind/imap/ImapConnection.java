@@ -85,7 +85,8 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
         lastActivityNanos = System.nanoTime();
         input.add(ByteBufUtil.getBytes(bytes));
-        wakeUp();
+        // Tasks run after all ready sockets have been read, so their sessions share one wake-up of a carrier thread.
+        context.executor().execute(this::wakeUp);
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.mailrewind.server;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.mailrewind.admin.AdminServer;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.coordinator.node.FrontendAgent;
@@ -38,6 +40,9 @@ final class FrontendNode {
     /** The sessions' threads need the other cores, and a busier event loop handles more sockets per wake-up. */
     private static final int CORES_PER_EVENT_LOOP = 3;
 
+    /** Virtual threads are not preempted, so with one carrier a session that parses a large email would stall all. */
+    private static final int MIN_CARRIER_THREADS = 2;
+
     private FrontendNode() {}
 
     static void start(NodeContext context) throws IOException {
@@ -60,8 +65,9 @@ final class FrontendNode {
         Protocol smtp = new SmtpServer(SmtpDialect.SMTP, shardClient, smtpOptions, context.registry);
         Protocol lmtp = new SmtpServer(SmtpDialect.LMTP, shardClient, smtpOptions, context.registry);
 
-        EventLoopGroup eventLoops = context.createEventLoops(
-                "mail-io", Math.clamp(context.coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOP_THREADS));
+        int eventLoopCount = Math.clamp(context.coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOP_THREADS);
+        EventLoopGroup eventLoops = context.createEventLoops("mail-io", eventLoopCount);
+        limitCarrierThreads(context.coreCount - eventLoopCount - context.rpcThreadCount);
         List<Listener> listeners = new ArrayList<>();
         for (ListenerSettings settings : configuration.listeners()) {
             Protocol protocol = switch (settings.protocol()) {
@@ -87,6 +93,12 @@ final class FrontendNode {
             draining.set(true);
             drainListeners(listeners, mail.drainTimeout());
         });
+    }
+
+    /** More carriers than free cores only add wake-ups and preempt the event loops (journal/serving-speed.md). */
+    private static void limitCarrierThreads(int freeCoreCount) {
+        ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
+                .setParallelism(Math.max(MIN_CARRIER_THREADS, freeCoreCount));
     }
 
     private static ListenerOptions createListenerOptions(NodeContext context, ListenerSettings settings) {

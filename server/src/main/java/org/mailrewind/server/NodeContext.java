@@ -40,6 +40,10 @@ final class NodeContext implements AutoCloseable {
     final Credentials credentials;
     final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     final int coreCount = Runtime.getRuntime().availableProcessors();
+
+    /** With one I/O thread, a request reaches the followers' sockets without a context switch. */
+    final int rpcThreadCount = Math.clamp(coreCount / 8, 1, 4);
+
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
     NodeContext(NodeConfiguration configuration, Credentials credentials) {
@@ -65,9 +69,8 @@ final class NodeContext implements AutoCloseable {
 
     NettyTransport createTransport() {
         byte[] secret = credentials.clusterSecret().getBytes(StandardCharsets.UTF_8);
-        // With one I/O thread, a request reaches the followers' sockets without a context switch.
-        int ioThreadCount = Math.clamp(coreCount / 8, 1, 4);
-        return register(new NettyTransport(secret, credentials.rpcTls(), ioThreadCount, registry));
+
+        return register(new NettyTransport(secret, credentials.rpcTls(), rpcThreadCount, registry));
     }
 
     EventLoopGroup createEventLoops(String name, int threadCount) {
