@@ -126,11 +126,10 @@ public final class StorageEngine implements AutoCloseable {
         Properties properties = new Properties();
         // Otherwise the blocks of files that a compaction has replaced stay cached until the cache is full.
         properties.setProperty("uncache_aggressiveness", "300");
-        if (family != Family.META) {
-            // A memtable remembers where it last inserted for each mailbox, which saves most of the skip-list search
-            // (journal/store-layout.md).
-            properties.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:" + Long.BYTES);
-        }
+        // A memtable remembers where it last inserted for each mailbox or META tag, which saves most of the skip-list
+        // search (journal/store-layout.md).
+        properties.setProperty(
+                "memtable_insert_with_hint_prefix_extractor", "fixed:" + (family == Family.META ? 1 : Long.BYTES));
         return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties);
     }
 
