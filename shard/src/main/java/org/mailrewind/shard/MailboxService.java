@@ -58,8 +58,17 @@ final class MailboxService {
         return readAfter(replica.getGroup().confirmLeadership(), view -> MailboxQueries.answer(view, id, request));
     }
 
+    /**
+     * Runs {@code reader} on the thread that completes {@code condition}, and again on the pool if it reads a row that
+     * is not cached. So it must have no side effect before its last read.
+     */
     private <T> CompletableFuture<T> readAfter(CompletableFuture<?> condition, Function<ShardView, T> reader) {
-        return condition.thenApplyAsync(_ -> replica.read(reader), pool);
+        return condition.thenCompose(_ -> {
+            T result = replica.tryReadCached(reader);
+            return result != null
+                    ? completedFuture(result)
+                    : CompletableFuture.supplyAsync(() -> replica.read(reader), pool);
+        });
     }
 
     private CompletableFuture<MailboxResponse> watch(MailboxId id, MailboxRequest request) {

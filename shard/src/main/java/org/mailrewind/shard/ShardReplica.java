@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.MailboxId;
@@ -21,6 +22,7 @@ import org.mailrewind.shard.query.ChangeQuery;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.kv.CachedRows;
 import org.mailrewind.store.kv.Database;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,15 +127,25 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
      * @throws RaftException with OUTCOME_UNKNOWN if the rows have been replaced since the last leadership
      */
     <T> T read(Function<ShardView, T> reader) {
-        try (ShardView view = new ShardView(database.openSnapshot())) {
-            checkNotRebuilding();
-            return reader.apply(view);
+        return readAndClose(new ShardView(database.openSnapshot()), reader);
+    }
+
+    /** Like {@link #read}, but never blocks. Returns null if {@code reader} needs more than the row cache has. */
+    <T> @Nullable T tryReadCached(Function<ShardView, T> reader) {
+        try {
+            return readAndClose(new ShardView(database.getCachedRows()), reader);
+        } catch (CachedRows.MissException _) {
+            return null;
         }
     }
 
     /** Like {@link #read}, for a scan that must not displace the clients' blocks from the cache. */
     <T> T scan(Function<ShardView, T> reader) {
-        try (ShardView view = openBulkView()) {
+        return readAndClose(openBulkView(), reader);
+    }
+
+    private <T> T readAndClose(ShardView view, Function<ShardView, T> reader) {
+        try (view) {
             checkNotRebuilding();
             return reader.apply(view);
         }

@@ -7,6 +7,7 @@ import static org.mailrewind.shard.machine.Requests.openFolder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.LocalRaftGroup;
+import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.rpc.InMemoryNetwork;
@@ -29,6 +31,7 @@ import org.mailrewind.shard.undo.UndoService;
 
 class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
     private static final int MAX_REQUEST_THREAD_COUNT = 32;
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     @TempDir
     private Path directory;
@@ -44,20 +47,8 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
     /** The answer from the emptied database would be NO_SUCH_MAILBOX, for which SMTP refuses mail permanently. */
     @Test
     void queuedReadIsNotAnsweredFromAStateThatIsBeingRebuilt() throws IOException {
-        InMemoryNetwork network = new InMemoryNetwork();
-        SimpleMeterRegistry registry = new SimpleMeterRegistry();
-        CompletableFuture<Void> poolReleased = new CompletableFuture<>();
-        try (RpcClient client = network.newClient(getAddress());
-                UndoService undo = new UndoService(UndoOptions.defaults(), registry);
-                NodeResources resources = new NodeResources(
-                        ShardOptions.defaults(directory), network.newServer(getAddress()), client, registry);
-                ShardReplica replica = new ShardReplica(0, directory, resources, this, undo)) {
-            replica.start(List.of(getAddress()));
-            replica.getGroup().forceRecover().join();
-            createMailbox(replica);
-            for (int i = 0; i < MAX_REQUEST_THREAD_COUNT; i++) {
-                resources.requestPool.execute(poolReleased::join);
-            }
+        runWithReplica((replica, pool) -> {
+            CompletableFuture<Void> poolReleased = blockPool(pool);
             CompletableFuture<MailboxResponse> read;
             try {
                 read = readInbox(replica);
@@ -74,7 +65,54 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
             replica.getGroup().forceRecover().join();
             createMailbox(replica);
             assertThat(readInbox(replica).join().hasOpenedFolder()).isTrue();
+        });
+    }
+
+    @Test
+    void cachedReadNeedsLeadershipButNotTheRequestPool() throws IOException {
+        runWithReplica((replica, pool) -> {
+            MailboxResponse expected = readInbox(replica).join();
+            CompletableFuture<Void> poolReleased = blockPool(pool);
+            try {
+                assertThat(readInbox(replica)).succeedsWithin(TIMEOUT).isEqualTo(expected);
+                ((LocalRaftGroup<?, ?>) replica.getGroup()).stopLeadership().join();
+                assertThat(readInbox(replica))
+                        .failsWithin(TIMEOUT)
+                        .withThrowableThat()
+                        .withCauseInstanceOf(RaftException.class);
+            } finally {
+                poolReleased.complete(null);
+            }
+        });
+    }
+
+    private interface Scenario {
+        void run(ShardReplica replica, WorkerPool requestPool) throws IOException;
+    }
+
+    /** Runs {@code scenario} on a leader that has one mailbox. */
+    private void runWithReplica(Scenario scenario) throws IOException {
+        InMemoryNetwork network = new InMemoryNetwork();
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        try (RpcClient client = network.newClient(getAddress());
+                UndoService undo = new UndoService(UndoOptions.defaults(), registry);
+                NodeResources resources = new NodeResources(
+                        ShardOptions.defaults(directory), network.newServer(getAddress()), client, registry);
+                ShardReplica replica = new ShardReplica(0, directory, resources, this, undo)) {
+            replica.start(List.of(getAddress()));
+            replica.getGroup().forceRecover().join();
+            createMailbox(replica);
+            scenario.run(replica, resources.requestPool);
         }
+    }
+
+    /** Occupies every thread of {@code pool} until the returned future completes. */
+    private static CompletableFuture<Void> blockPool(WorkerPool pool) {
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        for (int i = 0; i < MAX_REQUEST_THREAD_COUNT; i++) {
+            pool.execute(released::join);
+        }
+        return released;
     }
 
     private static void createMailbox(ShardReplica replica) {

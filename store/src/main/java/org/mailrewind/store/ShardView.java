@@ -2,37 +2,48 @@ package org.mailrewind.store;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.store.kv.CachedRows;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.RowReader;
 import org.mailrewind.store.kv.Rows;
 import org.mailrewind.store.kv.Snapshot;
 
 /** A shard as of one applied batch. It keeps overwritten rows on disk, so close it within seconds. */
 public final class ShardView extends ShardReader implements AutoCloseable {
-    private final Snapshot snapshot;
+    private final Runnable closer;
     private @Nullable ShardCounters counters;
 
     /** Takes ownership of {@code snapshot}. */
     public ShardView(Snapshot snapshot) {
+        this(snapshot, snapshot::close);
+    }
+
+    /** Creates a view that never blocks. Its reads may throw {@link CachedRows.MissException}. */
+    public ShardView(CachedRows cachedRows) {
+        this(cachedRows, () -> {});
+    }
+
+    private ShardView(RowReader snapshot, Runnable closer) {
         super(new ReadOnlyRows(snapshot));
-        this.snapshot = snapshot;
+        this.closer = closer;
     }
 
     @Override
     synchronized ShardCounters getCounters() {
         if (counters == null) {
             counters = ShardCounters.decode(
-                    snapshot.get(Family.META, Keys.start(Keys.COUNTERS).build()));
+                    rows.get(Family.META, Keys.start(Keys.COUNTERS).build()));
         }
         return counters;
     }
 
     @Override
     public void close() {
-        snapshot.close();
+        closer.run();
     }
 
-    private record ReadOnlyRows(Snapshot snapshot) implements Rows {
+    private record ReadOnlyRows(RowReader snapshot) implements Rows {
         @Override
         public byte @Nullable [] get(Family family, byte[] key) {
             return snapshot.get(family, key);

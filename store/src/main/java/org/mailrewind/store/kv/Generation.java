@@ -119,6 +119,19 @@ final class Generation {
         }
     }
 
+    /** Reads a {@link Family#STATE} row through the cache. {@code options} must see every write up to {@code commit}. */
+    byte @Nullable [] getState(ReadOptions options, byte[] key, long commit, boolean fillsCache) {
+        checkInService();
+        byte[] value = stateCache.find(key, commit);
+        if (RowCache.isMiss(value)) {
+            value = get(options, Family.STATE, key);
+            if (fillsCache) {
+                stateCache.offer(key, value, commit);
+            }
+        }
+        return value;
+    }
+
     List<byte @Nullable []> getAll(ReadOptions options, Family family, List<byte[]> keys) {
         checkInService();
         if (keys.isEmpty()) {

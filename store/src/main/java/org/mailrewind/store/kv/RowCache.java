@@ -3,116 +3,199 @@ package org.mailrewind.store.kv;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest values of the small rows that the writer has read recently, which spares the writer and the snapshots a
- * search of the memtable (journal/serving-speed.md). It is direct-mapped and lives in one array, so the garbage
+ * The latest values of recently read small rows, or their absence, which spares a search of RocksDB
+ * (journal/serving-speed.md). It is set-associative with second-chance eviction, and lives in one array, so the garbage
  * collector never copies or traces a row.
  *
- * <p>One thread writes. Each change of a slot takes the next <i>stamp</i>. A row changes here before it changes in
- * RocksDB, and its stamp is published afterwards. So if a snapshot finds a row whose stamp was published before the
- * snapshot was taken, then that value is in the snapshot and no later one is.
+ * <p>Commits are numbered. A row changes here before it changes in RocksDB, and the commit's number is published
+ * afterwards. So a cached row that no commit after number <i>n</i> has changed has that value in every snapshot taken
+ * since <i>n</i> was published. Changes hold this object's lock. Lookups take none.
  */
 final class RowCache {
+    /** The result of {@link #find} for a row that is not cached. Compare it with {@link #isMiss}. */
+    private static final byte[] MISS = new byte[0];
+
     private static final int SLOT_COUNT = 4096;
+    private static final int SLOTS_PER_SET = 8;
+
     /** Fits a folder's row with two full bitmaps. */
     private static final int SLOT_BYTES = 384;
-    /** The lengths of the key and of the value, which follow. */
-    private static final int HEADER_BYTES = 2 * Short.BYTES;
 
-    private static final int MAX_ROW_BYTES = SLOT_BYTES - HEADER_BYTES;
-    /** The stamp of a slot that is empty or being written. It exceeds every other stamp. */
-    private static final long INVALID = Long.MAX_VALUE;
+    // A slot holds the number of the commit since which its row is unchanged, two lengths, the key and the value.
+    private static final int KEY_LENGTH_OFFSET = Long.BYTES;
+    private static final int VALUE_LENGTH_OFFSET = KEY_LENGTH_OFFSET + Short.BYTES;
+    private static final int KEY_OFFSET = VALUE_LENGTH_OFFSET + Short.BYTES;
+    private static final int MAX_ROW_BYTES = SLOT_BYTES - KEY_OFFSET;
+    private static final short ABSENT_LENGTH = -1;
+
+    /** The commit number of an empty slot. It exceeds every other. */
+    private static final long EMPTY = Long.MAX_VALUE;
 
     private final byte[] slots = new byte[SLOT_COUNT * SLOT_BYTES];
     private final ByteBuffer headers = ByteBuffer.wrap(slots);
-    private final AtomicLongArray stamps = new AtomicLongArray(SLOT_COUNT);
-    /** For the writer: the hash of each slot's key. Most written rows are not cached, and this tells without a CPU cache miss. */
+
+    /** A sequence lock per slot: odd while the slot is being written. */
+    private final AtomicIntegerArray versions = new AtomicIntegerArray(SLOT_COUNT);
+
+    /** Finds a key's slot within its set with one CPU cache miss. */
     private final int[] keyHashes = new int[SLOT_COUNT];
 
-    private long lastStamp;
-    private volatile long publishedStamp;
+    /** Only a hint for eviction, so races on it are harmless. */
+    private final boolean[] referenced = new boolean[SLOT_COUNT];
+
+    /** By the low bits of a key's hash: the last commit that wrote such a key, cached or not. */
+    private final long[] lastWriteCommits = new long[SLOT_COUNT];
+
+    private int evictionCursor;
+    private volatile long publishedCommit;
 
     RowCache() {
         clear();
     }
 
-    /** Returns the stamp that a snapshot taken after this call passes to {@link #find}. */
-    long getPublishedStamp() {
-        return publishedStamp;
+    /** Returns the commit number that a view opened after this call passes to {@link #find} and {@link #offer}. */
+    long getPublishedCommit() {
+        return publishedCommit;
     }
 
-    /** Returns the row's latest value, or null if it is not cached. For the writing thread. */
-    byte @Nullable [] findLatest(byte[] key) {
-        return find(key, lastStamp);
-    }
-
-    /** Returns the row's value, or null if it is not cached or has a stamp above {@code maxStamp}. For any thread. */
-    byte @Nullable [] find(byte[] key, long maxStamp) {
-        int index = getSlotIndex(Arrays.hashCode(key));
-        long stamp = stamps.getAcquire(index);
-        if (stamp > maxStamp || !hasKey(index, key)) {
-            return null;
+    /**
+     * Returns the row's value as of {@code commit}, or null if it was absent. The result is a {@linkplain #isMiss miss}
+     * if the row is not cached or may have changed since.
+     */
+    byte @Nullable [] find(byte[] key, long commit) {
+        int index = findSlot(key, computeHash(key));
+        if (index < 0) {
+            return MISS;
         }
-        // A concurrent write can tear the length and the bytes. The second read of the stamp detects that.
-        int valueLength = Math.clamp(headers.getShort(index * SLOT_BYTES + Short.BYTES), 0, MAX_ROW_BYTES - key.length);
-        int valueOffset = index * SLOT_BYTES + HEADER_BYTES + key.length;
-        byte[] value = Arrays.copyOfRange(slots, valueOffset, valueOffset + valueLength);
+        int offset = index * SLOT_BYTES;
+        int version = versions.getAcquire(index);
+        if (version % 2 != 0 || headers.getLong(offset) > commit || !hasKey(index, key)) {
+            return MISS;
+        }
+        // A concurrent write can tear the length and the bytes. The second read of the version detects that.
+        int valueLength = Math.min(headers.getShort(offset + VALUE_LENGTH_OFFSET), MAX_ROW_BYTES - key.length);
+        int valueOffset = offset + KEY_OFFSET + key.length;
+        byte[] value = valueLength < 0 ? null : Arrays.copyOfRange(slots, valueOffset, valueOffset + valueLength);
+        if (!referenced[index]) {
+            referenced[index] = true;
+        }
         VarHandle.acquireFence();
-        return stamps.getOpaque(index) == stamp ? value : null;
+        return versions.getOpaque(index) == version ? value : MISS;
     }
 
-    /** Caches a row's latest value, unless it is too large. */
-    void put(byte[] key, byte[] value) {
-        if (key.length + value.length > MAX_ROW_BYTES) {
+    @SuppressWarnings("ReferenceEquality") // An empty value equals the sentinel by content.
+    static boolean isMiss(byte @Nullable [] result) {
+        return result == MISS;
+    }
+
+    /** Caches what a view of {@code commit} has read from RocksDB, unless a later commit may have changed the row. */
+    synchronized void offer(byte[] key, byte @Nullable [] value, long commit) {
+        int hash = computeHash(key);
+        long lastWriteCommit = lastWriteCommits[getHashIndex(hash)];
+        if (lastWriteCommit <= commit && fitsSlot(key, value) && findSlot(key, hash) < 0) {
+            int index = chooseVictim(hash);
+            keyHashes[index] = hash;
+            writeSlot(index, key, value, lastWriteCommit);
+        }
+    }
+
+    /** Records a write of the next commit. Call it before RocksDB gets the write; null is a deletion. */
+    synchronized void update(byte[] key, byte @Nullable [] value) {
+        int hash = computeHash(key);
+        long commit = publishedCommit + 1;
+        lastWriteCommits[getHashIndex(hash)] = commit;
+        int index = findSlot(key, hash);
+        if (index < 0) {
             return;
         }
-        int hash = Arrays.hashCode(key);
-        int index = getSlotIndex(hash);
-        keyHashes[index] = hash;
-        int offset = index * SLOT_BYTES;
-        stamps.setOpaque(index, INVALID);
-        VarHandle.storeStoreFence();
-        headers.putShort(offset, (short) key.length).putShort(offset + Short.BYTES, (short) value.length);
-        System.arraycopy(key, 0, slots, offset + HEADER_BYTES, key.length);
-        System.arraycopy(value, 0, slots, offset + HEADER_BYTES + key.length, value.length);
-        stamps.setRelease(index, ++lastStamp);
-    }
-
-    /** Replaces the value of a row if it is cached. Call it before RocksDB gets the write; null is a deletion. */
-    void update(byte[] key, byte @Nullable [] value) {
-        int hash = Arrays.hashCode(key);
-        int index = getSlotIndex(hash);
-        if (keyHashes[index] == hash && hasKey(index, key)) {
-            stamps.setRelease(index, INVALID);
-            if (value != null) {
-                put(key, value);
-            }
+        if (value != null && fitsSlot(key, value)) {
+            writeSlot(index, key, value, commit);
+        } else {
+            clearSlot(index);
         }
     }
 
-    /** Declares that RocksDB has every value cached so far. */
-    void publish() {
-        publishedStamp = lastStamp;
+    /** Declares that RocksDB has every write passed to {@link #update}. */
+    synchronized void publish() {
+        publishedCommit++;
     }
 
-    void clear() {
+    synchronized void clear() {
         for (int index = 0; index < SLOT_COUNT; index++) {
-            stamps.setRelease(index, INVALID);
+            clearSlot(index);
+        }
+    }
+
+    private void clearSlot(int index) {
+        writeSlot(index, new byte[0], null, EMPTY);
+        referenced[index] = false;
+    }
+
+    private void writeSlot(int index, byte[] key, byte @Nullable [] value, long commit) {
+        int offset = index * SLOT_BYTES;
+        int version = versions.getPlain(index);
+        versions.setOpaque(index, version + 1);
+        VarHandle.storeStoreFence();
+        headers.putLong(offset, commit)
+                .putShort(offset + KEY_LENGTH_OFFSET, (short) key.length)
+                .putShort(offset + VALUE_LENGTH_OFFSET, value == null ? ABSENT_LENGTH : (short) value.length);
+        System.arraycopy(key, 0, slots, offset + KEY_OFFSET, key.length);
+        if (value != null) {
+            System.arraycopy(value, 0, slots, offset + KEY_OFFSET + key.length, value.length);
+        }
+        versions.setRelease(index, version + 2);
+    }
+
+    /** Returns the index of the key's slot, or -1. Without the lock, the result is only a hint. */
+    private int findSlot(byte[] key, int hash) {
+        int firstIndex = getFirstSlotIndex(hash);
+        for (int index = firstIndex; index < firstIndex + SLOTS_PER_SET; index++) {
+            if (keyHashes[index] == hash && hasKey(index, key)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    private int chooseVictim(int hash) {
+        for (int attempt = 0; ; attempt++) {
+            evictionCursor = (evictionCursor + 1) % SLOTS_PER_SET;
+            int index = getFirstSlotIndex(hash) + evictionCursor;
+            if (!referenced[index] || attempt == SLOTS_PER_SET) {
+                return index;
+            }
+            referenced[index] = false;
         }
     }
 
     private boolean hasKey(int index, byte[] key) {
-        int keyOffset = index * SLOT_BYTES + HEADER_BYTES;
+        int keyOffset = index * SLOT_BYTES + KEY_OFFSET;
         return key.length <= MAX_ROW_BYTES
-                && headers.getShort(index * SLOT_BYTES) == key.length
+                && headers.getShort(index * SLOT_BYTES + KEY_LENGTH_OFFSET) == key.length
                 && Arrays.equals(slots, keyOffset, keyOffset + key.length, key, 0, key.length);
     }
 
-    /** Fibonacci hashing: the high bits of the product depend on every bit of the hash code. */
-    private static int getSlotIndex(int hash) {
-        return (hash * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(SLOT_COUNT - 1);
+    private static boolean fitsSlot(byte[] key, byte @Nullable [] value) {
+        return key.length + (value == null ? 0 : value.length) <= MAX_ROW_BYTES;
+    }
+
+    /** A CPU instruction computes it, and unlike {@link Arrays#hashCode} it separates keys that differ by a UID. */
+    private static int computeHash(byte[] key) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(key, 0, key.length);
+        return (int) checksum.getValue();
+    }
+
+    private static int getHashIndex(int hash) {
+        return hash & (SLOT_COUNT - 1);
+    }
+
+    private static int getFirstSlotIndex(int hash) {
+        return getHashIndex(hash) / SLOTS_PER_SET * SLOTS_PER_SET;
     }
 }

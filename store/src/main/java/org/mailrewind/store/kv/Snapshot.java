@@ -14,13 +14,15 @@ public final class Snapshot implements RowReader, AutoCloseable {
     private final ReadOptions cachedOptions;
     private final ReadOptions scanOptions;
     private final @Nullable IteratorPool iterators;
-    private final long cacheStamp;
+    private final boolean bulk;
+    private final long commit;
     private volatile boolean closed;
 
     Snapshot(Generation generation, boolean bulk) {
         generation.acquire();
         this.generation = generation;
-        cacheStamp = generation.stateCache.getPublishedStamp();
+        this.bulk = bulk;
+        commit = generation.stateCache.getPublishedCommit();
         rocksSnapshot = generation.rocks.getSnapshot();
         cachedOptions = new ReadOptions().setSnapshot(rocksSnapshot);
         scanOptions = bulk ? new ReadOptions(cachedOptions).setFillCache(false) : cachedOptions;
@@ -30,10 +32,8 @@ public final class Snapshot implements RowReader, AutoCloseable {
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
         checkOpen();
-        generation.checkInService();
-        byte[] cached = family == Family.STATE ? generation.stateCache.find(key, cacheStamp) : null;
-        if (cached != null) {
-            return cached;
+        if (family == Family.STATE) {
+            return generation.getState(cachedOptions, key, commit, !bulk);
         }
         return generation.get(getPointReadOptions(family), family, key);
     }
@@ -41,7 +41,10 @@ public final class Snapshot implements RowReader, AutoCloseable {
     @Override
     public List<byte @Nullable []> getAll(Family family, List<byte[]> keys) {
         checkOpen();
-        return generation.getAll(getPointReadOptions(family), family, keys);
+        // MultiGet's setup costs more than reading one row.
+        return keys.size() <= 1
+                ? RowReader.super.getAll(family, keys)
+                : generation.getAll(getPointReadOptions(family), family, keys);
     }
 
     private ReadOptions getPointReadOptions(Family family) {

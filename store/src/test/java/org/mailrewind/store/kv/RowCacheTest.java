@@ -1,12 +1,14 @@
 package org.mailrewind.store.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,47 @@ class RowCacheTest {
                 }
             }
         }
+    }
+
+    @Test
+    void cachedRowsAnswerOnlyWhatASnapshotHasReadAndNoCommitHasChanged() throws IOException {
+        try (Database database = new Database(engine, directory.resolve("database"));
+                WriteBuffer buffer = database.openWriteBuffer()) {
+            CachedRows before = database.getCachedRows();
+            assertMiss(() -> before.get(Family.STATE, KEY));
+            try (Snapshot snapshot = database.openSnapshot()) {
+                snapshot.get(Family.STATE, KEY);
+            }
+            assertThat(before.get(Family.STATE, KEY)).isNull();
+
+            write(buffer, KEY, new byte[0]);
+            buffer.commit();
+            assertMiss(() -> before.get(Family.STATE, KEY));
+            CachedRows after = database.getCachedRows();
+            assertMiss(() -> after.get(Family.META, KEY));
+            assertMiss(() -> after.scanPrefix(Family.STATE, KEY));
+            for (int i = 0; i < CachedRows.MAX_READ_COUNT; i++) {
+                assertThat(after.get(Family.STATE, KEY)).isEmpty();
+            }
+            assertMiss(() -> after.get(Family.STATE, KEY));
+        }
+    }
+
+    @Test
+    void snapshotDoesNotCacheAValueThatALaterCommitHasReplaced() throws IOException {
+        try (Database database = new Database(engine, directory.resolve("database"));
+                WriteBuffer buffer = database.openWriteBuffer();
+                Snapshot stale = database.openSnapshot()) {
+            write(buffer, KEY, new byte[] {2});
+            buffer.commit();
+            assertThat(stale.get(Family.STATE, KEY)).isNull();
+            assertThat(buffer.get(Family.STATE, KEY)).containsExactly(2);
+            assertThat(stale.get(Family.STATE, KEY)).isNull();
+        }
+    }
+
+    private static void assertMiss(ThrowingCallable read) {
+        assertThatThrownBy(read).isInstanceOf(CachedRows.MissException.class);
     }
 
     @Test
