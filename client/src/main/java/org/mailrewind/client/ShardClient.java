@@ -94,7 +94,8 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         long start = System.nanoTime();
         var call = new ShardCall<>(
                 ShardMethods.MAILBOX,
-                (write ? routed.setRequestId(requestId) : routed).build(),
+                // A caller that may retry through another client supplies the id.
+                (write && !request.hasRequestId() ? routed.setRequestId(requestId) : routed).build(),
                 response -> response.hasFailure() ? response.getFailure() : null,
                 requestId.getSequence(),
                 start + MAILBOX_SUSPECT_DELAY.toNanos(),

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.RequestId;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.proto.AuditEntry;
 import org.mailrewind.coordinator.proto.Command;
@@ -75,6 +77,15 @@ public final class Backend {
     /** Writes the audit entry of an action that is about to go to the shards directly. */
     void recordAction(Request request, String action, String detail) throws InterruptedException {
         submit(request, createAuditCommand(action, detail));
+    }
+
+    /** Returns the id of the request's shard write number {@code sequence}, from 1. It is the same on every node. */
+    static RequestId createRequestId(Request request, int sequence) {
+        UUID key = UUID.fromString(request.idempotencyKey());
+        return RequestId.newBuilder()
+                .setClient(key.getMostSignificantBits() ^ key.getLeastSignificantBits())
+                .setSequence(sequence)
+                .build();
     }
 
     static Command.Builder createAuditCommand(String action, String detail) {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -29,7 +28,7 @@ import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
 import org.mailrewind.security.PasswordHashes;
 
-/** Accounts, aliases and histories. These go to the shards directly, where each request is idempotent. */
+/** Accounts, aliases and histories. These go to the shards directly, where a repeated request has no effect. */
 public record MailboxRoutes(Backend backend) {
     private static final int MAX_BATCH_MAILBOX_COUNT = 10_000;
     /** Keeps a shard's log entry below 256 KiB. */
@@ -106,7 +105,7 @@ public record MailboxRoutes(Backend backend) {
                         .setPasswordHash(PasswordHashes.toStoredHash(account.getPasswordHash()))
                         .build())
                 .collect(Collectors.groupingBy(account -> backend.findShard(account.getAddress())));
-        long batchId = UUID.fromString(request.idempotencyKey()).getMostSignificantBits();
+        long batchId = Backend.createRequestId(request, 1).getClient();
         List<CompletableFuture<ControlResponse>> calls = new ArrayList<>();
         accountsByShard.forEach((shard, shardAccounts) -> shardAccounts.stream()
                 .gather(Gatherers.windowFixed(MAX_ENTRY_MAILBOX_COUNT))
@@ -159,7 +158,10 @@ public record MailboxRoutes(Backend backend) {
                         + (update.hasPasswordHash() ? ", new password" : "")
                         + (update.hasQuotaBytes() ? ", quota " + update.getQuotaBytes() + " bytes" : ""));
         backend.callShard(
-                backend.findShard(address), ControlRequest.newBuilder().setUpdateAccount(update));
+                backend.findShard(address),
+                ControlRequest.newBuilder()
+                        .setRequestId(Backend.createRequestId(request, 1))
+                        .setUpdateAccount(update));
         return describeMailbox(address);
     }
 
@@ -189,6 +191,7 @@ public record MailboxRoutes(Backend backend) {
         backend.callShard(
                 backend.findShard(alias),
                 ControlRequest.newBuilder()
+                        .setRequestId(Backend.createRequestId(request, 1))
                         .setSetAlias(SetAlias.newBuilder().setAlias(alias).setMailbox(mailbox)));
         return Json.createObject().put("alias", alias);
     }

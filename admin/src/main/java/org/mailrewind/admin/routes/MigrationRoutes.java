@@ -72,7 +72,11 @@ public final class MigrationRoutes {
                 .setImportUidNext(getUnsigned(fields, "uid_next"));
         recordOncePerHour(request, "mailbox import", address);
         try {
-            backend.callMailbox(address, MailboxRequest.newBuilder().setCreateFolder(folder));
+            backend.callMailbox(
+                    address,
+                    MailboxRequest.newBuilder()
+                            .setRequestId(Backend.createRequestId(request, 1))
+                            .setCreateFolder(folder));
         } catch (CompletionException e) {
             if (!(e.getCause() instanceof RefusedException refusal
                     && refusal.getCode() == FailureCode.FAILURE_CODE_ALREADY_EXISTS)) {
@@ -83,6 +87,7 @@ public final class MigrationRoutes {
             backend.callMailbox(
                     address,
                     MailboxRequest.newBuilder()
+                            .setRequestId(Backend.createRequestId(request, 2))
                             .setSubscribe(
                                     SubscribeRequest.newBuilder().setName(name).setSubscribed(true)));
         }

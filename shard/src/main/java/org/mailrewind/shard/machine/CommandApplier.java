@@ -1,8 +1,13 @@
 package org.mailrewind.shard.machine;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.Failure;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
@@ -63,8 +68,8 @@ final class CommandApplier {
 
     private Object dispatch(Command command) {
         return switch (command.getKindCase()) {
-            case MAILBOX -> applyOnce(command.getMailbox());
-            case CONTROL -> new ControlCommands(shard).apply(command.getControl());
+            case MAILBOX -> applyMailboxCommand(command.getMailbox());
+            case CONTROL -> applyControlRequest(command.getControl());
             case EXTENSION -> new ExtensionResult(extension.apply(command.getExtension(), new Transaction(shard)));
             case PURGE -> new ControlCommands(shard).purge(command.getPurge());
             case ADVANCE_HORIZON -> advanceHorizon(command.getAdvanceHorizon());
@@ -84,21 +89,16 @@ final class CommandApplier {
         return true;
     }
 
-    private Object applyOnce(MailboxCommand command) {
-        if (!command.getRequest().hasRequestId()) {
-            return applyOrRefuse(command);
-        }
-        RequestId id = command.getRequest().getRequestId();
-        if (replies.isCompleted(id.getClient(), id.getSequence())) {
-            return createFailure(
-                    FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, "the client had stopped waiting for this request");
+    private Object applyOnce(RequestId id, Parser<?> replyParser, Supplier<Object> write) {
+        if (id.getSequence() == 0) {
+            return write.get();
         }
         byte[] reply = replies.findReply(id.getClient(), id.getSequence());
         if (reply != null) {
-            return parseReply(reply);
+            return parseReply(replyParser, reply);
         }
-        Object result = applyOrRefuse(command);
-        if (result instanceof MailboxResponse response) {
+        Object result = write.get();
+        if (result instanceof MessageLite response) {
             replies.putReply(
                     id.getClient(),
                     id.getSequence(),
@@ -107,6 +107,20 @@ final class CommandApplier {
                     shard.getTimeMs());
         }
         return result;
+    }
+
+    private Object applyControlRequest(ControlRequest request) {
+        return applyOnce(
+                request.getRequestId(), ControlResponse.parser(), () -> new ControlCommands(shard).apply(request));
+    }
+
+    private Object applyMailboxCommand(MailboxCommand command) {
+        RequestId id = command.getRequest().getRequestId();
+        if (command.getRequest().hasRequestId() && replies.isCompleted(id.getClient(), id.getSequence())) {
+            return createFailure(
+                    FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, "the client had stopped waiting for this request");
+        }
+        return applyOnce(id, MailboxResponse.parser(), () -> applyOrRefuse(command));
     }
 
     private Object applyOrRefuse(MailboxCommand command) {
@@ -159,9 +173,9 @@ final class CommandApplier {
                 .build();
     }
 
-    private static MailboxResponse parseReply(byte[] reply) {
+    private static Object parseReply(Parser<?> parser, byte[] reply) {
         try {
-            return MailboxResponse.parseFrom(reply);
+            return parser.parseFrom(reply);
         } catch (InvalidProtocolBufferException e) {
             throw new StorageException(StorageException.Kind.CORRUPT, "a stored reply is unreadable", e);
         }

@@ -21,7 +21,7 @@ import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
 
-/** The operator's and the coordinator's writes. Each is idempotent, so none has a request id. */
+/** The operator's and the coordinator's writes. */
 final class ControlCommands {
     private final ShardWriter shard;
 
