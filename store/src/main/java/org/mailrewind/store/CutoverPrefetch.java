@@ -24,7 +24,7 @@ final class CutoverPrefetch {
     CutoverPrefetch(ShardReader view, MailboxId id, MailboxHead head) {
         this.id = id;
         recorder = new ReadSet.Recorder(view.rows, view.getAppliedIndex(), id.value());
-        folders = new FolderTable(recorder, id, head);
+        folders = new FolderTable(new ReadOnlyRows(recorder), id, head);
     }
 
     ByteString readCutoverRows(MailboxDiff diff) {
@@ -37,7 +37,7 @@ final class CutoverPrefetch {
 
     ByteString readStageRows(long stageId, MailboxDiff part) {
         recorder.get(STATE, Keys.of(id, Keys.STAGE));
-        StagedRecords records = new StagedRecords(recorder, id, stageId);
+        StagedRecords records = new StagedRecords(new ReadOnlyRows(recorder), id, stageId);
         for (ChangeRecord change : part.getChangesList()) {
             records.find(StagedRecords.MESSAGE, change.getMessageId());
             if (changesEmailUsage(change)) {

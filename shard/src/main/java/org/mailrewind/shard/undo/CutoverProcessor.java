@@ -16,7 +16,6 @@ import org.mailrewind.shard.proto.FollowerResult;
 import org.mailrewind.shard.proto.MailboxCutover;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.store.ShardView;
-import org.mailrewind.store.StoredMailbox;
 
 /**
  * The COMMIT step. Most mailboxes are idle, so their cutovers are proposed optimistically, many to a command. One that
@@ -36,11 +35,13 @@ final class CutoverProcessor implements StepProcessor {
     /** @param retry runs if the cutover does not apply */
     private record Prepared(MailboxCutover cutover, Supplier<CompletableFuture<Void>> retry) {}
 
+    private final StepLeader leader;
     private final StepContext step;
     private final ReplayCache cache;
 
-    CutoverProcessor(StepContext step, ReplayCache cache) {
-        this.step = step;
+    CutoverProcessor(StepLeader leader, ReplayCache cache) {
+        this.leader = leader;
+        this.step = leader.step;
         this.cache = cache;
     }
 
@@ -72,7 +73,7 @@ final class CutoverProcessor implements StepProcessor {
             return prepareLocally(entries);
         }
         cache.clearHolder(entries);
-        return step.callFollower(holder, entries).thenCompose(result -> {
+        return leader.callFollower(holder, entries).thenCompose(result -> {
             if (!result.getCompleted()) {
                 cache.clearHolder(holder);
             }
@@ -88,22 +89,18 @@ final class CutoverProcessor implements StepProcessor {
             long verbCount = 0;
             while (index < entries.size() && verbCount < BATCH_VERB_COUNT) {
                 MailboxQueue.Entry entry = entries.get(index++);
-                try {
-                    StoredMailbox mailbox = step.findUncutMailbox(view, entry.id());
-                    if (mailbox == null) {
-                        continue;
-                    }
-                    MailboxReplayer replayer = step.takeReplayer(cache, entry, mailbox);
-                    verbCount += step.catchUp(replayer, mailbox);
-                    MailboxCutover cutover = InlineCutover.prepare(step, replayer, mailbox);
-                    if (cutover == null) {
-                        staged = recordFailure(entry, new StagedCutover(step, replayer).run());
-                        break;
-                    }
-                    batch.add(new Prepared(cutover, () -> recordFailure(entry, InlineCutover.runHeld(step, replayer))));
-                } catch (RuntimeException e) {
-                    step.recordFailure(entry, e);
+                InlineCutover.Preparation preparation = InlineCutover.prepareMailbox(step, cache, view, entry);
+                if (preparation == null) {
+                    continue;
                 }
+                MailboxReplayer replayer = preparation.replayer();
+                MailboxCutover cutover = preparation.cutover();
+                if (cutover == null) {
+                    staged = recordFailure(entry, new StagedCutover(leader, replayer).run());
+                    break;
+                }
+                verbCount += preparation.verbCount();
+                batch.add(new Prepared(cutover, () -> recordFailure(entry, InlineCutover.runHeld(leader, replayer))));
             }
         }
         step.queue.putBack(entries.subList(index, entries.size()));
@@ -128,7 +125,7 @@ final class CutoverProcessor implements StepProcessor {
     /** An exception rolls a whole command back, so its mailboxes are retried alone to find the one that fails. */
     private CompletableFuture<Void> propose(List<Prepared> batch) {
         List<CompletableFuture<CutoverOutcome>> outcomes =
-                step.sequencer.submit(batch.stream().map(Prepared::cutover).toList());
+                leader.sequencer.submit(batch.stream().map(Prepared::cutover).toList());
         return CompletableFuture.allOf(IntStream.range(0, batch.size())
                 .mapToObj(index -> outcomes.get(index)
                         .exceptionally(_ -> CutoverOutcome.CONFLICT)

@@ -24,13 +24,13 @@ final class CutoverSequencer {
         }
     }
 
-    private final StepContext step;
+    private final StepLeader leader;
     private final CutoverPacer pacer = new CutoverPacer();
     private final Deque<Item> waiting = new ArrayDeque<>();
     private boolean running;
 
-    CutoverSequencer(StepContext step) {
-        this.step = step;
+    CutoverSequencer(StepLeader leader) {
+        this.leader = leader;
     }
 
     /** Returns each cutover's outcome. One fails if any cutover that shares its command throws. */
@@ -75,11 +75,11 @@ final class CutoverSequencer {
         if (round.isEmpty()) {
             return;
         }
-        UndoResources resources = step.resources;
+        UndoResources resources = leader.step.resources;
         long startNanos = resources.nanoClock().getAsLong();
         propose(round).whenComplete((_, _) -> {
             long nowNanos = resources.nanoClock().getAsLong();
-            long applyNanos = step.getApplyTimer().takeNanos();
+            long applyNanos = leader.getApplyTimer().takeNanos();
             pacer.recordRound(round.stream().mapToInt(Item::getSizeBytes).sum(), applyNanos, nowNanos - startNanos);
             long delayNanos = resources.applyBudget().charge(applyNanos, startNanos, nowNanos);
             if (delayNanos == 0) {
@@ -102,12 +102,13 @@ final class CutoverSequencer {
                 }
                 case StageCutover stage ->
                     completeAll(
-                            List.of(item), step.propose(UndoCommand.newBuilder().setStage(stage)));
+                            List.of(item),
+                            leader.propose(UndoCommand.newBuilder().setStage(stage)));
                 default -> throw new AssertionError(item.part().getClass());
             }
         }
         if (!cutovers.isEmpty()) {
-            completeAll(inlineItems, step.proposeCutovers(cutovers));
+            completeAll(inlineItems, leader.proposeCutovers(cutovers));
         }
         return CompletableFuture.allOf(round.stream().map(Item::outcome).toArray(CompletableFuture[]::new));
     }

@@ -10,10 +10,8 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.extension.ShardContext;
 import org.mailrewind.shard.proto.FollowerResult;
 import org.mailrewind.shard.proto.FollowerTask;
-import org.mailrewind.shard.proto.MailboxCutover;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.store.ShardView;
-import org.mailrewind.store.StoredMailbox;
 
 /**
  * Replays mailboxes for the leader, keeps those replays, and prepares their cutovers in the commit. Thread-safe.
@@ -78,13 +76,7 @@ final class FollowerWorker {
             // One failure declines the whole task, so the remaining mailboxes are not attempted.
             BooleanSupplier isStopped =
                     () -> !current.equals(session) || !queue.listErrors().isEmpty();
-            StepContext step = new StepContext(
-                    shard,
-                    resources,
-                    current.plan(),
-                    queue,
-                    new StepContext.Job(
-                            task.getTerm(), task.getStepId(), isStopped, new ApplyTimer(resources.threadCpuClock())));
+            StepContext step = new StepContext(shard, resources, current.plan(), queue, isStopped);
             FollowerResult.Builder result = FollowerResult.newBuilder();
             if (state.getStep() == UndoStep.UNDO_STEP_COMMIT) {
                 prepareCutovers(step, current.cache(), view, result);
@@ -124,19 +116,9 @@ final class FollowerWorker {
             StepContext step, ReplayCache cache, ShardView view, FollowerResult.Builder result) {
         MailboxQueue.Entry entry;
         while ((entry = step.pollMailbox()) != null) {
-            try {
-                StoredMailbox mailbox = step.findUncutMailbox(view, entry.id());
-                if (mailbox == null) {
-                    continue;
-                }
-                MailboxReplayer replayer = step.takeReplayer(cache, entry, mailbox);
-                step.catchUp(replayer, mailbox);
-                MailboxCutover cutover = InlineCutover.prepare(step, replayer, mailbox);
-                if (cutover != null) {
-                    result.addCutovers(cutover);
-                }
-            } catch (RuntimeException e) {
-                step.recordFailure(entry, e);
+            InlineCutover.Preparation preparation = InlineCutover.prepareMailbox(step, cache, view, entry);
+            if (preparation != null && preparation.cutover() != null) {
+                result.addCutovers(preparation.cutover());
             }
         }
     }

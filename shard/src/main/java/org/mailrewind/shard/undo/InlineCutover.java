@@ -18,10 +18,39 @@ import org.mailrewind.store.StoredMailbox;
 final class InlineCutover {
     private static final int MAX_SIZE_BYTES = 128 * 1024;
 
+    /**
+     * A replay that has caught up with its mailbox.
+     *
+     * @param verbCount the verbs that catching up replayed
+     * @param cutover null if the mailbox must be staged
+     */
+    record Preparation(
+            MailboxReplayer replayer,
+            long verbCount,
+            @Nullable MailboxCutover cutover) {}
+
     private InlineCutover() {}
 
+    /** Returns null if the mailbox is already cut over, or has been recorded as failed. */
+    static @Nullable Preparation prepareMailbox(
+            StepContext step, ReplayCache cache, ShardView view, MailboxQueue.Entry entry) {
+        try {
+            StoredMailbox mailbox = step.findUncutMailbox(view, entry.id());
+            if (mailbox == null) {
+                return null;
+            }
+            MailboxReplayer replayer = step.takeReplayer(cache, entry, mailbox);
+            long verbCount = step.catchUp(replayer, mailbox);
+            return new Preparation(replayer, verbCount, buildCutover(step, replayer, mailbox));
+        } catch (RuntimeException e) {
+            step.recordFailure(entry, e);
+            return null;
+        }
+    }
+
     /** Returns the cutover of a replayer that has caught up with {@code mailbox}, or null if it must be staged. */
-    static @Nullable MailboxCutover prepare(StepContext step, MailboxReplayer replayer, StoredMailbox mailbox) {
+    private static @Nullable MailboxCutover buildCutover(
+            StepContext step, MailboxReplayer replayer, StoredMailbox mailbox) {
         MailboxDiff diff = replayer.computeDiff(mailbox);
         int maxChangeCount = step.resources.options().maxInlineChangeCount();
         if (diff.getChangesCount() + diff.getHiddenChangesCount() > maxChangeCount
@@ -59,29 +88,31 @@ final class InlineCutover {
      * Cuts one mailbox over while its writes are held. Only a first fetch of a changed message or the hold's timeout
      * can then conflict, so the repetition ends.
      */
-    static CompletableFuture<Void> runHeld(StepContext step, MailboxReplayer replayer) {
+    static CompletableFuture<Void> runHeld(StepLeader leader, MailboxReplayer replayer) {
+        StepContext step = leader.step;
         step.resources.cutoverConflicts().increment();
-        return step.runWithWritesHeld(replayer.getId(), () -> runAttempt(step, replayer))
+        return leader.runWithWritesHeld(replayer.getId(), () -> runAttempt(leader, replayer))
                 .thenComposeAsync(
                         outcome -> switch (outcome) {
                             case APPLIED -> CompletableFuture.completedFuture(null);
-                            case CONFLICT, BUSY, STAGE_LOST -> runHeld(step, replayer);
-                            case TOO_LARGE -> new StagedCutover(step, replayer).run();
+                            case CONFLICT, BUSY, STAGE_LOST -> runHeld(leader, replayer);
+                            case TOO_LARGE -> new StagedCutover(leader, replayer).run();
                         },
                         step.resources.background());
     }
 
-    private static CompletableFuture<CutoverOutcome> runAttempt(StepContext step, MailboxReplayer replayer) {
+    private static CompletableFuture<CutoverOutcome> runAttempt(StepLeader leader, MailboxReplayer replayer) {
+        StepContext step = leader.step;
         try (ShardView view = step.shard.openView()) {
             StoredMailbox mailbox = step.findUncutMailbox(view, replayer.getId());
             if (mailbox == null) {
                 return CompletableFuture.completedFuture(CutoverOutcome.APPLIED);
             }
             step.catchUp(replayer, mailbox);
-            MailboxCutover cutover = prepare(step, replayer, mailbox);
+            MailboxCutover cutover = buildCutover(step, replayer, mailbox);
             return cutover == null
                     ? CompletableFuture.completedFuture(CutoverOutcome.TOO_LARGE)
-                    : step.proposeCutovers(List.of(cutover)).thenApply(List::getFirst);
+                    : leader.proposeCutovers(List.of(cutover)).thenApply(List::getFirst);
         }
     }
 }

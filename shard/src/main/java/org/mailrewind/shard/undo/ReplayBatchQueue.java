@@ -20,7 +20,6 @@ final class ReplayBatchQueue {
     private final Executor executor;
     private final List<Batch> waiting = new ArrayList<>();
     private final Map<Object, Integer> runningCounts = new HashMap<>();
-    private int batchCount;
 
     ReplayBatchQueue(Executor executor) {
         this.executor = executor;
@@ -31,7 +30,6 @@ final class ReplayBatchQueue {
         Batch batch = new Batch(shardKey, task, new CompletableFuture<>());
         synchronized (this) {
             waiting.add(batch);
-            batchCount++;
         }
         executor.execute(this::runNextBatch);
         return batch.completion();
@@ -39,7 +37,8 @@ final class ReplayBatchQueue {
 
     /** Returns the number of batches that are queued or running. */
     synchronized int getBatchCount() {
-        return batchCount;
+        return waiting.size()
+                + runningCounts.values().stream().mapToInt(Integer::intValue).sum();
     }
 
     private void runNextBatch() {
@@ -67,6 +66,5 @@ final class ReplayBatchQueue {
 
     private synchronized void finishBatch(Batch batch) {
         runningCounts.computeIfPresent(batch.shardKey(), (_, count) -> count == 1 ? null : count - 1);
-        batchCount--;
     }
 }

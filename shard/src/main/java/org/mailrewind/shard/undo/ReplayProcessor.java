@@ -42,13 +42,13 @@ final class ReplayProcessor implements StepProcessor {
     private final Totals totals = new Totals();
     private final FollowerPool followers;
 
-    ReplayProcessor(StepContext step, @Nullable ReplayCache cache) {
-        this.step = step;
+    ReplayProcessor(StepLeader leader, @Nullable ReplayCache cache) {
+        this.step = leader.step;
         this.cache = cache;
         followers = new FollowerPool(
                 step.shard.listFollowers(),
                 step.queue,
-                step::callFollower,
+                leader::callFollower,
                 step.resources.nanoClock(),
                 (follower, entries, result) -> {
                     totals.add(

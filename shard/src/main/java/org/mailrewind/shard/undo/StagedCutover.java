@@ -28,14 +28,16 @@ final class StagedCutover {
     /** While writes wait, commands share their round trips. Otherwise each leaves a gap for the shard's clients. */
     private static final int MAX_HELD_COMMANDS_IN_FLIGHT = 8;
 
+    private final StepLeader leader;
     private final StepContext step;
     private final MailboxReplayer replayer;
     private @Nullable StageBuilder stage;
     private int roundCount;
     private int lastRoundCommandCount;
 
-    StagedCutover(StepContext step, MailboxReplayer replayer) {
-        this.step = step;
+    StagedCutover(StepLeader leader, MailboxReplayer replayer) {
+        this.leader = leader;
+        this.step = leader.step;
         this.replayer = replayer;
     }
 
@@ -45,7 +47,7 @@ final class StagedCutover {
                 && (lastRoundCommandCount <= MAX_COMMAND_COUNT_BEFORE_HOLD || roundCount % MAX_UNHELD_ROUND_COUNT == 0);
         Executor background = step.resources.background();
         CompletableFuture<CutoverOutcome> round = hold
-                ? step.runWithWritesHeld(replayer.getId(), () -> runRound(true))
+                ? leader.runWithWritesHeld(replayer.getId(), () -> runRound(true))
                 : completedFuture(null).thenComposeAsync(_ -> runRound(false), background);
         return round.thenComposeAsync(
                 outcome -> {
@@ -84,7 +86,7 @@ final class StagedCutover {
     private CompletableFuture<CutoverOutcome> sendCommands(StageBuilder current, boolean publish) {
         if (current.getUnsentCommandCount() == 0) {
             return publish
-                    ? step.proposeCutovers(List.of(current.buildCutover())).thenApply(List::getFirst)
+                    ? leader.proposeCutovers(List.of(current.buildCutover())).thenApply(List::getFirst)
                     : completedFuture(CutoverOutcome.CONFLICT);
         }
         List<StageCutover> commands;
@@ -109,10 +111,10 @@ final class StagedCutover {
 
     private CompletableFuture<CutoverOutcome> sendCommand(StageCutover command, boolean held) {
         CompletableFuture<CutoverOutcome> sent = held
-                ? step.propose(UndoCommand.newBuilder().setStage(command)).thenApply(List::getFirst)
-                : step.sequencer.submit(command);
+                ? leader.propose(UndoCommand.newBuilder().setStage(command)).thenApply(List::getFirst)
+                : leader.sequencer.submit(command);
         return sent.thenCompose(outcome -> outcome == CutoverOutcome.BUSY
-                ? step.delayRetry().thenCompose(_ -> sendCommand(command, held))
+                ? leader.delayRetry().thenCompose(_ -> sendCommand(command, held))
                 : completedFuture(outcome));
     }
 }

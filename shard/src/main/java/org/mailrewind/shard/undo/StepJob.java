@@ -19,12 +19,12 @@ final class StepJob {
     private static final Logger LOG = LoggerFactory.getLogger(StepJob.class);
 
     /** Exists once the mailboxes have been listed. */
-    private record Work(StepContext step, StepProcessor processor) {}
+    private record Work(StepLeader leader, MailboxQueue queue, StepProcessor processor) {}
 
     private final ShardContext<List<CutoverOutcome>> shard;
     private final UndoResources resources;
     private final ReplayCache cache;
-    private final StepContext.Job identity;
+    private final StepLeader.Job identity;
     private final Runnable onFinished;
     private volatile boolean stopped;
     private volatile UndoState state;
@@ -46,7 +46,7 @@ final class StepJob {
         this.resources = resources;
         this.cache = cache;
         this.state = state;
-        this.identity = new StepContext.Job(term, state.getStepId(), () -> stopped, applyTimer);
+        this.identity = new StepLeader.Job(term, state.getStepId(), applyTimer);
         this.onFinished = onFinished;
     }
 
@@ -80,7 +80,7 @@ final class StepJob {
             }
             state = newState;
             if (work != null) {
-                work.step().queue.update(newState);
+                work.queue().update(newState);
             }
         }
         advance();
@@ -91,7 +91,7 @@ final class StepJob {
         if (work == null) {
             return;
         }
-        MailboxQueue queue = work.step().queue;
+        MailboxQueue queue = work.queue();
         progress.setMailboxesTotal(queue.getTotalCount()).addAllErrors(queue.listErrors());
         progress.setBlocked(progress.getErrorsCount() > 0 && isIdle(queue));
         StepResults results = work.processor().getUnloggedResults();
@@ -110,18 +110,19 @@ final class StepJob {
                 return;
             }
             MailboxQueue queue = MailboxQueue.list(view, state.getRepair().getScope());
-            step = new StepContext(shard, resources, ShardPlan.create(view, state), queue, identity);
+            step = new StepContext(shard, resources, ShardPlan.create(view, state), queue, () -> stopped);
         }
+        StepLeader leader = new StepLeader(step, identity);
         StepProcessor processor = switch (state.getStep()) {
-            case UNDO_STEP_REPLAY -> new ReplayProcessor(step, cache);
-            case UNDO_STEP_VERIFY -> new ReplayProcessor(step, null);
-            case UNDO_STEP_COMMIT -> new CutoverProcessor(step, cache);
+            case UNDO_STEP_REPLAY -> new ReplayProcessor(leader, cache);
+            case UNDO_STEP_VERIFY -> new ReplayProcessor(leader, null);
+            case UNDO_STEP_COMMIT -> new CutoverProcessor(leader, cache);
             case UNDO_STEP_REWIND, UNDO_STEP_ABORT, UNRECOGNIZED ->
                 throw new IllegalStateException(state.getStep() + " has no work on mailboxes");
         };
         synchronized (this) {
             step.queue.update(state);
-            work = new Work(step, processor);
+            work = new Work(leader, step.queue, processor);
         }
         advance();
     }
@@ -137,7 +138,7 @@ final class StepJob {
             if (current == null || stopped || finishing) {
                 return;
             }
-            MailboxQueue queue = current.step().queue;
+            MailboxQueue queue = current.queue();
             if (queue.hasRunnableEntries()) {
                 newBatchCount = current.processor().getMaxConcurrentBatchCount() - runningBatchCount;
                 runningBatchCount += newBatchCount;
@@ -185,7 +186,7 @@ final class StepJob {
         if (results != null) {
             finish.setResults(results);
         }
-        current.step()
+        current.leader()
                 .propose(UndoCommand.newBuilder().setFinish(finish))
                 .thenRun(onFinished)
                 .exceptionally(this::abandon);

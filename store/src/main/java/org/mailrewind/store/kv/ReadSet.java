@@ -82,7 +82,7 @@ public final class ReadSet {
     }
 
     /** Passes reads to a snapshot, and records the point reads of one mailbox's {@link Family#STATE} rows. */
-    public static final class Recorder implements Rows {
+    public static final class Recorder implements RowReader {
         /** Keeps the command within a log entry. Further reads are not recorded. */
         private static final int MAX_SIZE_BYTES = 48 * 1024;
 
@@ -125,16 +125,6 @@ public final class ReadSet {
         @Override
         public Cursor scan(Family family, byte[] from, byte[] to) {
             return snapshot.scan(family, from, to);
-        }
-
-        @Override
-        public void put(Family family, byte[] key, byte[] value) {
-            throw new UnsupportedOperationException("a recorder is read-only");
-        }
-
-        @Override
-        public void delete(Family family, byte[] key) {
-            throw new UnsupportedOperationException("a recorder is read-only");
         }
 
         public byte[] encode() {
