@@ -80,8 +80,9 @@ final class CutoverSequencer {
         propose(round).whenComplete((_, _) -> {
             long nowNanos = resources.nanoClock().getAsLong();
             long applyNanos = leader.getApplyTimer().takeNanos();
-            pacer.recordRound(round.stream().mapToInt(Item::getSizeBytes).sum(), applyNanos, nowNanos - startNanos);
-            long delayNanos = resources.applyBudget().charge(applyNanos, startNanos, nowNanos);
+            int sizeBytes = round.stream().mapToInt(Item::getSizeBytes).sum();
+            pacer.recordRound(sizeBytes, applyNanos, nowNanos - startNanos);
+            long delayNanos = resources.applyBudget().charge(sizeBytes, applyNanos, startNanos, nowNanos);
             if (delayNanos == 0) {
                 resources.urgent().execute(this::runRound);
             } else {

@@ -44,6 +44,7 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
 
     @Override
     public List<CutoverOutcome> apply(ByteString bytes, ShardTransaction transaction) {
+        resources.applyBudget().recordCommand(bytes.size());
         return applyTimer.measure(() -> apply(UndoRows.parse(UndoCommand.parser(), bytes), transaction));
     }
 
