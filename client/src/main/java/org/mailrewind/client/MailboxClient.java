@@ -11,6 +11,7 @@ public interface MailboxClient {
 
     /**
      * Sends {@code request} to the shard's leader, retrying for up to 2 seconds. A write applies at most once.
+     * A Watch is retried until its own timeout, or until its future is cancelled.
      *
      * <p>The future may complete on an event loop. It fails with {@link RefusedException} or {@link
      * UnavailableException}, so a response never has a {@code failure}.

@@ -28,7 +28,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
 
     public static final String REQUEST_TIMER_NAME = "mailrewind.shard.requests";
 
-    private static final Duration MAILBOX_SUSPECT_DELAY = Duration.ofMillis(200);
+    static final Duration MAILBOX_SUSPECT_DELAY = Duration.ofMillis(200);
 
     /** Control requests include long polls and scans, so they are slow without a fault. */
     private static final Duration CONTROL_SUSPECT_DELAY = Duration.ofMillis(1500);
@@ -37,6 +37,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
 
     private final long clientId = new SecureRandom().nextLong();
     private final RpcClient rpc;
+    private final WatchSender watchSender;
     private final Timer readTimer;
     private final Timer writeTimer;
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
@@ -47,10 +48,10 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     /** Calls fail as unavailable until {@link #updateShardMap} has been called. */
     public ShardClient(RpcClient rpc, MeterRegistry registry) {
         this.rpc = rpc;
+        this.watchSender = new WatchSender(rpc, System::nanoTime);
         this.readTimer = createTimer(registry, "read");
         this.writeTimer = createTimer(registry, "write");
-        ticker.scheduleWithFixedDelay(
-                () -> routes.forEach(ShardRoute::tick), TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        ticker.scheduleWithFixedDelay(this::tick, TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
     /** Adopts {@code map} unless a map of the same or a higher epoch is in use. */
@@ -87,7 +88,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         ShardRoute route = knownRoutes.get(shard);
         MailboxRequest.Builder routed = request.toBuilder().setShard(shard);
         if (request.hasWatch()) {
-            return watch(route, routed.build());
+            return watchSender.startWatch(route, routed.build());
         }
         boolean write = isWrite(request);
         RequestId requestId = write ? route.allocateRequestId(clientId) : RequestId.getDefaultInstance();
@@ -130,19 +131,9 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         ticker.shutdownNow();
     }
 
-    /** A front-end holds one watch per idle connection, so routes do not track them. The caller polls on failure. */
-    private CompletableFuture<MailboxResponse> watch(ShardRoute route, MailboxRequest request) {
-        Duration timeout = MAILBOX_TIMEOUT.plusMillis(request.getWatch().getTimeoutMs());
-        CompletableFuture<MailboxResponse> result = new CompletableFuture<>();
-        rpc.call(route.getPresumedLeader(), ShardMethods.MAILBOX, request, timeout)
-                .whenComplete((response, error) -> {
-                    if (error == null && !response.hasFailure()) {
-                        result.complete(response);
-                    } else {
-                        result.completeExceptionally(new UnavailableException("the watch was interrupted", false));
-                    }
-                });
-        return result;
+    private void tick() {
+        routes.forEach(ShardRoute::tick);
+        watchSender.tick();
     }
 
     /** The percentiles cover the last few seconds; heartbeats carry them to {@code cluster status}. */

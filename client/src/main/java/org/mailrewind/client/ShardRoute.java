@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ConfirmLeader;
@@ -87,6 +88,20 @@ final class ShardRoute {
         send(call, node);
     }
 
+    /** Completes once a quorum has confirmed {@link #getPresumedLeader}, and fails like a mailbox request. */
+    CompletableFuture<ControlResponse> confirmLeader() {
+        long now = nanoClock.getAsLong();
+        var call = new ShardCall<>(
+                ShardMethods.CONTROL,
+                createConfirmRequest(),
+                response -> response.hasFailure() ? response.getFailure() : null,
+                0,
+                now + ShardClient.MAILBOX_SUSPECT_DELAY.toNanos(),
+                now + ShardClient.MAILBOX_TIMEOUT.toNanos());
+        start(call);
+        return call.result;
+    }
+
     /** Fails expired calls, retries refused ones, and probes if the leader is missing or slow. */
     void tick() {
         long now = nanoClock.getAsLong();
@@ -139,12 +154,19 @@ final class ShardRoute {
         }
     }
 
-    private void probe(NodeAddress node) {
-        ControlRequest request = ControlRequest.newBuilder()
+    private ControlRequest createConfirmRequest() {
+        return ControlRequest.newBuilder()
                 .setShard(shard)
                 .setConfirmLeader(ConfirmLeader.getDefaultInstance())
                 .build();
-        rpc.call(node, ShardMethods.CONTROL.withTrafficClass(TrafficClass.CONTROL), request, PROBE_TIMEOUT)
+    }
+
+    private void probe(NodeAddress node) {
+        rpc.call(
+                        node,
+                        ShardMethods.CONTROL.withTrafficClass(TrafficClass.CONTROL),
+                        createConfirmRequest(),
+                        PROBE_TIMEOUT)
                 .whenComplete((response, _) -> finishProbe(node, response));
     }
 
@@ -229,7 +251,7 @@ final class ShardRoute {
         pendingSequences.remove(call.sequence);
     }
 
-    private static Failure toFailure(Throwable error) {
+    static Failure toFailure(Throwable error) {
         RpcException cause = RpcException.findIn(error).orElseThrow();
         FailureCode code = switch (cause.getReason()) {
             case OVERLOADED -> FailureCode.FAILURE_CODE_OVERLOADED;

@@ -222,6 +222,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     }
 
     private void closeAfterOutput() {
+        session.getIdleWatcher().cancelWatch();
         boolean lingers = input.hasUnconsumedBytes();
         input.end("Connection closed");
         input.clear();

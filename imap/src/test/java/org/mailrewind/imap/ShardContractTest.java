@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -70,6 +71,27 @@ class ShardContractTest {
         }
         assertThat(client.run("NOOP")).contains("* 2 FETCH (UID 2 FLAGS (\\Flagged \\Recent))");
         assertThat(SERVER.describeShownLevels(address)).isEqualTo("NONE METADATA NONE NONE");
+    }
+
+    @Test
+    void idleWatchesAfterAFailedPollAndReportsTheMissedChange() throws IOException {
+        try (TestClient other = SERVER.logIn(address)) {
+            other.appendMessages("INBOX", 1);
+        }
+        AtomicBoolean firstPoll = new AtomicBoolean(true);
+        SERVER.failRequests(
+                request -> request.hasPoll() && firstPoll.getAndSet(false),
+                new UnavailableException("no leader", false));
+        SERVER.takeRequests();
+
+        client.sendLine("t IDLE");
+        assertThat(client.readLine()).startsWith("+");
+        assertThat(client.readLine()).isEqualTo("* 5 EXISTS");
+        assertThat(SERVER.takeRequests())
+                .extracting(MailboxRequest::getOperationCase)
+                .startsWith(OperationCase.POLL, OperationCase.WATCH, OperationCase.POLL);
+        client.sendLine("DONE");
+        assertThat(client.readResponses().getLast()).startsWith("t OK");
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.mailrewind.imap.session;
 
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ public final class IdleWatcher {
     private static final Logger LOG = LoggerFactory.getLogger(IdleWatcher.class);
     /** Also the interval of the keep-alive response, which stops NAT devices from dropping the connection. */
     private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(2);
-    /** Bounds the random delay after a failure, which spreads the polls of a shard's sessions after a failover. */
+    /** Bounds the random delay after a failure, which spreads the sessions' next polls. */
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
     private final Session session;
@@ -61,6 +62,14 @@ public final class IdleWatcher {
         reportChanges();
     }
 
+    /** An outstanding Watch would keep a closed session in memory until its timeout. */
+    public void cancelWatch() {
+        if (watch != null) {
+            watch.cancel(false);
+            watch = null;
+        }
+    }
+
     private void reportChanges() {
         SelectedFolder folder = session.findSelectedFolder();
         if (folder == null) {
@@ -74,7 +83,12 @@ public final class IdleWatcher {
                 throw e;
             }
             LOG.debug("Cannot poll during IDLE: {}", e.getMessage());
-            retryLater();
+            // A Watch waits for a leader at no cost, and completes at once if the poll has missed a change.
+            if (e instanceof UnavailableException && folder.getPending().isEmpty()) {
+                watchFolder(folder, drawRetryDelay());
+            } else {
+                retryLater();
+            }
             return;
         }
         folder.reportChanges(true);
@@ -84,15 +98,16 @@ public final class IdleWatcher {
         if (!folder.getPending().isEmpty()) {
             retryLater();
         } else if (!folder.getPending().isFolderDeleted()) {
-            watchFolder(folder);
+            watchFolder(folder, Duration.ZERO);
         }
     }
 
-    private void watchFolder(SelectedFolder folder) {
+    private void watchFolder(SelectedFolder folder, Duration wakeUpDelay) {
         long folderId = folder.getView().getFolderId();
         if (watch != null && !watch.isDone() && watchedFolderId == folderId) {
             return;
         }
+        cancelWatch();
         watchedFolderId = folderId;
         watchStartNanos = System.nanoTime();
         watch = session.getMailbox()
@@ -102,12 +117,15 @@ public final class IdleWatcher {
                         .setTimeoutMs((int) WATCH_TIMEOUT.toMillis())
                         .build());
         Transport transport = session.getTransport();
-        watch.whenComplete(
-                (_, failure) -> transport.scheduleWakeUp(failure == null ? Duration.ZERO : drawRetryDelay()));
+        watch.whenComplete((_, failure) -> {
+            if (!(failure instanceof CancellationException)) {
+                transport.scheduleWakeUp(failure == null ? wakeUpDelay : drawRetryDelay());
+            }
+        });
     }
 
     private void retryLater() {
-        watch = null;
+        cancelWatch();
         session.getTransport().scheduleWakeUp(drawRetryDelay());
     }
 
