@@ -25,7 +25,7 @@ public record ListenerOptions(
         int maxConnections,
         int maxConnectionsPerClient,
         boolean trustedNetwork) {
-    public static final int DEFAULT_MAX_CONNECTIONS = 50_000;
+    public static final int DEFAULT_MAX_CONNECTIONS = 120_000;
     public static final int DEFAULT_MAX_CONNECTIONS_PER_CLIENT = 1_000;
 
     public ListenerOptions {
