@@ -2,15 +2,14 @@ package org.mailrewind.cli.migration;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Resource;
@@ -20,7 +19,8 @@ import org.mailrewind.cli.api.Resource;
  * consumers share the file system's commits. One thread uses an instance.
  */
 final class EmailDownloader implements AutoCloseable {
-    private static final int MAX_BATCH_EMAIL_COUNT = 32;
+    private static final int MIN_BATCH_EMAIL_COUNT = 16;
+    private static final int MAX_BATCH_EMAIL_COUNT = 128;
     private static final long MAX_BATCH_BYTES = 512 << 10;
     private static final int MAX_RUNNING_BATCH_COUNT = 32;
     private static final long MAX_RUNNING_BYTES = 32 << 20;
@@ -32,19 +32,23 @@ final class EmailDownloader implements AutoCloseable {
 
     private record Download(long uid, String emailId, EmailConsumer consumer) {}
 
-    private record RunningBatch(Future<Void> result, long sizeBytes) {}
-
     private final AdminClient client;
     private final String address;
     private final String folder;
+    private final int emailsPerBatch;
     // A synchronous file write would hold the carrier of a virtual thread.
     private final ExecutorService executor = Executors.newFixedThreadPool(MAX_RUNNING_BATCH_COUNT);
-    private final Queue<RunningBatch> runningBatches = new ArrayDeque<>();
+    /** Each result is the size of a batch in bytes. */
+    private final CompletionService<Long> completions = new ExecutorCompletionService<>(executor);
+
     private final List<Download> batch = new ArrayList<>();
     private long batchBytes;
+    private int runningBatchCount;
     private long runningBytes;
 
-    EmailDownloader(AdminClient client, String address, String folder) {
+    EmailDownloader(AdminClient client, String address, String folder, long expectedEmailCount) {
+        this.emailsPerBatch =
+                Math.clamp(expectedEmailCount / MAX_RUNNING_BATCH_COUNT, MIN_BATCH_EMAIL_COUNT, MAX_BATCH_EMAIL_COUNT);
         this.client = client;
         this.address = address;
         this.folder = folder;
@@ -53,7 +57,7 @@ final class EmailDownloader implements AutoCloseable {
     /** Queues a download. It may wait for earlier ones, and throws their failure. */
     void add(long uid, String emailId, long sizeBytes, EmailConsumer consumer)
             throws IOException, InterruptedException {
-        if (batch.size() == MAX_BATCH_EMAIL_COUNT || batchBytes + sizeBytes > MAX_BATCH_BYTES) {
+        if (batch.size() == emailsPerBatch || batchBytes + sizeBytes > MAX_BATCH_BYTES) {
             startBatch();
         }
         batch.add(new Download(uid, emailId, consumer));
@@ -63,8 +67,8 @@ final class EmailDownloader implements AutoCloseable {
     /** Returns once every consumer has. */
     void finishDownloads() throws IOException, InterruptedException {
         startBatch();
-        while (!runningBatches.isEmpty()) {
-            awaitOldestBatch();
+        while (runningBatchCount > 0) {
+            awaitAnyBatch();
         }
     }
 
@@ -72,24 +76,24 @@ final class EmailDownloader implements AutoCloseable {
         if (batch.isEmpty()) {
             return;
         }
-        while (runningBatches.size() == MAX_RUNNING_BATCH_COUNT || runningBytes >= MAX_RUNNING_BYTES) {
-            awaitOldestBatch();
+        while (runningBatchCount == MAX_RUNNING_BATCH_COUNT || runningBytes >= MAX_RUNNING_BYTES) {
+            awaitAnyBatch();
         }
         List<Download> downloads = List.copyOf(batch);
-        Future<Void> result = executor.submit(() -> {
+        long sizeBytes = batchBytes;
+        completions.submit(() -> {
             downloadBatch(downloads);
-            return null;
+            return sizeBytes;
         });
-        runningBatches.add(new RunningBatch(result, batchBytes));
+        runningBatchCount++;
         runningBytes += batchBytes;
         batch.clear();
         batchBytes = 0;
     }
 
-    private void awaitOldestBatch() throws IOException, InterruptedException {
-        RunningBatch oldest = runningBatches.remove();
-        AdminClient.awaitResult(oldest.result());
-        runningBytes -= oldest.sizeBytes();
+    private void awaitAnyBatch() throws IOException, InterruptedException {
+        runningBytes -= AdminClient.awaitResult(completions.take());
+        runningBatchCount--;
     }
 
     private void downloadBatch(List<Download> downloads) throws IOException, InterruptedException {

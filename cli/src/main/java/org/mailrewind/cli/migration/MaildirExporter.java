@@ -4,13 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.HashMap;
@@ -70,7 +65,9 @@ public final class MaildirExporter {
         String subscriptions = Json.listStrings(mailbox.path("subscriptions")).stream()
                 .map(name -> MaildirFormat.encodeFolderName(name, "\t") + "\n")
                 .collect(Collectors.joining("", MaildirFormat.SUBSCRIPTIONS_HEADER + "\n\n", ""));
-        writeControlFile(root, MaildirFormat.SUBSCRIPTIONS_FILE, subscriptions);
+        try (MaildirWriter writer = new MaildirWriter(root, 0)) {
+            writer.writeControlFile(MaildirFormat.SUBSCRIPTIONS_FILE, subscriptions);
+        }
         return Json.createObject()
                 .put("folders", mailbox.path("folders").size())
                 .put("exported", exportedCount)
@@ -94,24 +91,27 @@ public final class MaildirExporter {
         StringBuilder uidEntries = new StringBuilder();
         LongAccumulator uidNext =
                 new LongAccumulator(Math::max, folder.path("uid_next").asLong());
-        try (EmailDownloader downloader = new EmailDownloader(client, address, name)) {
+        long missingCount = folder.path("message_count").asLong() - existingFiles.size();
+        SortedMap<Character, String> flagsByLetter = MaildirFormat.readFlagLetters(directory);
+        try (MaildirWriter writer = new MaildirWriter(directory, missingCount);
+                EmailDownloader downloader = new EmailDownloader(client, address, name, missingCount)) {
             client.readPages(Resource.of("mailboxes", address, "messages").with("folder", name), "messages", page -> {
-                SortedMap<Character, String> flagsByLetter = assignKeywordLetters(directory, name, page);
+                if (assignKeywordLetters(flagsByLetter, name, page)) {
+                    writer.writeControlFile(MaildirFormat.KEYWORDS_FILE, formatKeywords(flagsByLetter));
+                }
                 for (JsonNode message : page) {
                     long uid = message.path("uid").asLong();
-                    String baseName = exportMessage(message, directory, flagsByLetter, existingFiles, downloader);
+                    String baseName =
+                            exportMessage(message, directory, flagsByLetter, existingFiles, downloader, writer);
                     uidEntries.append(uid).append(" :").append(baseName).append('\n');
                     uidNext.accumulate(uid + 1);
                 }
             });
             downloader.finishDownloads();
-        }
-        writeControlFile(
-                directory,
-                MaildirFormat.UID_LIST_FILE,
-                "3 V" + folder.path("uid_validity").asLong() + " N" + uidNext.get() + "\n" + uidEntries);
-        try (FileChannel entries = FileChannel.open(directory.resolve("cur"))) {
-            entries.force(true);
+            writer.finishMessages();
+            writer.writeControlFile(
+                    MaildirFormat.UID_LIST_FILE,
+                    "3 V" + folder.path("uid_validity").asLong() + " N" + uidNext.get() + "\n" + uidEntries);
         }
     }
 
@@ -121,7 +121,8 @@ public final class MaildirExporter {
             Path directory,
             SortedMap<Character, String> flagsByLetter,
             Map<String, Path> existingFiles,
-            EmailDownloader downloader)
+            EmailDownloader downloader,
+            MaildirWriter writer)
             throws IOException, InterruptedException {
         long uid = message.path("uid").asLong();
         long sizeBytes = message.path("size_bytes").asLong();
@@ -132,7 +133,7 @@ public final class MaildirExporter {
                 "cur", baseName + MaildirFormat.FLAGS_SEPARATOR + formatLetters(message, flagsByLetter));
         Path existing = existingFiles.get(baseName);
         if (existing == null) {
-            downloader.add(uid, emailId, sizeBytes, email -> writeFile(directory, file, email, date));
+            downloader.add(uid, emailId, sizeBytes, email -> writer.writeMessage(file, email, date));
             exportedCount++;
         } else {
             Files.move(existing, file);
@@ -144,10 +145,10 @@ public final class MaildirExporter {
         return baseName;
     }
 
-    /** Keeps the letters of earlier pages and runs, because existing file names use them. */
-    private SortedMap<Character, String> assignKeywordLetters(Path directory, String folderName, JsonNode messages)
-            throws IOException {
-        SortedMap<Character, String> flagsByLetter = MaildirFormat.readFlagLetters(directory);
+    /** Returns whether it added any. The letters of earlier pages and runs stay, because file names use them. */
+    private boolean assignKeywordLetters(
+            SortedMap<Character, String> flagsByLetter, String folderName, JsonNode messages) {
+        int initialCount = flagsByLetter.size();
         char letter = 'a';
         for (String flag : messages.valueStream()
                 .flatMap(message -> Json.listStrings(message.path("flags")).stream())
@@ -166,11 +167,13 @@ public final class MaildirExporter {
                         + " is omitted, because a Maildir folder holds at most 26");
             }
         }
-        String keywords = flagsByLetter.tailMap('a').entrySet().stream()
+        return flagsByLetter.size() > initialCount;
+    }
+
+    private static String formatKeywords(SortedMap<Character, String> flagsByLetter) {
+        return flagsByLetter.tailMap('a').entrySet().stream()
                 .map(entry -> (entry.getKey() - 'a') + " " + entry.getValue() + "\n")
                 .collect(Collectors.joining());
-        writeControlFile(directory, MaildirFormat.KEYWORDS_FILE, keywords);
-        return flagsByLetter;
     }
 
     private static String formatLetters(JsonNode message, SortedMap<Character, String> flagsByLetter) {
@@ -179,21 +182,5 @@ public final class MaildirExporter {
                 .filter(entry -> flags.contains(entry.getValue()))
                 .map(entry -> entry.getKey().toString())
                 .collect(Collectors.joining());
-    }
-
-    private static void writeControlFile(Path directory, String name, String content) throws IOException {
-        writeFile(directory, directory.resolve(name), content.getBytes(StandardCharsets.UTF_8), Instant.now());
-    }
-
-    private static void writeFile(Path directory, Path file, byte[] content, Instant modified) throws IOException {
-        Path temporaryFile = directory.resolve("tmp").resolve(file.getFileName());
-        Files.write(
-                temporaryFile,
-                content,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.SYNC);
-        Files.setLastModifiedTime(temporaryFile, FileTime.from(modified));
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }
