@@ -8,8 +8,10 @@ import static org.mailrewind.store.kv.Family.STATE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.store.StoredEmail.Usage;
+import org.mailrewind.store.kv.AdjacentRows;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -46,6 +49,9 @@ public final class EmailTable {
 
     private final Rows rows;
     private final MailboxId mailbox;
+
+    /** The rows of {@link #prefetchEmails} that no write has changed since. */
+    private final Map<EmailId, StoredEmail> prefetchedEmails = new HashMap<>();
 
     EmailTable(Rows rows, MailboxId mailbox) {
         this.rows = rows;
@@ -89,7 +95,8 @@ public final class EmailTable {
                 }
             }
         }
-        Iterator<byte @Nullable []> headers = rows.getAll(HEADERS, headerKeys).iterator();
+        Iterator<byte @Nullable []> headers =
+                AdjacentRows.getAll(rows, HEADERS, headerKeys).iterator();
         Iterator<byte @Nullable []> bodies = rows.getAll(BODIES, bodyKeys).iterator();
         List<ByteString> prefixes = new ArrayList<>(messages.size());
         for (StoredMessage message : messages) {
@@ -243,9 +250,29 @@ public final class EmailTable {
         }
     }
 
+    /** Reads in one batch the rows for which {@link #updateUsage} is about to be called. */
+    void prefetchEmails(List<EmailId> ids) {
+        List<byte @Nullable []> values = AdjacentRows.getAll(
+                rows,
+                STATE,
+                ids.stream().map(id -> Keys.of(mailbox, Keys.EMAIL, id.value())).toList());
+        for (int index = 0; index < ids.size(); index++) {
+            byte[] value = values.get(index);
+            if (value != null) {
+                prefetchedEmails.put(ids.get(index), StoredEmail.decode(value));
+            }
+        }
+    }
+
+    /** Must precede any write of an email's row except by {@link #updateUsage}. */
+    void discardPrefetchedEmails() {
+        prefetchedEmails.clear();
+    }
+
     /** Changes an email's usage, and returns the change of the retained bytes. */
     long updateUsage(EmailId id, UnaryOperator<Usage> change) {
-        StoredEmail before = get(id);
+        StoredEmail prefetched = prefetchedEmails.remove(id);
+        StoredEmail before = prefetched != null ? prefetched : get(id);
         StoredEmail after = before.withUsage(change.apply(before.usage()));
         rows.put(STATE, Keys.of(mailbox, Keys.EMAIL, id.value()), after.encode());
         long messageCount = after.usage().messageCount();

@@ -26,6 +26,7 @@ import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.store.StoredEmail.Usage;
+import org.mailrewind.store.kv.AdjacentRows;
 import org.mailrewind.store.kv.Encoder;
 
 /**
@@ -116,7 +117,22 @@ public final class LiveMailbox extends StoredMailbox {
     public HistoryRecord applyVerb(HistoryRecord.Builder record, Set<MessageId> forwardedIds) {
         this.forwardedIds = forwardedIds;
         position = shard.allocatePosition();
-        return finishVerb(record);
+        prefetchEmails(record.getVerb());
+        try {
+            return finishVerb(record);
+        } finally {
+            emails.discardPrefetchedEmails();
+        }
+    }
+
+    /** A verb that creates or removes messages changes the usage of each one's email. */
+    private void prefetchEmails(Verb verb) {
+        if (verb.getMessagesCount() >= AdjacentRows.MIN_SCANNED_KEY_COUNT
+                && (verb.hasCopy() || verb.hasExpunge() || verb.hasPurge() || verb.hasDeleteFolder())) {
+            emails.prefetchEmails(verb.getMessagesList().stream()
+                    .map(named -> getStoredMessage(named.getMessageId()).emailId())
+                    .toList());
+        }
     }
 
     /** Applies a Cutover whose message and discard records are those of the stage, which must be publishable. */

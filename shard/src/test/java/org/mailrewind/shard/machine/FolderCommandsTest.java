@@ -77,6 +77,19 @@ class FolderCommandsTest extends ShardFixture {
     }
 
     @Test
+    void bulkVerbsCountEveryMessageOfAnEmail() {
+        shard.deliverMany(100, "INBOX");
+        Folder work = createChild("Work");
+        shard.write(Requests.copy(select(INBOX, UidSet.ALL), "Work"));
+        shard.write(Requests.copy(select(INBOX, UidSet.ALL), "Work"));
+        shard.write(Requests.copy(select(work.getId(), UidSet.ALL), "Work"));
+        assertThat(listMessageCountsOfInboxEmails()).hasSize(100).containsOnly(5L);
+
+        shard.write(deleteFolder("Work"));
+        assertThat(listMessageCountsOfInboxEmails()).hasSize(100).containsOnly(1L);
+    }
+
+    @Test
     void noPageOfALargeStoreNamesAMessageAlone() {
         shard.deliverMany(MailboxClient.PAGE_MESSAGE_COUNT + 1, "INBOX");
         int resumeUid =
@@ -98,6 +111,13 @@ class FolderCommandsTest extends ShardFixture {
 
         assertThat(shard.listHistory()).hasSize(3);
         assertThat(shard.getFolder("INBOX").getHighestModseq()).isEqualTo(modseq);
+    }
+
+    private List<Long> listMessageCountsOfInboxEmails() {
+        return shard.readMailbox(mailbox -> mailbox.listMessages("INBOX").stream()
+                .map(message ->
+                        mailbox.getEmails().get(message.emailId()).usage().messageCount())
+                .toList());
     }
 
     private Folder createChild(String name) {

@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -65,6 +67,35 @@ class DatabaseTest {
                     assertThat(outer.next()).isFalse();
                 }
             }
+        }
+    }
+
+    @Test
+    void adjacentRowsEqualPointReads() throws IOException {
+        try (Database database = open();
+                WriteBuffer buffer = database.openWriteBuffer()) {
+            IntStream.range(1000, 2000).forEach(key -> buffer.put(Family.STATE, toBytes("" + key), toBytes("v" + key)));
+            buffer.commit();
+            buffer.put(Family.STATE, toBytes("1010"), toBytes("uncommitted"));
+            buffer.delete(Family.STATE, toBytes("1550"));
+
+            Map<String, IntUnaryOperator> keyPatterns = Map.of(
+                    "dense", index -> 1000 + index,
+                    "every second", index -> 1000 + 2 * index,
+                    "sparse", index -> 1000 + 9 * index,
+                    "one deleted", index -> 1500 + index,
+                    "beyond the last row", index -> 1950 + index,
+                    "repeated", index -> 1000 + index % 80,
+                    "descending", index -> 1200 - index);
+            keyPatterns.forEach((name, pattern) -> {
+                List<byte[]> keys = IntStream.range(0, 100)
+                        .map(pattern)
+                        .mapToObj(key -> toBytes("" + key))
+                        .toList();
+                assertThat(AdjacentRows.getAll(buffer, Family.STATE, keys))
+                        .as(name)
+                        .containsExactlyElementsOf(buffer.getAll(Family.STATE, keys));
+            });
         }
     }
 
