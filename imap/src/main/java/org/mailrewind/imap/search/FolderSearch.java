@@ -3,7 +3,9 @@ package org.mailrewind.imap.search;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.mailrewind.client.UidSet;
@@ -37,7 +39,7 @@ public final class FolderSearch {
     private final boolean listsFolder;
     private UidSet candidates;
 
-    private record Pass(ContentScope scope, Predicate<EmailReader> test) {}
+    private record Pass(FetchMessages request, Predicate<EmailReader> test) {}
 
     /** Resolves the sets in {@code keys} against the view as the client knew it when it sent them. */
     public FolderSearch(Session session, List<SearchKey> keys, boolean includeNewMessages, boolean tracksModseqs) {
@@ -76,7 +78,7 @@ public final class FolderSearch {
         }
         for (Pass pass : passes) {
             UidSet.Builder matches = new UidSet.Builder();
-            folder.fetchPages(FetchMessages.newBuilder().setContent(pass.scope()), candidates, (page, _) -> {
+            folder.fetchPages(pass.request().toBuilder(), candidates, (page, _) -> {
                 if (includeNewMessages) {
                     folder.announceNewMessages();
                 }
@@ -132,7 +134,15 @@ public final class FolderSearch {
     }
 
     private void addPass(SearchKey key) {
-        passes.add(new Pass(key.getScope(), key.bind(folder.getView())));
+        Set<String> fieldNames = new LinkedHashSet<>();
+        if (key.getScope() == ContentScope.CONTENT_SCOPE_HEADER) {
+            key.visitFieldNames(fieldNames::add);
+        }
+        FetchMessages request = FetchMessages.newBuilder()
+                .setContent(key.getScope())
+                .addAllHeaderFieldNames(fieldNames)
+                .build();
+        passes.add(new Pass(request, key.bind(folder.getView())));
     }
 
     private boolean evaluate(Pass pass, MessageInfo fetched) {

@@ -2,6 +2,7 @@ package org.mailrewind.imap.search;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.mailrewind.client.UidSet;
@@ -35,6 +36,20 @@ public sealed interface SearchKey {
     /** Tests a message, reading no more of its email than {@code scope}. */
     record Condition(ContentScope scope, Predicate<EmailReader> predicate) implements SearchKey {}
 
+    /** Tests a message, reading only its header fields named {@code fieldName}. */
+    record FieldCondition(String fieldName, Predicate<EmailReader> predicate) implements SearchKey {}
+
+    /** Passes on the field name of each {@link FieldCondition} in this key. */
+    default void visitFieldNames(Consumer<String> visitor) {
+        switch (this) {
+            case And and -> and.operands().forEach(key -> key.visitFieldNames(visitor));
+            case Or or -> List.of(or.left(), or.right()).forEach(key -> key.visitFieldNames(visitor));
+            case Not not -> not.operand().visitFieldNames(visitor);
+            case FieldCondition condition -> visitor.accept(condition.fieldName());
+            case Condition _, InSet _, Recent _, HasFlag _ -> {}
+        }
+    }
+
     /** Returns how much of each email the evaluation may read. */
     default ContentScope getScope() {
         return switch (this) {
@@ -42,6 +57,7 @@ public sealed interface SearchKey {
             case Or or -> getWidestScope(Stream.of(or.left(), or.right()));
             case Not not -> not.operand().getScope();
             case Condition condition -> condition.scope();
+            case FieldCondition _ -> ContentScope.CONTENT_SCOPE_HEADER;
             case InSet _, Recent _, HasFlag _ -> ContentScope.CONTENT_SCOPE_NONE;
         };
     }
@@ -59,6 +75,7 @@ public sealed interface SearchKey {
             case Or or -> or.left().bind(view).or(or.right().bind(view));
             case Not not -> not.operand().bind(view).negate();
             case Condition condition -> condition.predicate();
+            case FieldCondition condition -> condition.predicate();
             case HasFlag key -> email -> Flags.hasAny(email.getMessage().getFlags(), key.flag());
             case Recent _ -> email -> view.isRecent(SelectedFolder.getUid(email.getMessage()));
             case InSet inSet -> {

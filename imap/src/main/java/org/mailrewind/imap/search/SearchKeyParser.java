@@ -110,8 +110,7 @@ public final class SearchKeyParser {
             }
             case "SENTBEFORE", "SENTON", "SENTSINCE" -> {
                 Predicate<LocalDate> test = parseDateTest(name.substring("SENT".length()));
-                yield new SearchKey.Condition(
-                        ContentScope.CONTENT_SCOPE_HEADER, email -> test.test(getSentDate(email)));
+                yield new SearchKey.FieldCondition("Date", email -> test.test(getSentDate(email)));
             }
             case "BCC", "CC", "FROM", "SUBJECT", "TO" -> parseFieldText(name);
             case "HEADER" -> {
@@ -154,8 +153,7 @@ public final class SearchKeyParser {
 
     private SearchKey parseFieldText(String fieldName) {
         TextMatcher matcher = parseText();
-        return new SearchKey.Condition(
-                ContentScope.CONTENT_SCOPE_HEADER, email -> matcher.occursInFields(email.getHeaders(), fieldName));
+        return new SearchKey.FieldCondition(fieldName, email -> matcher.occursInFields(email.getHeaders(), fieldName));
     }
 
     private TextMatcher parseText() {
