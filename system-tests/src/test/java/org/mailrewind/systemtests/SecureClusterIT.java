@@ -10,8 +10,6 @@ import jakarta.mail.Store;
 import jakarta.mail.Transport;
 import jakarta.mail.internet.MimeMessage;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,19 +17,15 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Properties;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.security.ClientTls;
 import org.mailrewind.systemtests.fixture.Emails;
 import org.mailrewind.systemtests.fixture.TestCluster;
 import org.mailrewind.systemtests.fixture.Transcript;
@@ -50,7 +44,7 @@ class SecureClusterIT {
         for (String protocol : List.of("imap", "imaps", "smtp", "smtps")) {
             properties.put(
                     "mail." + protocol + ".ssl.socketFactory",
-                    createTlsContext().getSocketFactory());
+                    ClientTls.createContext(DIRECTORY.resolve("tls/ca.crt")).getSocketFactory());
             properties.put("mail." + protocol + ".starttls.required", Boolean.toString(!protocol.endsWith("s")));
         }
         Session session = Session.getInstance(properties);
@@ -79,8 +73,9 @@ class SecureClusterIT {
     @Test
     void theInternalPortRequiresAClientCertificate() throws Exception {
         InetSocketAddress rpc = CLUSTER.getStatus().getNode("storage1").getAddress("rpc");
-        try (SSLSocket socket =
-                (SSLSocket) createTlsContext().getSocketFactory().createSocket(rpc.getAddress(), rpc.getPort())) {
+        try (SSLSocket socket = (SSLSocket) ClientTls.createContext(DIRECTORY.resolve("tls/ca.crt"))
+                .getSocketFactory()
+                .createSocket(rpc.getAddress(), rpc.getPort())) {
             assertThatThrownBy(() -> socket.getInputStream().read())
                     .isInstanceOf(SSLException.class)
                     .hasMessageMatching(".*certificate.*");
@@ -126,8 +121,9 @@ class SecureClusterIT {
         CLUSTER.login(address).close();
         String token = Files.readString(DIRECTORY.resolve("read-only.token")).strip();
         StringBuilder published = new StringBuilder();
-        try (HttpClient http =
-                HttpClient.newBuilder().sslContext(createTlsContext()).build()) {
+        try (HttpClient http = HttpClient.newBuilder()
+                .sslContext(ClientTls.createContext(DIRECTORY.resolve("tls/ca.crt")))
+                .build()) {
             for (String name : List.of("storage1", "frontend1")) {
                 int port = CLUSTER.getStatus().getNode(name).getAddress("admin").getPort();
                 HttpRequest.Builder request =
@@ -154,19 +150,5 @@ class SecureClusterIT {
                 .map(MatchResult::group)
                 .distinct()
                 .toList();
-    }
-
-    private static SSLContext createTlsContext() throws IOException, GeneralSecurityException {
-        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-        trusted.load(null, null);
-        try (InputStream authority = Files.newInputStream(DIRECTORY.resolve("tls/ca.crt"))) {
-            trusted.setCertificateEntry(
-                    "authority", CertificateFactory.getInstance("X.509").generateCertificate(authority));
-        }
-        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        factory.init(trusted);
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, factory.getTrustManagers(), null);
-        return context;
     }
 }

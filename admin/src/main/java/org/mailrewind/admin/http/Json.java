@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,8 @@ public final class Json {
     private static final ObjectMapper MAPPER = new ObjectMapper()
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+
+    private static final ByteString LINE_END = ByteString.copyFromUtf8("\n");
 
     private Json() {}
 
@@ -51,6 +55,16 @@ public final class Json {
     /** Protobuf's absent string is JSON's null. */
     public static @Nullable String toNullIfEmpty(String text) {
         return text.isEmpty() ? null : text;
+    }
+
+    /** Returns {@code tree} as one line of UTF-8. */
+    static ByteString formatLine(JsonNode tree) {
+        try {
+            return UnsafeByteOperations.unsafeWrap(MAPPER.writeValueAsBytes(tree))
+                    .concat(LINE_END);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public static ObjectNode parseObject(ByteString text) {

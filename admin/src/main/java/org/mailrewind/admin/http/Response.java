@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 /** A complete HTTP response. */
 public record Response(int status, String contentType, ByteString body) {
     public static Response ofJson(int status, JsonNode body) {
-        return new Response(status, "application/json", ByteString.copyFromUtf8(body + "\n"));
+        return new Response(status, "application/json", Json.formatLine(body));
     }
 
     public static Response ofText(int status, String body) {

@@ -172,10 +172,12 @@ public record MailboxRoutes(Backend backend) {
                 ControlRequest.newBuilder()
                         .setGetHistory(GetHistory.newBuilder().setAddress(address))
                         .setPage(PageToken.readFrom(request).shardPage()));
-        return Json.createObject("verbs", Json.toArray(response.getHistoryList(), MailJson::describeVerb))
+        // With next_page first, a client can request that page before it parses this one.
+        return Json.createObject()
                 .put(
                         "next_page",
-                        response.getNextPage().isEmpty() ? null : new PageToken(0, response.getNextPage()).format());
+                        response.getNextPage().isEmpty() ? null : new PageToken(0, response.getNextPage()).format())
+                .set("verbs", Json.toArray(response.getHistoryList(), MailJson::describeVerb));
     }
 
     private JsonNode setAlias(Request request) throws InterruptedException {

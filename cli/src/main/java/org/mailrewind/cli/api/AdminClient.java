@@ -11,10 +11,6 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -28,9 +24,8 @@ import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.security.Identity;
+import org.mailrewind.security.ClientTls;
 import org.mailrewind.security.SecretFiles;
 import org.mailrewind.server.config.ClientConfiguration;
 
@@ -60,7 +55,7 @@ public final class AdminClient {
         authorization = "Bearer " + SecretFiles.readToken(configuration.tokenFile());
         HttpClient.Builder builder = createHttpBuilder();
         if (configuration.authorityFile() != null) {
-            builder.sslContext(createTlsContext(configuration.authorityFile()));
+            builder.sslContext(ClientTls.createContext(configuration.authorityFile()));
         } else if (endpoints.stream().noneMatch(endpoint -> endpoint.getScheme().equals("https"))) {
             // Initializing a TLS provider and the JDK's trust store takes longer than the request.
             builder.sslContext(createUnusedTlsContext()).sslParameters(new SSLParameters());
@@ -92,15 +87,15 @@ public final class AdminClient {
     /** Follows {@code next_page}, and passes on each array {@code field} while the next page is being read. */
     public void readPages(Resource resource, String field, PageConsumer consumer)
             throws IOException, InterruptedException {
-        ObjectNode page = get(resource);
-        while (page.hasNonNull("next_page")) {
-            Resource nextResource = resource.with("page", page.get("next_page").asText());
-            FutureTask<ObjectNode> nextPage = new FutureTask<>(() -> get(nextResource));
+        byte[] page = download(resource);
+        for (String token = Json.findText(page, "next_page"); token != null; token = Json.findText(page, "next_page")) {
+            Resource nextResource = resource.with("page", token);
+            FutureTask<byte[]> nextPage = new FutureTask<>(() -> download(nextResource));
             Thread.startVirtualThread(nextPage);
-            consumer.accept(page.withArrayProperty(field));
+            consumer.accept(Json.parseObject(page).withArrayProperty(field));
             page = awaitResult(nextPage);
         }
-        consumer.accept(page.withArrayProperty(field));
+        consumer.accept(Json.parseObject(page).withArrayProperty(field));
     }
 
     /** Returns an object whose array {@code field} holds the items of all pages. */
@@ -254,22 +249,5 @@ public final class AdminClient {
 
     private static SSLContext createUnusedTlsContext() {
         return new SSLContext(null, null, "none") {};
-    }
-
-    private static SSLContext createTlsContext(Path authorityFile) throws IOException {
-        try {
-            KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-            trusted.load(null, null);
-            for (X509Certificate certificate : Identity.readCertificates(authorityFile)) {
-                trusted.setCertificateEntry("authority" + trusted.size(), certificate);
-            }
-            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            factory.init(trusted);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, factory.getTrustManagers(), null);
-            return context;
-        } catch (GeneralSecurityException e) {
-            throw new IOException("cannot use the certificates in " + authorityFile + ": " + e.getMessage(), e);
-        }
     }
 }

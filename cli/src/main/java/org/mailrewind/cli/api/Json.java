@@ -1,6 +1,7 @@
 package org.mailrewind.cli.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -11,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and parses JSON trees. */
 public final class Json {
@@ -42,6 +44,21 @@ public final class Json {
             return object;
         }
         throw new IOException("expected a JSON object");
+    }
+
+    /** Returns a string field of the JSON object {@code text}, or null. It parses nothing after that field. */
+    static @Nullable String findText(byte[] text, String field) throws IOException {
+        try (JsonParser parser = MAPPER.createParser(text)) {
+            parser.nextToken();
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                String value = parser.nextTextValue();
+                if (name.equals(field)) {
+                    return value;
+                }
+                parser.skipChildren();
+            }
+            return null;
+        }
     }
 
     public static JsonGenerator createGenerator(Writer output) throws IOException {

@@ -1,8 +1,9 @@
 package org.mailrewind.shard.query;
 
-import java.util.LinkedHashSet;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.mailrewind.client.proto.HistoryEntry;
 import org.mailrewind.model.ClientAddresses;
@@ -23,23 +24,24 @@ final class HistoryEntries {
     private HistoryEntries() {}
 
     static HistoryEntry toEntry(HistoryRecord record) {
-        return HistoryEntry.newBuilder()
+        HistoryEntry.Builder entry = HistoryEntry.newBuilder()
                 .setPosition(record.getPosition())
                 .setTimeMs(record.getTimeMs())
                 .setVerb(Verbs.getName(record.getVerb()))
                 .setClientAddress(ClientAddresses.format(record.getClientAddress()))
                 .setOperationId(record.getOperationId())
-                .addAllEmailIds(listEmailIds(record).stream()
-                        .limit(MAX_LISTED_EMAIL_COUNT)
-                        .toList())
-                .setDescription(describe(record.getVerb()))
-                .build();
+                .setDescription(describe(record.getVerb()));
+        LongIterator emailIds = listEmailIds(record).iterator();
+        while (emailIds.hasNext() && entry.getEmailIdsCount() < MAX_LISTED_EMAIL_COUNT) {
+            entry.addEmailIds(emailIds.nextLong());
+        }
+        return entry.build();
     }
 
     /** Returns the emails that the verb named, created or changed. */
-    private static Set<Long> listEmailIds(HistoryRecord record) {
+    private static LongSet listEmailIds(HistoryRecord record) {
         Verb verb = record.getVerb();
-        Set<Long> ids = new LinkedHashSet<>();
+        LongSet ids = new LongLinkedOpenHashSet(record.getImagesCount() + 1);
         if (verb.hasDeliver()) {
             ids.add(Verbs.getEmailId(record.getPosition(), verb.getDeliver()).value());
         }
