@@ -92,8 +92,8 @@ final class ServeCommand extends ServerCommand {
         if (workload == Workload.IDLE) {
             List<Long> pids = serverPids.isEmpty() ? server.frontendPids() : serverPids;
             checkUsage(!pids.isEmpty(), "The idle workload needs --server-pid");
-            IdleBenchmark.Result result =
-                    new IdleBenchmark(server.service(), incident, pids).measure(connectionCount, getProgress());
+            IdleBenchmark.Result result = new IdleBenchmark(server.service(), incident, pids)
+                    .measure(connectionCount, Duration.ofSeconds(seconds), getProgress());
             printResult(result, result.describe());
             return 0;
         }

@@ -1,6 +1,8 @@
 package org.mailrewind.bench.serve;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -26,7 +28,6 @@ import org.mailrewind.bench.session.ProtocolService;
  */
 public record IdleBenchmark(ProtocolService service, Incident incident, List<Long> serverPids) {
     private static final int CONNECT_CONCURRENCY = 32;
-    private static final Duration SETTLE_TIME = Duration.ofSeconds(5);
 
     /** One source address has about 28,000 ephemeral ports, and finding a free one is slow when few are left. */
     private static final int CONNECTIONS_PER_SOURCE = 5000;
@@ -44,7 +45,8 @@ public record IdleBenchmark(ProtocolService service, Incident incident, List<Lon
         }
     }
 
-    public Result measure(int connectionCount, Progress progress) throws IOException {
+    public Result measure(int connectionCount, Duration idleTime, Progress progress) throws IOException {
+        checkOpenFileLimit(connectionCount);
         long beforeKib = readServerKib();
         Queue<ImapConnection> connections = new ConcurrentLinkedQueue<>();
         AtomicInteger idleCount = new AtomicInteger();
@@ -58,17 +60,28 @@ public record IdleBenchmark(ProtocolService service, Incident incident, List<Lon
                 connection.startIdle();
                 idleCount.incrementAndGet();
             });
-            CommandRunner.sleep(SETTLE_TIME);
+            CommandRunner.sleep(idleTime);
             long afterKib = readServerKib();
             // The figure holds only if the server has kept every connection.
-            for (ImapConnection connection : connections) {
-                connection.endIdle();
-            }
+            List<ImapConnection> idling = List.copyOf(connections);
+            Workers.runEach(
+                    idling.size(),
+                    CONNECT_CONCURRENCY,
+                    index -> idling.get(index).endIdle());
             return new Result(connectionCount, beforeKib, afterKib, (double) (afterKib - beforeKib) / connectionCount);
         } finally {
             for (ImapConnection connection : connections) {
                 connection.close();
             }
+        }
+    }
+
+    private static void checkOpenFileLimit(int connectionCount) throws IOException {
+        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                && system.getOpenFileDescriptorCount() + connectionCount > system.getMaxFileDescriptorCount()) {
+            throw new IOException("--connections " + connectionCount + " does not fit this process's limit of "
+                    + system.getMaxFileDescriptorCount()
+                    + " open files. Use fewer, or a machine with a higher `ulimit -Hn`.");
         }
     }
 
@@ -93,7 +106,7 @@ public record IdleBenchmark(ProtocolService service, Incident incident, List<Lon
         return totalKib;
     }
 
-    private static long readProportionalSetKib(ProcessHandle process) throws IOException {
+    public static long readProportionalSetKib(ProcessHandle process) throws IOException {
         try {
             return Files.readAllLines(Path.of("/proc/" + process.pid() + "/smaps_rollup")).stream()
                     .filter(line -> line.startsWith("Pss:"))

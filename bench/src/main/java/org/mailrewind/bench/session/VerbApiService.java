@@ -34,6 +34,10 @@ public final class VerbApiService implements MailService {
         poller = new ShardMapPoller(transport.getClient(), seeds, client::updateShardMap);
     }
 
+    public ShardClient getClient() {
+        return client;
+    }
+
     @Override
     public MailboxSession openMailbox(String address, CommandRunner runner) {
         return new VerbApiSession(client, address, runner);
