@@ -22,6 +22,7 @@ import org.mailrewind.faulttests.fault.FaultInjector;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.MailboxHistory;
+import org.mailrewind.faulttests.history.Repair;
 import org.mailrewind.faulttests.history.Timelines;
 import org.mailrewind.faulttests.history.UndoHistory;
 import org.mailrewind.faulttests.workload.Frontend;
@@ -32,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs rounds. A round has new mailboxes, which bounds the record, and undos that all rewind to its start. Its record is
+ * Runs rounds. A round has new mailboxes, which bounds the record, and undos that rewind at most to its start. Its record is
  * checked at its end, and its mailboxes are read and checked again after the next round's faults.
  */
 final class Campaign {
@@ -96,19 +97,26 @@ final class Campaign {
                     phaseDuration,
                     random,
                     report);
+            UndoRequestFactory requests = new UndoRequestFactory(admin, mailboxSet, workload, incidents);
             workload.start();
             workload.waitUntilServing();
             Waits.sleep(WARMUP);
             for (UndoPlan plan : plans) {
                 if (!report.hasViolations()) {
-                    runUndo(operator, plan, rewindPoints.get(random.nextInt(2)), round);
+                    runUndo(operator, requests, plan, rewindPoints.get(random.nextInt(2)), round);
+                }
+                if (!report.hasViolations() && plan.ending() != UndoPlan.Ending.ABORT) {
+                    workload.sampleBackgroundMailboxes();
+                }
+                if (!report.hasViolations() && plan.kind() != Repair.Kind.FULL) {
+                    String id = round.timelines().undos().getLast().id();
+                    reportViolation(name, () -> operator.verifyUndo(id, 1));
                 }
             }
             reportViolation(name, workload::stop);
             // Only a stuck undo leaves the deleted mailbox unreadable.
             List<MailboxHistory> readable = mailboxes.stream()
-                    .filter(mailbox -> !mailbox.equals(mailboxSet.deleted())
-                            || incidents.listOperationsToCancel().isEmpty())
+                    .filter(mailbox -> !mailbox.equals(mailboxSet.deleted()) || !incidents.isMailboxDeleted())
                     .toList();
             reportViolation(name, () -> workload.readEverything(readable));
             mailboxes.forEach(report::countTraffic);
@@ -133,17 +141,27 @@ final class Campaign {
     }
 
     /** If the undo or the recovery gets stuck, the record is still checked, with that undo's outcome unknown. */
-    private void runUndo(Operator operator, UndoPlan plan, String rewindPoint, Round round) throws IOException {
+    private void runUndo(Operator operator, UndoRequestFactory requests, UndoPlan plan, String rewindPoint, Round round)
+            throws IOException {
         long startNanos = System.nanoTime();
+        Repair repair = new Repair(plan.kind());
         try {
-            UndoHistory undo = operator.runUndo(plan, rewindPoint, ++generation);
+            UndoRequest request = requests.createRequest(
+                    plan.kind(), rewindPoint, ++generation, () -> operator.runIncidents(plan, generation));
+            repair = request.expectedRepair();
+            LOG.info(
+                    "Generation {} is a {} undo to {}",
+                    generation,
+                    plan.kind(),
+                    request.rewind().get("to"));
+            UndoHistory undo = operator.runUndo(plan, request);
             round.timelines().undos().add(undo);
-            report.countUndo(undo);
+            report.countUndo(undo, plan.revised());
         } catch (ViolationException e) {
             report.addViolation("an undo to " + rewindPoint, e.toViolation());
             Interval unfinished = new Interval(startNanos, Long.MAX_VALUE);
             String id = admin.get("/undo").path("id").asText();
-            round.timelines().undos().add(new UndoHistory(id, generation, unfinished, unfinished, false));
+            round.timelines().undos().add(new UndoHistory(id, generation, unfinished, unfinished, false, repair));
         }
     }
 
@@ -159,12 +177,13 @@ final class Campaign {
     private void checkRound(Round round) throws IOException {
         for (MailboxHistory mailbox : round.mailboxes().listAll()) {
             List<Violation> violations = new ArrayList<>();
-            checkers.forEach(checker -> checker.check(mailbox, round.timelines(), violations::add));
+            Timelines timelines = round.timelines().restrictTo(mailbox.address());
+            checkers.forEach(checker -> checker.check(mailbox, timelines, violations::add));
             violations.forEach(violation -> report.addViolation(mailbox.address(), violation));
             if (!violations.isEmpty()) {
                 File recordFile =
                         outputDirectory.resolve(mailbox.address() + ".json").toFile();
-                new ObjectMapper().writeValue(recordFile, Map.of("timelines", round.timelines(), "mailbox", mailbox));
+                new ObjectMapper().writeValue(recordFile, Map.of("timelines", timelines, "mailbox", mailbox));
             }
         }
     }

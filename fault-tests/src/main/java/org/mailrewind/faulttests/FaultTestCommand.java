@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +25,6 @@ import picocli.CommandLine.Option;
 /** The entry point of {@code fault-tests/run}. It prints its counts as JSON, and exits with 1 after a violation. */
 @Command(name = "fault-tests/run", description = "Check Mailrewind's promises under faults.")
 public final class FaultTestCommand {
-    private static final int UNDOS_PER_ROUND = 3;
 
     @Option(names = "--launcher", required = true, hidden = true)
     private Path launcher = Path.of("");
@@ -86,14 +84,10 @@ public final class FaultTestCommand {
         List<Checker> checkers = new ArrayList<>(Checker.SAFETY);
         checkers.add(new AvailabilityChecker());
         Random schedule = new Random(seed);
-        return reportRun(() -> repeatRounds(createSandboxCampaign(storageNodeCount, checkers), minutes, () -> {
-            List<UndoPlan> plans = new ArrayList<>();
-            for (int index = 0; index < UNDOS_PER_ROUND; index++) {
-                plans.add(UndoPlan.draw(enabledKinds, schedule));
-            }
-            plans.add(UndoPlan.FAULT_FREE);
-            return plans;
-        }));
+        return reportRun(() -> repeatRounds(
+                createSandboxCampaign(storageNodeCount, checkers),
+                minutes,
+                () -> UndoPlan.drawRound(enabledKinds, schedule)));
     }
 
     @Command(
@@ -115,6 +109,7 @@ public final class FaultTestCommand {
                     int pauseSeconds)
             throws IOException {
         AdminClient admin = new AdminClient(launcher, cluster);
+        Random schedule = new Random(seed);
         return reportRun(() -> repeatRounds(
                 new Campaign(
                         admin,
@@ -125,7 +120,7 @@ public final class FaultTestCommand {
                         report,
                         outputDirectory),
                 minutes,
-                () -> Collections.nCopies(UNDOS_PER_ROUND, UndoPlan.FAULT_FREE)));
+                () -> UndoPlan.drawRound(List.of(), schedule)));
     }
 
     @Command(

@@ -29,6 +29,7 @@ import org.mailrewind.faulttests.fault.FaultInjector;
 import org.mailrewind.faulttests.fault.FaultTarget;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Interval;
+import org.mailrewind.faulttests.history.Repair;
 import org.mailrewind.faulttests.history.UndoHistory;
 import org.mailrewind.faulttests.workload.Incidents;
 import org.mailrewind.faulttests.workload.Workload;
@@ -73,58 +74,91 @@ final class Operator {
         this.report = report;
     }
 
-    UndoHistory runUndo(UndoPlan plan, String rewindPoint, int generation) throws IOException {
-        boolean killed = plan.ending() == UndoPlan.Ending.KILLED_COMMAND;
-        runIncidents(killed ? null : plan.faults().get(UndoPlan.Phase.IDLE), generation);
-        UndoHistory undo =
-                killed ? runKilledCommand(plan, rewindPoint, generation) : runSteps(plan, rewindPoint, generation);
-        if (undo.commit() != null) {
+    /** Does the damage that the undo cancels, if any. The plan's fault begins together with the operator's commands. */
+    void runIncidents(UndoPlan plan, int generation) throws IOException {
+        Fault fault = plan.ending() == UndoPlan.Ending.KILLED_COMMAND
+                ? null
+                : plan.faults().get(UndoPlan.Phase.IDLE);
+        Node node = prepareFault(fault);
+        Waits.sleep(Duration.ofSeconds(1));
+        Runnable operations = () -> {};
+        if (plan.kind() == Repair.Kind.FULL) {
+            incidents.runClients(generation);
+            operations = () -> incidents.runOperations(generation);
+        }
+        runDuringFault(operations, fault, node, UndoPlan.Phase.IDLE);
+    }
+
+    UndoHistory runUndo(UndoPlan plan, UndoRequest request) throws IOException {
+        UndoHistory undo = plan.ending() == UndoPlan.Ending.KILLED_COMMAND
+                ? runKilledCommand(plan, request)
+                : runSteps(plan, request);
+        if (plan.kind() == Repair.Kind.REVERT) {
+            incidents.markReverted();
+        } else if (plan.kind() == Repair.Kind.FULL && undo.commit() != null) {
             incidents.markCancelled();
         }
         return undo;
     }
 
-    /** Does the damage that the undo cancels. {@code fault} begins together with the operator's commands. */
-    private void runIncidents(@Nullable Fault fault, int generation) throws IOException {
-        Node node = prepareFault(fault);
-        Waits.sleep(Duration.ofSeconds(1));
-        incidents.runClients(generation);
+    private void runDuringFault(Runnable commands, @Nullable Fault fault, @Nullable Node node, UndoPlan.Phase phase)
+            throws IOException {
         try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor()) {
-            Future<?> operations = thread.submit(() -> incidents.runOperations(generation));
+            Future<?> task = thread.submit(commands);
             if (fault != null && node != null) {
-                injectFault(fault, node, "idle");
+                injectFault(fault, node, phase.getState());
             }
-            Waits.awaitTask(operations);
+            Waits.awaitTask(task);
         }
     }
 
-    private UndoHistory runSteps(UndoPlan plan, String rewindPoint, int generation) throws IOException {
+    /** Replays one repair, replaces it while the fault of {@code REWOUND} begins, and returns the replaced revision. */
+    private long reviseRepair(UndoPlan plan, UndoRequest request, String id) throws IOException {
+        long revision = setRepair(id, request.replacedRepair());
+        sendStep("/undo/replay", Map.of());
+        waitForState(id, "replayed");
+        Fault fault = plan.faults().get(UndoPlan.Phase.REWOUND);
+        runDuringFault(() -> setRepair(id, request.repair()), fault, prepareFault(fault), UndoPlan.Phase.REWOUND);
+        return revision;
+    }
+
+    /** Returns the repair's revision. */
+    private long setRepair(String id, Map<String, ?> repair) {
+        long revision =
+                sendStep("/undo/repair", repair).required("repair_revision").asLong();
+        waitForState(id, "rewound");
+        return revision;
+    }
+
+    private UndoHistory runSteps(UndoPlan plan, UndoRequest request) throws IOException {
+        int generation = request.generation();
         long startNanos = System.nanoTime();
-        String id = sendStep("/undo/rewind", Map.of("to", rewindPoint))
-                .required("id")
-                .asText();
+        String id = sendStep("/undo/rewind", request.rewind()).required("id").asText();
         waitForState(id, "rewound");
-        sendStep(
-                "/undo/repair",
-                Map.of(
-                        "filter",
-                        EmailKind.buildFilter(generation),
-                        "cancel_operations",
-                        incidents.listOperationsToCancel(),
-                        "cancel_clients",
-                        incidents.listClientsToCancel()));
-        waitForState(id, "rewound");
-        injectPlannedFault(plan, UndoPlan.Phase.REWOUND);
+        Long replacedRevision = null;
+        if (plan.revised()) {
+            replacedRevision = reviseRepair(plan, request, id);
+        } else {
+            setRepair(id, request.repair());
+            injectPlannedFault(plan, UndoPlan.Phase.REWOUND);
+        }
         runPhase(
                 plan,
                 UndoPlan.Phase.REPLAYING,
                 () -> sendStep("/undo/replay", Map.of()),
                 () -> waitForState(id, "replayed"));
         injectPlannedFault(plan, UndoPlan.Phase.REPLAYED);
+        if (replacedRevision != null
+                && !admin.post("/undo/commit", Map.of("repair_revision", replacedRevision))
+                        .has("code")) {
+            throw new ViolationException(
+                    Promise.REPLACED_REPAIR_IS_INVISIBLE,
+                    id + " accepted a commit of the replaced revision " + replacedRevision);
+        }
         if (plan.ending() == UndoPlan.Ending.ABORT) {
             sendStep("/undo/abort", Map.of());
             waitForState(id, "aborted");
-            return new UndoHistory(id, generation, Interval.endNow(startNanos), null, false);
+            return new UndoHistory(id, generation, Interval.endNow(startNanos), null, false, request.expectedRepair());
         }
         AtomicLong commitStartNanos = new AtomicLong();
         runPhase(
@@ -137,7 +171,12 @@ final class Operator {
                 () -> waitForState(id, "committed"));
         boolean faultFree = injector != null && plan.faults().isEmpty();
         return new UndoHistory(
-                id, generation, Interval.endNow(startNanos), Interval.endNow(commitStartNanos.get()), faultFree);
+                id,
+                generation,
+                Interval.endNow(startNanos),
+                Interval.endNow(commitStartNanos.get()),
+                faultFree,
+                request.expectedRepair());
     }
 
     /** Has the cluster replay the last committed undo again and compare the result with the mailboxes. */
@@ -155,7 +194,9 @@ final class Operator {
         });
     }
 
-    private UndoHistory runKilledCommand(UndoPlan plan, String rewindPoint, int generation) throws IOException {
+    private UndoHistory runKilledCommand(UndoPlan plan, UndoRequest request) throws IOException {
+        int generation = request.generation();
+        String rewindPoint = String.valueOf(request.rewind().get("to"));
         Fault fault = plan.faults().get(UndoPlan.Phase.REPLAYING);
         Node node = prepareFault(fault);
         Path filterFile =
@@ -180,7 +221,7 @@ final class Operator {
         String id = status.required("id").asText();
         boolean committed = waitForState(id, "committed", "aborted").equals("committed");
         Interval interval = Interval.endNow(startNanos);
-        return new UndoHistory(id, generation, interval, committed ? interval : null, false);
+        return new UndoHistory(id, generation, interval, committed ? interval : null, false, request.expectedRepair());
     }
 
     /** Injects the fault of a phase that lasts until the operator's next command. */
@@ -229,8 +270,7 @@ final class Operator {
     /** Returns the first node to accept mailboxes from a leader, or null if none does in time. */
     private @Nullable String waitForFollower(FollowerProbe probe, UndoPlan.Phase phase) {
         long deadlineNanos = System.nanoTime() + FOLLOWER_TIMEOUT.toNanos();
-        while (System.nanoTime() < deadlineNanos
-                && admin.get("/undo").required("state").asText().equals(phase.getState())) {
+        while (System.nanoTime() < deadlineNanos && canDelayFault(phase)) {
             for (String name : probe.getNodeNames()) {
                 if (probe.countMailboxes(name) > 0) {
                     return name;
@@ -238,6 +278,15 @@ final class Operator {
             }
         }
         return null;
+    }
+
+    /** A commit is so short that a fault which waits beyond its first third may miss it. */
+    private boolean canDelayFault(UndoPlan.Phase phase) {
+        JsonNode status = admin.get("/undo");
+        return status.required("state").asText().equals(phase.getState())
+                && (phase != UndoPlan.Phase.COMMITTING
+                        || status.path("mailboxes_done").asInt()
+                                <= status.path("mailboxes_total").asInt() / 3);
     }
 
     private @Nullable Node prepareFault(@Nullable Fault fault) throws IOException {

@@ -36,7 +36,9 @@ final class Report {
         addCount("follower_mailboxes", undoState, count);
     }
 
-    void countUndo(UndoHistory undo) {
+    void countUndo(UndoHistory undo, boolean revised) {
+        addCount("undos_by_kind", undo.repair().kind().name(), 1);
+        addCount("totals", "undos_revised", revised ? 1 : 0);
         addCount("totals", undo.commit() == null ? "undos_aborted" : "undos_committed", 1);
     }
 

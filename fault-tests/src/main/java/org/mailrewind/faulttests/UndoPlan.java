@@ -1,5 +1,6 @@
 package org.mailrewind.faulttests;
 
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -8,14 +9,22 @@ import java.util.Random;
 import org.mailrewind.faulttests.fault.Fault;
 import org.mailrewind.faulttests.fault.FaultKind;
 import org.mailrewind.faulttests.fault.FaultTarget;
+import org.mailrewind.faulttests.history.Repair;
 
 /**
  * One undo and the faults during it.
  *
- * @param ending what follows the replay
+ * @param ending what follows the replay; {@code COMMIT} unless {@code kind} is {@code FULL}
+ * @param revised whether another repair is replayed first
  */
-record UndoPlan(Map<Phase, Fault> faults, Ending ending) {
-    static final UndoPlan FAULT_FREE = new UndoPlan(Map.of(), Ending.COMMIT);
+record UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boolean revised) {
+    private static final int DRAWN_FULL_UNDO_COUNT = 2;
+    private static final List<Repair.Kind> PARTIAL_KINDS =
+            List.of(Repair.Kind.SCOPED, Repair.Kind.SINCE_TIME, Repair.Kind.BOUNDED);
+
+    UndoPlan(Map<Phase, Fault> faults, Ending ending) {
+        this(faults, ending, Repair.Kind.FULL, false);
+    }
 
     /** {@code IDLE} is the time before the rewind. The others are the states of {@code undo status}. */
     enum Phase {
@@ -37,16 +46,51 @@ record UndoPlan(Map<Phase, Fault> faults, Ending ending) {
         KILLED_COMMAND
     }
 
-    static UndoPlan draw(List<FaultKind> kinds, Random random) {
+    /**
+     * Draws the undos of one round. The last is {@code FULL}, which restores the deleted mailbox, and has no faults.
+     *
+     * @param faultKinds empty if the faults come from elsewhere
+     */
+    static List<UndoPlan> drawRound(List<FaultKind> faultKinds, Random random) {
+        List<UndoPlan> plans = new ArrayList<>();
+        for (int count = 0; count < DRAWN_FULL_UNDO_COUNT; count++) {
+            int choice = random.nextInt(8);
+            Ending ending = choice == 0
+                    ? Ending.ABORT
+                    : choice == 1 && !faultKinds.isEmpty() ? Ending.KILLED_COMMAND : Ending.COMMIT;
+            plans.add(new UndoPlan(
+                    drawFaults(faultKinds, random),
+                    ending,
+                    Repair.Kind.FULL,
+                    ending != Ending.KILLED_COMMAND && random.nextInt(3) == 0));
+            Repair.Kind kind = ending == Ending.COMMIT && random.nextInt(5) < 2
+                    ? Repair.Kind.REVERT
+                    : PARTIAL_KINDS.get(random.nextInt(PARTIAL_KINDS.size()));
+            boolean faultFree = random.nextInt(8) == 0;
+            plans.add(new UndoPlan(
+                    faultFree ? Map.of() : drawFaults(faultKinds, random),
+                    Ending.COMMIT,
+                    kind,
+                    random.nextInt(3) == 0));
+        }
+        plans.add(new UndoPlan(Map.of(), Ending.COMMIT));
+        return plans;
+    }
+
+    private static Map<Phase, Fault> drawFaults(List<FaultKind> kinds, Random random) {
         Map<Phase, Fault> faults = new EnumMap<>(Phase.class);
         for (Phase phase : Phase.values()) {
             boolean running = phase == Phase.REPLAYING || phase == Phase.COMMITTING;
-            if (running || random.nextInt(3) == 0) {
+            if (!kinds.isEmpty() && (running || random.nextInt(3) == 0)) {
                 faults.put(phase, Fault.draw(kinds, random));
             }
         }
-        int choice = random.nextInt(8);
-        return new UndoPlan(faults, choice == 0 ? Ending.ABORT : choice == 1 ? Ending.KILLED_COMMAND : Ending.COMMIT);
+        return faults;
+    }
+
+    private static UndoPlan planOneFault(
+            Repair.Kind kind, boolean revised, Phase phase, FaultKind fault, FaultTarget target) {
+        return new UndoPlan(Map.of(phase, new Fault(fault, target)), Ending.COMMIT, kind, revised);
     }
 
     /** The fixed suite: one fault of most kinds, with a fault in every phase. */
@@ -60,6 +104,12 @@ record UndoPlan(Map<Phase, Fault> faults, Ending ending) {
                                 Phase.REPLAYED, new Fault(FaultKind.OLD_DISK_WITH_STALE_PEER, FaultTarget.SHARD_LEADER),
                                 Phase.COMMITTING, new Fault(FaultKind.CLUSTER_POWER_LOSS, FaultTarget.SHARD_LEADER)),
                         Ending.COMMIT),
+                planOneFault(
+                        Repair.Kind.REVERT, false, Phase.COMMITTING, FaultKind.POWER_LOSS, FaultTarget.SHARD_LEADER),
+                planOneFault(Repair.Kind.SCOPED, true, Phase.REWOUND, FaultKind.ISOLATE, FaultTarget.SHARD_LEADER),
+                planOneFault(Repair.Kind.SINCE_TIME, false, Phase.IDLE, FaultKind.RESTART, FaultTarget.SHARD_LEADER),
+                planOneFault(
+                        Repair.Kind.BOUNDED, false, Phase.REPLAYED, FaultKind.DROP_INBOUND, FaultTarget.SHARD_LEADER),
                 new UndoPlan(
                         Map.of(
                                 Phase.REWOUND,

@@ -3,9 +3,11 @@ package org.mailrewind.faulttests.check;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.Timelines;
 import org.mailrewind.faulttests.history.Write;
 
 /**
@@ -16,17 +18,40 @@ final class EmailModel {
     private EmailModel() {}
 
     /**
-     * Returns the flags of the email's message in {@code folder}, or null if it has none there.
+     * Returns whether {@code observation} accepts flags that the email's message in {@code folder} can have on the
+     * timeline {@code generation}. Null stands for no message there.
      *
      * @param writeCount how many of the email's writes have applied
      * @param reinstated whether a client was shown the email, so that rule 2 keeps it from being discarded
      */
-    static @Nullable Set<String> predictFlags(
-            EmailHistory email, int writeCount, int generation, boolean reinstated, String folder) {
+    static boolean isPossible(
+            Predicate<@Nullable Set<String>> observation,
+            EmailHistory email,
+            int writeCount,
+            Timelines timelines,
+            int generation,
+            boolean reinstated,
+            String folder) {
+        int cancellingGeneration = timelines.getCancellingGeneration(generation);
+        for (int filter : timelines.listFilters(generation, email)) {
+            if (observation.test(predictFlags(email, writeCount, filter, cancellingGeneration, reinstated, folder))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static @Nullable Set<String> predictFlags(
+            EmailHistory email,
+            int writeCount,
+            int filter,
+            int cancellingGeneration,
+            boolean reinstated,
+            String folder) {
         if (writeCount == 0) {
             return null;
         }
-        boolean faulty = generation % 2 == 1;
+        boolean faulty = filter % 2 == 1;
         if (faulty && email.kind() == EmailKind.DISCARDED) {
             return reinstated && folder.equals("Junk") ? Set.of() : null;
         }
@@ -35,10 +60,10 @@ final class EmailModel {
                 : email.kind() == EmailKind.TRASHED ? "Trash" : "INBOX";
         Set<String> flags = new HashSet<>();
         if (email.kind().isDelivered()) {
-            flags.add(EmailKind.getGenerationKeyword(generation));
+            flags.add(EmailKind.getGenerationKeyword(filter));
         }
         for (Write write : List.copyOf(email.writes()).subList(1, writeCount)) {
-            if (!write.appliesIn(generation)) {
+            if (!write.appliesIn(cancellingGeneration)) {
                 continue;
             }
             switch (write.verb()) {

@@ -19,6 +19,7 @@ import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Outcome;
+import org.mailrewind.faulttests.history.Repair;
 import org.mailrewind.faulttests.history.Timelines;
 import org.mailrewind.faulttests.history.UndoHistory;
 import org.mailrewind.faulttests.history.Write;
@@ -110,7 +111,7 @@ final class MessageStateChecker implements Checker {
                     Math.max(known.generation(), minGeneration),
                     maxGeneration,
                     known.shown());
-            Progress progress = findEarliestMatch(email, listing, messages, bounds, timelines::isAborted);
+            Progress progress = findEarliestMatch(email, listing, messages, bounds, timelines, timelines::isAborted);
             if (progress == null) {
                 violations.accept(new Violation(
                         classifyMismatch(email, listing, messages, bounds, timelines),
@@ -124,6 +125,7 @@ final class MessageStateChecker implements Checker {
                                     listing,
                                     messages,
                                     bounds.withMinWrites(email.writes().size()),
+                                    timelines,
                                     timelines::isAborted)
                             == null) {
                 violations.accept(new Violation(
@@ -167,6 +169,7 @@ final class MessageStateChecker implements Checker {
             Listing listing,
             List<Listing.Message> messages,
             Bounds bounds,
+            Timelines timelines,
             Predicate<Integer> isExcludedGeneration) {
         if (messages.size() > 1) {
             return null;
@@ -176,8 +179,14 @@ final class MessageStateChecker implements Checker {
         Progress earliest = null;
         for (int generation = bounds.minGeneration(); generation <= bounds.maxGeneration(); generation++) {
             for (int count = bounds.minWrites(); count <= bounds.maxWrites(); count++) {
-                if (Objects.equals(
-                                flags, EmailModel.predictFlags(email, count, generation, reinstated, listing.folder()))
+                if (EmailModel.isPossible(
+                                predicted -> Objects.equals(flags, predicted),
+                                email,
+                                count,
+                                timelines,
+                                generation,
+                                reinstated,
+                                listing.folder())
                         && !isExcludedGeneration.test(generation)) {
                     earliest = earliest == null
                             ? new Progress(count, generation, flags != null)
@@ -201,7 +210,21 @@ final class MessageStateChecker implements Checker {
                             write.verb() == Write.Verb.COPY && write.argument().equals(listing.folder()));
             return delivered && !copied ? Promise.DELIVERED_EXACTLY_ONCE : Promise.VERB_APPLIES_ONCE;
         }
-        Predicate<Bounds> fits = wider -> findEarliestMatch(email, listing, messages, wider, _ -> false) != null;
+        int filter = messages.isEmpty()
+                ? 0
+                : EmailKind.findGeneration(messages.getFirst().flags());
+        if (filter > EmailKind.REPLACED_FILTER_OFFSET) {
+            return Promise.REPLACED_REPAIR_IS_INVISIBLE;
+        }
+        UndoHistory undo = timelines.findUndo(filter);
+        if (undo != null
+                && undo.repair().kind() != Repair.Kind.FULL
+                && (undo.commit() == null
+                        || !timelines.listFilters(filter, email).contains(filter))) {
+            return Promise.UNDO_STAYS_IN_SCOPE;
+        }
+        Predicate<Bounds> fits =
+                wider -> findEarliestMatch(email, listing, messages, wider, timelines, _ -> false) != null;
         int minWrites = bounds.minWrites();
         int maxWrites = bounds.maxWrites();
         int minGeneration = bounds.minGeneration();

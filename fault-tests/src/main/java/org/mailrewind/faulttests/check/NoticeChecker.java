@@ -27,7 +27,7 @@ final class NoticeChecker implements Checker {
     public void check(MailboxHistory mailbox, Timelines timelines, Consumer<Violation> violations) {
         Map<String, List<EmailHistory>> changesByUndoId = new HashMap<>();
         for (UndoHistory undo : timelines.undos()) {
-            changesByUndoId.put(undo.id(), listCertainChanges(mailbox, undo));
+            changesByUndoId.put(undo.id(), listCertainChanges(mailbox, timelines, undo));
         }
         for (Listing listing : mailbox.listings()) {
             List<String> shownIds = listing.messages().stream()
@@ -72,7 +72,8 @@ final class NoticeChecker implements Checker {
     }
 
     /** Returns the mail that certainly existed at the cutover, which then changed its generation keyword. */
-    private static List<EmailHistory> listCertainChanges(MailboxHistory mailbox, UndoHistory undo) {
+    private static List<EmailHistory> listCertainChanges(
+            MailboxHistory mailbox, Timelines timelines, UndoHistory undo) {
         Interval commit = undo.commit();
         if (commit == null || commit.endNanos() == Long.MAX_VALUE) {
             return List.of();
@@ -81,9 +82,12 @@ final class NoticeChecker implements Checker {
                 .filter(email -> email.kind() == EmailKind.STABLE || email.kind() == EmailKind.MISFILED)
                 .filter(email -> email.getCreation().outcome() == Outcome.ACKNOWLEDGED
                         && email.getCreation().interval().precedes(commit))
+                .filter(email -> Collections.disjoint(
+                        timelines.listFilters(undo.generation(), email),
+                        timelines.listFilters(timelines.getPreviousGeneration(undo.generation()), email)))
                 .filter(email -> email.writes().stream()
                         .noneMatch(write -> REMOVING_VERBS.contains(write.verb())
-                                && write.appliesIn(undo.generation())
+                                && write.appliesIn(timelines.getCancellingGeneration(undo.generation()))
                                 && !commit.precedes(write.interval())))
                 .toList();
     }

@@ -1,6 +1,7 @@
 package org.mailrewind.faulttests.check;
 
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Listing;
@@ -16,22 +17,37 @@ final class ResponseOrderChecker implements Checker {
             if (listing.source() != Listing.Source.FETCH) {
                 continue;
             }
+            int lowestGeneration = timelines.getLowestGeneration(listing.interval());
+            int highestGeneration = timelines.getHighestGeneration(listing.interval());
             int cutoverGeneration = 0;
             for (Listing.Message message : listing.messages()) {
                 EmailHistory email = mailbox.emailsBySubject().get(message.subject());
-                int generation = EmailKind.findGeneration(message.flags());
-                if (email == null || generation == 0) {
+                int filter = EmailKind.findGeneration(message.flags());
+                if (email == null || filter == 0) {
                     continue;
                 }
-                if (generation < cutoverGeneration) {
+                int[] generations = IntStream.rangeClosed(timelines.initialGeneration(), highestGeneration)
+                        .filter(generation -> !timelines.isAborted(generation)
+                                && timelines.listFilters(generation, email).contains(filter))
+                        .toArray();
+                if (generations.length == 0) {
+                    // MessageStateChecker reports a filter that no timeline explains.
+                    continue;
+                }
+                if (generations[generations.length - 1] < cutoverGeneration) {
                     violations.accept(new Violation(
                             Promise.TIMELINE_NEVER_REGRESSES,
                             listing.describe() + " shows " + message + " after generation " + cutoverGeneration));
-                } else if (email.getCreation().outcome() == Outcome.ACKNOWLEDGED
+                }
+                int generation = IntStream.of(generations)
+                        .filter(candidate -> candidate >= lowestGeneration)
+                        .min()
+                        .orElse(0);
+                if (email.getCreation().outcome() == Outcome.ACKNOWLEDGED
                         && generation
                                 > timelines.getHighestGeneration(
                                         email.getCreation().interval())) {
-                    cutoverGeneration = generation;
+                    cutoverGeneration = Math.max(cutoverGeneration, generation);
                 }
             }
         }

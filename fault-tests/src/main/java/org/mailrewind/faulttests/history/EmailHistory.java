@@ -14,6 +14,16 @@ public record EmailHistory(
         return writes.getFirst();
     }
 
+    /** Returns when the email may have got its verdict. A late repeat of discarded mail gets one of its own. */
+    Interval getFilteringPeriod() {
+        Write creation = getCreation();
+        boolean unbounded =
+                creation.outcome() == Outcome.UNKNOWN || (hasUnansweredAttempt && kind == EmailKind.DISCARDED);
+        return unbounded
+                ? new Interval(creation.interval().startNanos(), Repair.NEVER.startNanos() - 1)
+                : creation.interval();
+    }
+
     public boolean isFullyAcknowledged() {
         return writes.getLast().outcome() == Outcome.ACKNOWLEDGED;
     }

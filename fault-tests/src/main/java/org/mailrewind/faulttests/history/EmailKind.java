@@ -20,6 +20,9 @@ public enum EmailKind {
     /** Appended to Trash over IMAP, where a purge removes it. */
     TRASHED;
 
+    /** Added to an undo's generation for the filter that its revision replaces. It is odd, so that verdicts differ. */
+    public static final int REPLACED_FILTER_OFFSET = 1_000_001;
+
     private static final String GENERATION_PREFIX = "gen";
 
     /** Body keys make a replay last long enough for a fault to land in it. */

@@ -3,7 +3,7 @@ package org.mailrewind.faulttests.history;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One undo. It replaces the filter of all of a round's mail with that of {@code generation}.
+ * One undo. {@code generation} numbers both its timeline and its filter.
  *
  * @param interval from the rewind request until the operator saw the final state
  * @param commit from the first request that allowed a commit until the operator saw {@code committed}; null if aborted,
@@ -15,4 +15,9 @@ public record UndoHistory(
         int generation,
         Interval interval,
         @Nullable Interval commit,
-        boolean faultFree) {}
+        boolean faultFree,
+        Repair repair) {
+    UndoHistory withoutCommit() {
+        return new UndoHistory(id, generation, interval, null, faultFree, repair);
+    }
+}

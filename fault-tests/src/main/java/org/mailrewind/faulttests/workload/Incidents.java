@@ -36,6 +36,8 @@ public final class Incidents {
     private final MailboxHistory restoredMailbox;
     private final MailboxHistory purgedMailbox;
     private final List<String> pendingOperationIds = new ArrayList<>();
+    private final List<String> lastCancelledOperationIds = new ArrayList<>();
+    private final List<String> permanentOperationIds = new ArrayList<>();
 
     /** @param intruderHost a local address that no other client uses, or null for no intruder */
     public Incidents(
@@ -71,9 +73,9 @@ public final class Incidents {
 
     /** Runs the operator's commands that precede the undo of {@code generation}, each to its end. */
     public void runOperations(int generation) {
-        boolean mailboxExists = pendingOperationIds.isEmpty();
+        boolean mailboxExists = !isMailboxDeleted();
         pendingOperationIds.add(purgeTrash(restoredMailbox, generation));
-        purgeTrash(purgedMailbox, Write.NEVER_CANCELLED);
+        permanentOperationIds.add(purgeTrash(purgedMailbox, Write.NEVER_CANCELLED));
         if (mailboxExists) {
             String address = mailboxes.deleted().address();
             pendingOperationIds.add(awaitOperation(admin.delete("/mailboxes/" + address)));
@@ -96,7 +98,23 @@ public final class Incidents {
 
     /** Records that an undo with the current cancellations has committed. */
     public void markCancelled() {
+        lastCancelledOperationIds.clear();
+        lastCancelledOperationIds.addAll(pendingOperationIds);
         pendingOperationIds.clear();
+    }
+
+    /** Records that the undo of the last {@link #markCancelled} has been reverted. */
+    public void markReverted() {
+        pendingOperationIds.addAll(lastCancelledOperationIds);
+    }
+
+    /** Returns the purges that no committed undo cancels. */
+    public List<String> listPermanentOperations() {
+        return List.copyOf(permanentOperationIds);
+    }
+
+    public boolean isMailboxDeleted() {
+        return !pendingOperationIds.isEmpty();
     }
 
     private void runIntruder(MailboxWriter writer, int generation) {

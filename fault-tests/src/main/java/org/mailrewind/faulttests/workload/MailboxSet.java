@@ -71,8 +71,10 @@ public record MailboxSet(
                 .map(MailboxHistory::new);
     }
 
+    /** Even indexes are in {@code domain} and odd ones in a second domain. */
     private static Stream<String> generateAddresses(String name, String domain) {
-        return IntStream.iterate(0, index -> index + 1).mapToObj(index -> name + index + "@" + domain);
+        return IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> name + index + (index % 2 == 0 ? "@" : "@second-") + domain);
     }
 
     /** A shard owns a range of address hashes, so equal first bytes nearly always mean the same shard. */

@@ -41,6 +41,7 @@ public final class Workload implements AutoCloseable {
     private static final int MAX_CONCURRENT_MAILBOX_COUNT = 48;
     private static final int INITIAL_EMAIL_COUNT = 3;
     private static final int CACHED_MAILBOX_COUNT = 10;
+    private static final int BACKGROUND_SAMPLING_INTERVAL = 5;
     private static final int VISITOR_COUNT = 4;
     private static final int ACTIONS_PER_VISIT = 5;
     private static final int MAX_RECIPIENT_COUNT = 4;
@@ -105,6 +106,17 @@ public final class Workload implements AutoCloseable {
     public void waitUntilServing() {
         visitMailboxes(mailboxes.listActive(), (mailbox, random) -> deliverEmail(List.of(mailbox), random, false));
         throwClientViolation();
+    }
+
+    /** Reads some background mailboxes, which otherwise may not be read before the next undo changes them again. */
+    public void sampleBackgroundMailboxes() {
+        visitMailboxes(mailboxes.background(), (mailbox, random) -> {
+            if (random.nextInt(BACKGROUND_SAMPLING_INTERVAL) == 0) {
+                try (MailboxReader reader = new MailboxReader(mailbox)) {
+                    reader.listFolder(pickElement(frontends, random), "INBOX", random);
+                }
+            }
+        });
     }
 
     /** Stops the clients. Each sender first retries its email until it is accepted. */

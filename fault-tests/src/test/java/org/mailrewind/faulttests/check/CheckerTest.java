@@ -17,6 +17,7 @@ import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Notice;
 import org.mailrewind.faulttests.history.Outcome;
+import org.mailrewind.faulttests.history.Repair;
 import org.mailrewind.faulttests.history.Timelines;
 import org.mailrewind.faulttests.history.UndoHistory;
 import org.mailrewind.faulttests.history.Write;
@@ -226,6 +227,87 @@ class CheckerTest {
                 .containsExactly(Promise.CLIENT_CACHE_CONVERGES, Promise.CLIENT_CACHE_CONVERGES);
     }
 
+    @Test
+    void scopedUndoMustLeaveOtherMailboxesUnchanged() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addUndo(10, new Repair(Repair.Kind.SCOPED, Repair.BEGINNING, Repair.NEVER, Set.of(mailbox.address())));
+        assertThat(listBrokenPromisesWith("INBOX", 30, toMessage(1, "gen2"))).isEmpty();
+        assertThat(listBrokenPromisesWith("INBOX", 30, toMessage(1, "gen3"), toNotice(2)))
+                .containsExactly(Promise.UNDO_STAYS_IN_SCOPE, Promise.ONE_NOTICE_PER_UNDO);
+    }
+
+    @Test
+    void scopedUndoMustRepairItsMailboxesWithoutActivatingItsFilter() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addUndo(10, new Repair(Repair.Kind.SCOPED));
+        addSecondDelivery(25);
+        assertThat(listBrokenPromisesWith("INBOX", 30, toMessage(1, "gen3"), toNotice(2), toSecondMessage("gen2")))
+                .isEmpty();
+        assertThat(listBrokenPromisesWith("INBOX", 30, toMessage(1, "gen2"), toNotice(2), toSecondMessage("gen3")))
+                .containsExactlyInAnyOrder(Promise.TIMELINE_NEVER_REGRESSES, Promise.UNDO_STAYS_IN_SCOPE);
+    }
+
+    @Test
+    void rewindToATimeMustRepairExactlyTheLaterMail() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addSecondDelivery(10);
+        addUndo(20, new Repair(Repair.Kind.SINCE_TIME, toInterval(5, 6), Repair.NEVER, Set.of()));
+        assertThat(listBrokenPromisesWith("INBOX", 40, toMessage(1, "gen2"), toSecondMessage("gen3"), toNotice(6)))
+                .isEmpty();
+        assertThat(listBrokenPromisesWith("INBOX", 40, toMessage(1, "gen3"), toSecondMessage("gen2"), toNotice(6)))
+                .containsExactlyInAnyOrder(Promise.UNDO_STAYS_IN_SCOPE, Promise.TIMELINE_NEVER_REGRESSES);
+    }
+
+    @Test
+    void boundedRepairMustLeaveLaterMailUnchanged() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addSecondDelivery(10);
+        addUndo(20, new Repair(Repair.Kind.BOUNDED, Repair.BEGINNING, toInterval(5, 6), Set.of()));
+        assertThat(listBrokenPromisesWith("INBOX", 40, toMessage(1, "gen3"), toSecondMessage("gen2"), toNotice(6)))
+                .isEmpty();
+        assertThat(listBrokenPromisesWith("INBOX", 40, toMessage(1, "gen3"), toSecondMessage("gen3"), toNotice(6)))
+                .containsExactly(Promise.UNDO_STAYS_IN_SCOPE);
+    }
+
+    @Test
+    void revertMustRestoreEarlierVerdictsAndKeepLaterOnes() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addUndo(10, new Repair(Repair.Kind.FULL));
+        addSecondDelivery(25);
+        addUndo(30, new Repair(Repair.Kind.REVERT));
+        Listing.Message notice = new Listing.Message(6, "M10", "Your mailbox was repaired", Set.of(), null, "u2");
+        assertThat(listBrokenPromisesWith(
+                        "INBOX", 50, toMessage(1, "gen2"), toNotice(2), toSecondMessage("gen3"), notice))
+                .isEmpty();
+        for (String keyword : List.of("gen2", "gen3")) {
+            assertThat(listBrokenPromisesWith(
+                            "INBOX", 50, toMessage(1, keyword), toNotice(2), toSecondMessage(keyword), notice))
+                    .containsOnly(Promise.TIMELINE_NEVER_REGRESSES);
+        }
+    }
+
+    @Test
+    void revertMustApplyACancelledPurgeAgain() {
+        addDelivery(EmailKind.TRASHED, Outcome.ACKNOWLEDGED);
+        mailbox.emailsBySubject()
+                .get(SUBJECT)
+                .writes()
+                .add(new Write(Write.Verb.PURGE, "", toInterval(3, 4), Outcome.ACKNOWLEDGED, "op1").cancelFrom(3));
+        addUndo(10, new Repair(Repair.Kind.FULL));
+        addUndo(30, new Repair(Repair.Kind.REVERT));
+        assertThat(listBrokenPromisesWith("Trash", 50)).isEmpty();
+        assertThat(listBrokenPromisesWith("Trash", 50, toMessage(2))).containsExactly(Promise.TIMELINE_NEVER_REGRESSES);
+    }
+
+    @Test
+    void replacedRepairMustStayInvisible() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addUndo(10, new Repair(Repair.Kind.FULL));
+        String keyword = EmailKind.getGenerationKeyword(3 + EmailKind.REPLACED_FILTER_OFFSET);
+        assertThat(listBrokenPromisesWith("INBOX", 30, toMessage(1, keyword), toNotice(2)))
+                .containsExactly(Promise.REPLACED_REPAIR_IS_INVISIBLE);
+    }
+
     private void addCache(Listing.Source source, long start, Listing.Message... messages) {
         mailbox.listings()
                 .add(new Listing(
@@ -254,7 +336,9 @@ class CheckerTest {
         List<Promise> promises = new ArrayList<>();
         Stream.concat(Checker.SAFETY.stream(), Stream.of(new AvailabilityChecker()))
                 .forEach(checker -> checker.check(
-                        mailbox, new Timelines(2, undos), violation -> promises.add(violation.promise())));
+                        mailbox,
+                        new Timelines(2, undos).restrictTo(mailbox.address()),
+                        violation -> promises.add(violation.promise())));
         return promises;
     }
 
@@ -279,7 +363,19 @@ class CheckerTest {
     }
 
     private void addUndo(Interval commit) {
-        undos.add(new UndoHistory("u1", 3, toInterval(5, 100), commit, true));
+        undos.add(new UndoHistory("u1", 3, toInterval(5, 100), commit, true, new Repair(Repair.Kind.FULL)));
+    }
+
+    /** Adds the undo after the last one, whose commit lasts 10 ms. */
+    private void addUndo(long commitStart, Repair repair) {
+        Interval commit = toInterval(commitStart, commitStart + 10);
+        undos.add(new UndoHistory("u" + (undos.size() + 1), undos.size() + 3, commit, commit, false, repair));
+    }
+
+    private List<Promise> listBrokenPromisesWith(String folder, long start, Listing.Message... messages) {
+        mailbox.listings().clear();
+        addListing(folder, start, messages);
+        return listBrokenPromises();
     }
 
     private static Listing.Message toMessage(long uid, String... flags) {
