@@ -98,7 +98,7 @@ final class Campaign {
                     random,
                     report);
             UndoRequestFactory requests = new UndoRequestFactory(admin, mailboxSet, workload, incidents);
-            workload.start();
+            workload.start(admin);
             workload.waitUntilServing();
             Waits.sleep(WARMUP);
             for (UndoPlan plan : plans) {

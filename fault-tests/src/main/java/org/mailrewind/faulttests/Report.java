@@ -50,6 +50,15 @@ final class Report {
         mailbox.idleDelays()
                 .forEach(delay -> getSection("maxima")
                         .merge("idle_delay_millis", delay.toDuration().toMillis(), Math::max));
+        addCount("totals", "searches", mailbox.searches().size());
+        addCount(
+                "totals",
+                "searches_with_match",
+                mailbox.searches().stream()
+                        .filter(search -> search.matchCount() > 0)
+                        .count());
+        mailbox.settingAccesses()
+                .forEach(access -> addCount("totals", access.write() ? "setting_writes" : "setting_reads", 1));
         addCount("totals", "emails", mailbox.emailsBySubject().size());
         mailbox.emailsBySubject().values().stream()
                 .flatMap(email -> email.writes().stream())

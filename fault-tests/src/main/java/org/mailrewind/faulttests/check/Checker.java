@@ -12,6 +12,8 @@ public interface Checker {
             new MessageStateChecker(),
             new ResponseOrderChecker(),
             new FolderChecker(),
+            new SearchChecker(),
+            new SettingChecker(),
             new IdentityChecker(),
             new UidChecker(),
             new NoticeChecker(),

@@ -78,6 +78,11 @@ public final class AdminClient {
         return sendUntilAnswered("POST", path, JSON.valueToTree(body).toString());
     }
 
+    /** As {@link #post}. */
+    public JsonNode patch(String path, Map<String, ?> body) {
+        return sendUntilAnswered("PATCH", path, JSON.valueToTree(body).toString());
+    }
+
     public String runCommand(String... arguments) throws IOException {
         return Programs.runProgram(buildCommand(arguments).toArray());
     }
@@ -89,16 +94,21 @@ public final class AdminClient {
                 .start();
     }
 
-    /** Creates mailboxes that all have the workload's password, under a hash that is cheap to verify. */
-    public void createMailboxes(List<String> addresses) {
+    /** Returns a hash that is cheap to verify. */
+    public static String hashPassword(String password) {
         byte[] salt = "salt".getBytes(UTF_8);
-        byte[] digest = Digests.computeSha256((Workload.PASSWORD + "salt").getBytes(UTF_8));
-        String password = "{SSHA256}"
+        byte[] digest = Digests.computeSha256((password + "salt").getBytes(UTF_8));
+        return "{SSHA256}"
                 + Base64.getEncoder()
                         .encodeToString(ByteBuffer.allocate(digest.length + salt.length)
                                 .put(digest)
                                 .put(salt)
                                 .array());
+    }
+
+    /** Creates mailboxes that all have the workload's password. */
+    public void createMailboxes(List<String> addresses) {
+        String password = hashPassword(Workload.PASSWORD);
         List<Map<String, String>> mailboxes = addresses.stream()
                 .map(address -> Map.of("address", address, "password", password))
                 .toList();

@@ -20,11 +20,15 @@ public record MailboxHistory(
         Queue<FolderList> folderLists,
         Queue<Notice> notices,
         Queue<Attempt> attempts,
+        Queue<Search> searches,
+        Queue<SettingAccess> settingAccesses,
         Queue<Interval> idleDelays) {
     public MailboxHistory(String address) {
         this(
                 address,
                 new ConcurrentHashMap<>(),
+                new ConcurrentLinkedQueue<>(),
+                new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),

@@ -19,10 +19,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.FolderList;
 import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.Notice;
+import org.mailrewind.faulttests.history.Outcome;
 
 /** One IMAP session. After an {@link IOException} it must be closed. */
 final class ImapClient implements Closeable {
@@ -77,6 +79,20 @@ final class ImapClient implements Closeable {
         return readReply(sendCommand(command));
     }
 
+    /** After an attempt whose outcome is unknown, the session must be closed. */
+    Attempt executeWrite(String command) {
+        long startNanos = System.nanoTime();
+        try {
+            Reply reply = execute(command);
+            Outcome outcome = reply.isOk()
+                    ? Outcome.ACKNOWLEDGED
+                    : reply.status().startsWith("NO [UNAVAILABLE]") ? Outcome.REFUSED : Outcome.BOUNCED;
+            return new Attempt(true, Interval.endNow(startNanos), outcome, reply.status());
+        } catch (IOException e) {
+            return new Attempt(true, Interval.endNow(startNanos), Outcome.UNKNOWN, e.toString());
+        }
+    }
+
     /** Returns the command's tag, followed by a space. */
     String sendCommand(String command) throws IOException {
         String tag = "a" + ++tagCounter + " ";
@@ -126,9 +142,14 @@ final class ImapClient implements Closeable {
     }
 
     FolderList listFolderNames() throws IOException {
+        return listNames("LIST");
+    }
+
+    /** @param command {@code LIST} or {@code LSUB} */
+    FolderList listNames(String command) throws IOException {
         long startNanos = System.nanoTime();
-        Set<String> names = requireOk("LIST \"\" *").responses().stream()
-                .filter(response -> response.text().startsWith("* LIST "))
+        Set<String> names = requireOk(command + " \"\" *").responses().stream()
+                .filter(response -> response.text().startsWith("* " + command + " "))
                 .map(response -> extractGroup(FOLDER_NAME, response.text()).intern())
                 .collect(Collectors.toUnmodifiableSet());
         return new FolderList(frontend.name(), Interval.endNow(startNanos), names);

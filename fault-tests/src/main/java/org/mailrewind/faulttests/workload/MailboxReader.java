@@ -14,6 +14,7 @@ import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Outcome;
+import org.mailrewind.faulttests.history.Search;
 
 /** Reads one mailbox through any front-end, keeping a session with each, and records the results. Not thread-safe. */
 final class MailboxReader implements Closeable {
@@ -79,6 +80,23 @@ final class MailboxReader implements Closeable {
         long startNanos = System.nanoTime();
         try {
             history.folderLists().add(getSession(frontend).listFolderNames());
+        } catch (IOException e) {
+            recordFailure(frontend, startNanos, e);
+        }
+    }
+
+    /** Searches {@code folder} for the email {@code subject} with {@code flag}. */
+    void searchFolder(Frontend frontend, String folder, String subject, String flag) {
+        long startNanos = System.nanoTime();
+        try {
+            ImapClient session = getSession(frontend);
+            session.ensureSelected(folder);
+            session.requireOk("NOOP");
+            String flagKey = flag.startsWith("\\") ? flag.substring(1) : "KEYWORD " + flag;
+            int matchCount = session.searchUids(flagKey + " HEADER Message-ID \"<" + subject + "@\"")
+                    .size();
+            history.searches()
+                    .add(new Search(folder, frontend.name(), Interval.endNow(startNanos), subject, flag, matchCount));
         } catch (IOException e) {
             recordFailure(frontend, startNanos, e);
         }

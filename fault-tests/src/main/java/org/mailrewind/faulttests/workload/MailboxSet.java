@@ -15,6 +15,7 @@ import org.mailrewind.faulttests.history.MailboxHistory;
  * @param unread get mail, and are first read at the end
  * @param background get occasional mail and visits. They share the busiest mailbox's shard, so that its leader has
  *     more mailboxes to replay than it has workers, and gives some to its followers.
+ * @param reconfigured have their subscriptions, password and quota changed
  * @param hijacked gets mail and has readers, and its only IMAP writer is an intruder
  * @param deleted is deleted before each undo, and read only at the end
  */
@@ -22,10 +23,12 @@ public record MailboxSet(
         List<MailboxHistory> interactive,
         List<MailboxHistory> unread,
         List<MailboxHistory> background,
+        List<MailboxHistory> reconfigured,
         MailboxHistory hijacked,
         MailboxHistory deleted) {
     private static final int INTERACTIVE_COUNT = 24;
     private static final int COLOCATED_INTERACTIVE_COUNT = 6;
+    private static final int RECONFIGURED_COUNT = 8;
     private static final int UNREAD_COUNT = 8;
 
     public static MailboxSet generate(String domain, int backgroundCount) {
@@ -39,6 +42,9 @@ public record MailboxSet(
                 generateMailboxes("unread", domain).limit(UNREAD_COUNT).toList(),
                 generateColocated("background", domain, prefix)
                         .limit(backgroundCount)
+                        .toList(),
+                generateMailboxes("reconfigured", domain)
+                        .limit(RECONFIGURED_COUNT)
                         .toList(),
                 generateColocated("hijacked", domain, prefix).findFirst().orElseThrow(),
                 generateColocated("deleted", domain, prefix).findFirst().orElseThrow());
@@ -56,7 +62,7 @@ public record MailboxSet(
     }
 
     public List<MailboxHistory> listAll() {
-        return Stream.of(listActive(), background, List.of(deleted))
+        return Stream.of(listActive(), background, reconfigured, List.of(deleted))
                 .flatMap(List::stream)
                 .toList();
     }

@@ -27,7 +27,7 @@ final class MailboxUser implements Closeable {
     private static final int MAX_WRITES_PER_EMAIL = 12;
 
     /** Where the user last saw an email's original message. */
-    private record Location(String subject, String folder, long uid) {}
+    private record Location(String subject, String folder, long uid, String generationKeyword) {}
 
     private record Action(Write.Verb verb, String argument) {}
 
@@ -47,7 +47,7 @@ final class MailboxUser implements Closeable {
     }
 
     void performAction() {
-        Frontend frontend = frontends.get(random.nextInt(frontends.size()));
+        Frontend frontend = pickFrontend();
         int choice = random.nextInt(100);
         if (choice < 10) {
             writer.appendEmail(frontend, EmailKind.APPENDED, random);
@@ -71,7 +71,11 @@ final class MailboxUser implements Closeable {
         for (Listing.Message message : listing.messages()) {
             EmailHistory email = history.emailsBySubject().get(message.subject());
             if (email != null && isWritable(email)) {
-                locations.add(new Location(message.subject(), folder, message.uid()));
+                locations.add(new Location(
+                        message.subject(),
+                        folder,
+                        message.uid(),
+                        EmailKind.getGenerationKeyword(EmailKind.findGeneration(message.flags()))));
             }
         }
     }
@@ -102,6 +106,10 @@ final class MailboxUser implements Closeable {
             if (relocated || removed || !isWritable(getEmail(target))) {
                 locations.remove(target);
             }
+        }
+        if (WRITABLE_FOLDERS.contains(location.folder()) && random.nextInt(10) == 0) {
+            String flag = FLAGS.contains(action.argument()) ? action.argument() : location.generationKeyword();
+            reader.searchFolder(pickFrontend(), location.folder(), email.subject(), flag);
         }
         if (relocated && isWritable(email) && !WRITABLE_FOLDERS.contains(action.argument())) {
             listFolder(frontend, action.argument());
@@ -144,6 +152,10 @@ final class MailboxUser implements Closeable {
 
     private static boolean isDisplaceable(EmailHistory email) {
         return email.kind() == EmailKind.MISFILED && !hasWrite(email, Write.Verb.MOVE);
+    }
+
+    private Frontend pickFrontend() {
+        return frontends.get(random.nextInt(frontends.size()));
     }
 
     private EmailHistory getEmail(Location location) {

@@ -8,7 +8,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailKind;
-import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Outcome;
 import org.mailrewind.faulttests.history.Write;
@@ -62,24 +61,13 @@ record MailboxWriter(MailboxHistory history, MailboxReader reader) {
             reader.recordFailure(frontend, selectStartNanos, e);
             return null;
         }
-        long startNanos = System.nanoTime();
-        Outcome outcome;
-        String status;
-        try {
-            ImapClient.Reply reply = session.execute(command);
-            status = reply.status();
-            outcome = reply.isOk()
-                    ? Outcome.ACKNOWLEDGED
-                    : status.startsWith("NO [UNAVAILABLE]") ? Outcome.REFUSED : Outcome.BOUNCED;
-        } catch (IOException e) {
+        Attempt attempt = session.executeWrite(command);
+        if (attempt.outcome() == Outcome.UNKNOWN) {
             reader.closeSession(frontend);
-            outcome = Outcome.UNKNOWN;
-            status = e.toString();
         }
-        Interval interval = Interval.endNow(startNanos);
         String target = folder == null ? "" : command + " in " + folder + " ";
-        String description = target + "through " + frontend.name() + ": " + status;
-        history.attempts().add(new Attempt(true, interval, outcome, description));
-        return new Write(verb, argument, interval, outcome, description);
+        String description = target + "through " + frontend.name() + ": " + attempt.reply();
+        history.attempts().add(new Attempt(true, attempt.interval(), attempt.outcome(), description));
+        return new Write(verb, argument, attempt.interval(), attempt.outcome(), description);
     }
 }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
+import org.mailrewind.faulttests.cluster.AdminClient;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
@@ -51,6 +52,7 @@ public final class Workload implements AutoCloseable {
     private static final Duration USER_PAUSE = Duration.ofMillis(40);
     private static final Duration READER_PAUSE = Duration.ofMillis(250);
     private static final List<Duration> RESYNC_PAUSES = List.of(Duration.ofSeconds(1), Duration.ofSeconds(20));
+    private static final Duration SETTINGS_PAUSE = Duration.ofMillis(400);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final List<EmailKind> DELIVERY_KINDS =
             List.of(EmailKind.STABLE, EmailKind.STABLE, EmailKind.MISFILED, EmailKind.MISFILED, EmailKind.DISCARDED);
@@ -71,7 +73,7 @@ public final class Workload implements AutoCloseable {
     }
 
     /** Fills the mailboxes that get little or no mail later, and starts the clients. */
-    public void start() {
+    public void start(AdminClient admin) {
         List<MailboxHistory> background = mailboxes.background();
         visitMailboxes(
                 Stream.concat(background.stream(), Stream.of(mailboxes.deleted()))
@@ -96,6 +98,13 @@ public final class Workload implements AutoCloseable {
         startReaders(mailboxes.hijacked());
         mailboxes.interactive().subList(0, CACHED_MAILBOX_COUNT).forEach(this::startCachingClients);
         startCachingClients(mailboxes.hijacked());
+        for (MailboxHistory mailbox : mailboxes.reconfigured()) {
+            startClient(random -> {
+                SettingsClient client = new SettingsClient(mailbox, admin, random);
+                repeatAction(SETTINGS_PAUSE, random, () -> client.performAction(pickElement(frontends, random)));
+                client.restorePassword();
+            });
+        }
         int partitionSize = background.size() / VISITOR_COUNT;
         for (int index = 0; index < VISITOR_COUNT && partitionSize > 0; index++) {
             startVisitor(background.subList(index * partitionSize, (index + 1) * partitionSize));

@@ -18,6 +18,8 @@ import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Notice;
 import org.mailrewind.faulttests.history.Outcome;
 import org.mailrewind.faulttests.history.Repair;
+import org.mailrewind.faulttests.history.Search;
+import org.mailrewind.faulttests.history.SettingAccess;
 import org.mailrewind.faulttests.history.Timelines;
 import org.mailrewind.faulttests.history.UndoHistory;
 import org.mailrewind.faulttests.history.Write;
@@ -306,6 +308,36 @@ class CheckerTest {
         String keyword = EmailKind.getGenerationKeyword(3 + EmailKind.REPLACED_FILTER_OFFSET);
         assertThat(listBrokenPromisesWith("INBOX", 30, toMessage(1, keyword), toNotice(2)))
                 .containsExactly(Promise.REPLACED_REPAIR_IS_INVISIBLE);
+    }
+
+    @Test
+    void searchMustFindExactlyTheCurrentMatches() {
+        addDelivery(EmailKind.STABLE, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.ADD_FLAG, "red", 10, Outcome.ACKNOWLEDGED);
+        mailbox.searches().add(new Search("INBOX", "frontend1", toInterval(11, 13), SUBJECT, "red", 0));
+        mailbox.searches().add(new Search("INBOX", "frontend1", toInterval(20, 21), SUBJECT, "red", 1));
+        assertThat(listBrokenPromises()).isEmpty();
+        mailbox.searches().add(new Search("INBOX", "frontend1", toInterval(20, 21), SUBJECT, "red", 0));
+        mailbox.searches().add(new Search("Junk", "frontend1", toInterval(20, 21), SUBJECT, "red", 1));
+        assertThat(listBrokenPromises()).containsExactly(Promise.SEARCH_IS_CURRENT, Promise.SEARCH_IS_CURRENT);
+    }
+
+    @Test
+    void settingMustHaveItsLastAcknowledgedValue() {
+        addSettingAccess(true, true, 10, Outcome.ACKNOWLEDGED);
+        addSettingAccess(true, false, 20, Outcome.REFUSED);
+        addSettingAccess(true, false, 40, Outcome.UNKNOWN);
+        addSettingAccess(false, false, 11, Outcome.ACKNOWLEDGED);
+        addSettingAccess(false, true, 50, Outcome.ACKNOWLEDGED);
+        addSettingAccess(false, false, 60, Outcome.ACKNOWLEDGED);
+        assertThat(listBrokenPromises()).isEmpty();
+        addSettingAccess(false, false, 30, Outcome.ACKNOWLEDGED);
+        assertThat(listBrokenPromises()).containsExactly(Promise.SETTING_SURVIVES);
+    }
+
+    private void addSettingAccess(boolean write, boolean value, long start, Outcome outcome) {
+        mailbox.settingAccesses()
+                .add(new SettingAccess("over quota", write, value, toInterval(start, start + 2), outcome));
     }
 
     private void addCache(Listing.Source source, long start, Listing.Message... messages) {
