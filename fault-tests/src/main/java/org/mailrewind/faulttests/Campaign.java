@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.check.Checker;
 import org.mailrewind.faulttests.check.Violation;
@@ -174,16 +175,26 @@ final class Campaign {
         }
     }
 
+    private List<Violation> checkMailbox(MailboxHistory mailbox, Round round) {
+        List<Violation> violations = new ArrayList<>();
+        Timelines timelines = round.timelines().restrictTo(mailbox.address());
+        checkers.forEach(checker -> checker.check(mailbox, timelines, violations::add));
+        return violations;
+    }
+
     private void checkRound(Round round) throws IOException {
-        for (MailboxHistory mailbox : round.mailboxes().listAll()) {
-            List<Violation> violations = new ArrayList<>();
-            Timelines timelines = round.timelines().restrictTo(mailbox.address());
-            checkers.forEach(checker -> checker.check(mailbox, timelines, violations::add));
+        List<MailboxHistory> mailboxes = round.mailboxes().listAll();
+        List<CompletableFuture<List<Violation>>> results = mailboxes.stream()
+                .map(mailbox -> CompletableFuture.supplyAsync(() -> checkMailbox(mailbox, round)))
+                .toList();
+        for (int index = 0; index < mailboxes.size(); index++) {
+            MailboxHistory mailbox = mailboxes.get(index);
+            List<Violation> violations = results.get(index).join();
             violations.forEach(violation -> report.addViolation(mailbox.address(), violation));
             if (!violations.isEmpty()) {
                 File recordFile =
                         outputDirectory.resolve(mailbox.address() + ".json").toFile();
-                new ObjectMapper().writeValue(recordFile, Map.of("timelines", timelines, "mailbox", mailbox));
+                new ObjectMapper().writeValue(recordFile, Map.of("timelines", round.timelines(), "mailbox", mailbox));
             }
         }
     }

@@ -64,8 +64,13 @@ public final class FaultTestCommand {
 
     @Command(name = "suite", description = "Run the fixed fault suite on a new cluster.")
     int runSuite() throws IOException {
-        return reportRun(
-                () -> createSandboxCampaign(3, Checker.SAFETY).runRound(UndoPlan.listSuite(), backgroundMailboxCount));
+        return reportRun(() -> {
+            Campaign campaign = createSandboxCampaign(3, Checker.SAFETY);
+            campaign.runRound(UndoPlan.listFaultSuite(), backgroundMailboxCount);
+            if (!report.hasViolations()) {
+                campaign.runRound(UndoPlan.listRepairSuite(), backgroundMailboxCount);
+            }
+        });
     }
 
     @Command(name = "campaign", description = "Run random faults on a new cluster. It needs four idle cores.")

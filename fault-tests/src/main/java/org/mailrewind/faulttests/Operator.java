@@ -249,7 +249,7 @@ final class Operator {
             boolean targetsFollower = fault.target() == FaultTarget.FOLLOWER;
             boolean followersMayWork = phase == UndoPlan.Phase.REPLAYING || followerMailboxCount > 0;
             String follower = followersMayWork && (targetsFollower || random.nextBoolean())
-                    ? waitForFollower(probe, phase)
+                    ? waitForFollower(probe, phase, targetsFollower)
                     : null;
             if (follower != null && targetsFollower && !fault.kind().needsPreparation()) {
                 node = requireNonNull(injector).getStorageNode(follower);
@@ -268,9 +268,9 @@ final class Operator {
     }
 
     /** Returns the first node to accept mailboxes from a leader, or null if none does in time. */
-    private @Nullable String waitForFollower(FollowerProbe probe, UndoPlan.Phase phase) {
+    private @Nullable String waitForFollower(FollowerProbe probe, UndoPlan.Phase phase, boolean targetsFollower) {
         long deadlineNanos = System.nanoTime() + FOLLOWER_TIMEOUT.toNanos();
-        while (System.nanoTime() < deadlineNanos && canDelayFault(phase)) {
+        while (System.nanoTime() < deadlineNanos && canDelayFault(phase, targetsFollower)) {
             for (String name : probe.getNodeNames()) {
                 if (probe.countMailboxes(name) > 0) {
                     return name;
@@ -280,11 +280,12 @@ final class Operator {
         return null;
     }
 
-    /** A commit is so short that a fault which waits beyond its first third may miss it. */
-    private boolean canDelayFault(UndoPlan.Phase phase) {
+    /** A fault that waits beyond a commit's first third may miss it, which only a follower's fault has to risk. */
+    private boolean canDelayFault(UndoPlan.Phase phase, boolean targetsFollower) {
         JsonNode status = admin.get("/undo");
         return status.required("state").asText().equals(phase.getState())
-                && (phase != UndoPlan.Phase.COMMITTING
+                && (targetsFollower
+                        || phase != UndoPlan.Phase.COMMITTING
                         || status.path("mailboxes_done").asInt()
                                 <= status.path("mailboxes_total").asInt() / 3);
     }

@@ -18,6 +18,7 @@ import org.mailrewind.faulttests.history.Repair;
  * @param revised whether another repair is replayed first
  */
 record UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boolean revised) {
+    private static final UndoPlan FAULT_FREE = new UndoPlan(Map.of(), Ending.COMMIT);
     private static final int DRAWN_FULL_UNDO_COUNT = 2;
     private static final List<Repair.Kind> PARTIAL_KINDS =
             List.of(Repair.Kind.SCOPED, Repair.Kind.SINCE_TIME, Repair.Kind.BOUNDED);
@@ -73,7 +74,7 @@ record UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boole
                     kind,
                     random.nextInt(3) == 0));
         }
-        plans.add(new UndoPlan(Map.of(), Ending.COMMIT));
+        plans.add(FAULT_FREE);
         return plans;
     }
 
@@ -93,8 +94,8 @@ record UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boole
         return new UndoPlan(Map.of(phase, new Fault(fault, target)), Ending.COMMIT, kind, revised);
     }
 
-    /** The fixed suite: one fault of most kinds, with a fault in every phase. */
-    static List<UndoPlan> listSuite() {
+    /** The fixed suite's first round: one fault of most kinds, with a fault in every phase. */
+    static List<UndoPlan> listFaultSuite() {
         return List.of(
                 new UndoPlan(
                         Map.of(
@@ -104,12 +105,6 @@ record UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boole
                                 Phase.REPLAYED, new Fault(FaultKind.OLD_DISK_WITH_STALE_PEER, FaultTarget.SHARD_LEADER),
                                 Phase.COMMITTING, new Fault(FaultKind.CLUSTER_POWER_LOSS, FaultTarget.SHARD_LEADER)),
                         Ending.COMMIT),
-                planOneFault(
-                        Repair.Kind.REVERT, false, Phase.COMMITTING, FaultKind.POWER_LOSS, FaultTarget.SHARD_LEADER),
-                planOneFault(Repair.Kind.SCOPED, true, Phase.REWOUND, FaultKind.ISOLATE, FaultTarget.SHARD_LEADER),
-                planOneFault(Repair.Kind.SINCE_TIME, false, Phase.IDLE, FaultKind.RESTART, FaultTarget.SHARD_LEADER),
-                planOneFault(
-                        Repair.Kind.BOUNDED, false, Phase.REPLAYED, FaultKind.DROP_INBOUND, FaultTarget.SHARD_LEADER),
                 new UndoPlan(
                         Map.of(
                                 Phase.REWOUND,
@@ -125,5 +120,18 @@ record UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boole
                                 Phase.REPLAYING, new Fault(FaultKind.CORRUPT_FILE, FaultTarget.FOLLOWER),
                                 Phase.COMMITTING, new Fault(FaultKind.DROP_OUTBOUND, FaultTarget.SHARD_LEADER)),
                         Ending.COMMIT));
+    }
+
+    /** The fixed suite's second round: each other kind of repair, with one fault. */
+    static List<UndoPlan> listRepairSuite() {
+        return List.of(
+                FAULT_FREE,
+                planOneFault(
+                        Repair.Kind.REVERT, false, Phase.COMMITTING, FaultKind.POWER_LOSS, FaultTarget.SHARD_LEADER),
+                planOneFault(Repair.Kind.SCOPED, true, Phase.REWOUND, FaultKind.ISOLATE, FaultTarget.SHARD_LEADER),
+                planOneFault(Repair.Kind.SINCE_TIME, false, Phase.IDLE, FaultKind.RESTART, FaultTarget.SHARD_LEADER),
+                planOneFault(
+                        Repair.Kind.BOUNDED, false, Phase.REPLAYED, FaultKind.DROP_INBOUND, FaultTarget.SHARD_LEADER),
+                FAULT_FREE);
     }
 }

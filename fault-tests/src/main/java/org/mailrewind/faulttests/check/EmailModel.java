@@ -38,7 +38,13 @@ final class EmailModel {
                 return true;
             }
         }
-        return false;
+        // Rule 2: a client may have been shown the message while its removal was cancelled.
+        return folder.equals("Junk")
+                && observation.test(Set.of())
+                && email.writes().stream()
+                        .limit(writeCount)
+                        .anyMatch(write -> (write.verb() == Write.Verb.PURGE || write.verb() == Write.Verb.EXPUNGE)
+                                && timelines.isReapplied(write, generation));
     }
 
     private static @Nullable Set<String> predictFlags(

@@ -55,6 +55,16 @@ public record Timelines(int initialGeneration, List<UndoHistory> undos) {
                 undo.repair().kind() == Repair.Kind.REVERT ? getPreviousGeneration(previous) : previous);
     }
 
+    /** Returns whether {@code write} applies on the timeline {@code generation} after an earlier one cancelled it. */
+    public boolean isReapplied(Write write, int generation) {
+        return write.cancellingGeneration() < generation
+                && write.appliesIn(getCancellingGeneration(generation))
+                && undos.stream()
+                        .anyMatch(undo -> undo.repair().kind() == Repair.Kind.REVERT
+                                && undo.generation() <= generation
+                                && !write.appliesIn(undo.generation()));
+    }
+
     /** Returns the timeline that was live before the undo of {@code generation}. */
     public int getPreviousGeneration(int generation) {
         int previous = initialGeneration;

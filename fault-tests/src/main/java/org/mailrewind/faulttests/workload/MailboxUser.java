@@ -82,6 +82,7 @@ final class MailboxUser implements Closeable {
 
     private static boolean isWritable(EmailHistory email) {
         return email.kind() != EmailKind.DISCARDED
+                && email.kind() != EmailKind.TRASHED
                 && email.writes().size() < MAX_WRITES_PER_EMAIL
                 && email.isFullyAcknowledged();
     }

@@ -41,6 +41,12 @@ final class ResyncClient {
                 String uidSet = unfetchedUids.stream().map(String::valueOf).collect(Collectors.joining(","));
                 applyResponses(session.fetchMessages(uidSet, false), selection);
             }
+            // A message that is expunged during SELECT gets no FETCH response, and its VANISHED is held back.
+            applyResponses(
+                    session.requireOk("NOOP").responses().stream()
+                            .filter(ImapResponse::isVanished)
+                            .toList(),
+                    selection);
             uidValidity = selection.uidValidity();
             modSeq = selection.highestModSeq();
             history.listings()

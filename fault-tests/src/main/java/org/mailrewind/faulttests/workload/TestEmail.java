@@ -12,9 +12,15 @@ public record TestEmail(String subject, EmailKind kind, String body) {
     private static final int LINE_BYTES = 57;
     private static final int LARGE_BODY_LINES = 4000;
 
-    /** One email in 200 is larger than a log entry, so that it is stored in several steps. */
+    /**
+     * One email in 200 is larger than a log entry, so that it is stored in several steps. One in 25 has enough base64
+     * lines to be stored decoded.
+     */
     public static TestEmail generate(String subject, EmailKind kind, Random random) {
-        byte[] content = new byte[LINE_BYTES * (random.nextInt(200) == 0 ? LARGE_BODY_LINES : 1 + random.nextInt(20))];
+        int lineCount = random.nextInt(200) == 0
+                ? LARGE_BODY_LINES
+                : random.nextInt(25) == 0 ? random.nextInt(50, 300) : 1 + random.nextInt(20);
+        byte[] content = new byte[LINE_BYTES * lineCount];
         random.nextBytes(content);
         return new TestEmail(subject, kind, Base64.getMimeEncoder().encodeToString(content) + "\r\n");
     }

@@ -298,6 +298,9 @@ class CheckerTest {
         addUndo(10, new Repair(Repair.Kind.FULL));
         addUndo(30, new Repair(Repair.Kind.REVERT));
         assertThat(listBrokenPromisesWith("Trash", 50)).isEmpty();
+        assertThat(listBrokenPromisesWith("Junk", 50, toMessage(2))).isEmpty();
+        assertThat(listBrokenPromisesWith("Junk", 25, toMessage(2)))
+                .containsExactly(Promise.UNCOMMITTED_UNDO_IS_INVISIBLE);
         assertThat(listBrokenPromisesWith("Trash", 50, toMessage(2))).containsExactly(Promise.TIMELINE_NEVER_REGRESSES);
     }
 
