@@ -19,8 +19,6 @@ final class SubstringSearch {
 
     private static final long LETTER_CASE_BITS = 0x2020202020202020L;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
-    private static final int MAX_STRIDE = 4;
-    private static final int MIN_STRIDED_GRAM_BYTES = 4;
     private static final int TABLE_ENTRIES_PER_GRAM = 512;
     private static final int MAX_HASH_BITS = 18;
     private static final int ROOT = 0;
@@ -53,7 +51,7 @@ final class SubstringSearch {
         addFailureTransitions();
 
         int minKeyBytes = keys.stream().mapToInt(ByteRange::getLength).min().orElseThrow();
-        stride = Math.clamp(minKeyBytes - MIN_STRIDED_GRAM_BYTES + 1, 1, MAX_STRIDE);
+        stride = computeStride(minKeyBytes);
         int gramBytes = minKeyBytes - stride + 1;
         gramMask = gramBytes >= Long.BYTES ? -1L : (1L << (Byte.SIZE * gramBytes)) - 1;
         long entryCount = Long.highestOneBit((long) keys.size() * stride * TABLE_ENTRIES_PER_GRAM);
@@ -64,6 +62,11 @@ final class SubstringSearch {
                 gramHashes[hashGram(padded, offset)] = true;
             }
         }
+    }
+
+    /** A false hit costs the automaton {@code stride} steps, so a stride above 4 needs grams of 6 bytes instead of 4. */
+    private static int computeStride(int minKeyBytes) {
+        return Math.max(Math.clamp(minKeyBytes - 3, 1, 4), Math.min(minKeyBytes - 5, 8));
     }
 
     /** Returns a bit for each test that holds for at least one of {@code values}. */
