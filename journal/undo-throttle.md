@@ -121,10 +121,52 @@ run early, so they prove nothing. The commit cannot be shared: every replica mus
 ### The full size
 
 `531fea4` took 52.6 s at a p99 of 84 ms, against 47 ms before the undo. So the time goal is met and the latency goal is not.
-The 20-node runs of `64d74cc` had a p99 of 43 to 59 ms. The cause of the difference is not known: the candidates are nice 7
-instead of 15, a budget in CPU time, which no longer slows down on a machine that loses its cores to other tenants, and
-slower machines, since loading also took a quarter longer. That run was not profiled. Compare the two commits on the same
-machines next.
+The 20-node runs of `64d74cc` had a p99 of 43 to 59 ms. The suspects were nice 7 instead of 15, the budget in CPU time, and
+slower machines, since loading also took a quarter longer.
+
+### Looking for the cause on five nodes
+
+One cluster of 5 storage VMs with 31 million verbs ran `531fea4`, with the settings changed between undos in the order
+A A B C D D C B A. Latencies are those of the first load machine.
+
+| Variant | Undo, s | p99, ms | p99 before, ms |
+| --- | --- | --- | --- |
+| A: nice 7, share 11% | 23.7, 22.1, 24.2 | 37, 37, 36 | 25, 25, 19 |
+| B: nice 15 | 22.4, 21.6 | 45, 34 | 33, 27 |
+| C: `SCHED_BATCH` and 30 ms slices for workers, compaction, compiler and collector | 20.8, 24.3 | 45, 34 | 35, 23 |
+| D: share 7% | 34.0, 33.2 | 37, 33 | 26, 23 |
+| A, with one node confined to 3 cores | 24.2 | 39 | 24 |
+| C, the same | 25.3 | 48 | 26 |
+| The same node, and share 7% on the others | 32.8 | 41 | 28 |
+
+No setting separates from the others. Both 45s came while two VMs lost 10 to 15% of their time to other tenants, and p99
+had risen by as much before the undo. In all 12 runs the undo multiplied p99 by 1.2 to 2.0, and the full size, at 1.8, is in
+that range. So the first two suspects are unlikely, and the 84 ms probably follow from the 47 ms that those machines gave
+without an undo. That is an inference from five nodes: the full size was not run again.
+
+A request thread waited 0.03 to 0.3 ms for a core at each wake-up, and the cores were a third idle. The rest of the added
+latency is a wait behind a cutover round on the apply thread, and whatever the busy VM does to its network tunnel, which was
+not measured. The first undo's profile, over all five nodes:
+
+| Threads | Share of CPU time |
+| --- | --- |
+| Undo workers: replay | 20% |
+| Undo workers: preparing cutovers | 8% |
+| Apply threads: cutovers | 7% |
+| Apply threads: live verbs | 5% |
+| Apply threads: writing both to RocksDB | 8% |
+| RPC | 13% |
+| Live reads | 9% |
+| Flushes and compactions | 7% |
+| Compiler; collector; Raft log | 5%; 4%; 3% |
+
+### The slowest leader's budget
+
+Those runs showed something else. One node always finished 5 to 7 s after the first, with idle cores, and the full-size
+commit was 95% done 12 s before its end. The budget charged each round three times, once per replica, because a node also
+applies two peers' cutovers. But once the peers are done it does not, so the node that the undo waits for used a third of its
+share. A round now pays for the follower work that the node has really applied, up to that factor of three, and the share
+is 10%.
 
 ## Keeping replays for the commit
 
