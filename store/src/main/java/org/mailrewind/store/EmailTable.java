@@ -276,8 +276,11 @@ public final class EmailTable {
         StoredEmail after = before.withUsage(change.apply(before.usage()));
         rows.put(STATE, Keys.of(mailbox, Keys.EMAIL, id.value()), after.encode());
         long messageCount = after.usage().messageCount();
-        // Written on every change of the count, so that a staged cutover's overlay never depends on the base row.
-        if (after.messageIdHash() != 0 && messageCount != before.usage().messageCount()) {
+        long previousCount = before.usage().messageCount();
+        // The index row has a random key, which makes it the most expensive write of a copy. An overlay still gets it
+        // on every change of the count, so that a staged cutover never depends on the base row.
+        boolean changesIndex = messageCount == 0 || previousCount == 0 || rows instanceof OverlayRows;
+        if (after.messageIdHash() != 0 && messageCount != previousCount && changesIndex) {
             byte[] key = Keys.of(mailbox, Keys.MESSAGE_ID_HEADER, after.messageIdHash(), id.value());
             if (messageCount > 0) {
                 rows.put(STATE, key, Keys.EMPTY_VALUE);

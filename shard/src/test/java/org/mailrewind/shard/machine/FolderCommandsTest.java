@@ -11,6 +11,7 @@ import static org.mailrewind.shard.machine.TestShard.INBOX;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.UidSet;
@@ -87,6 +88,24 @@ class FolderCommandsTest extends ShardFixture {
 
         shard.write(deleteFolder("Work"));
         assertThat(listMessageCountsOfInboxEmails()).hasSize(100).containsOnly(1L);
+    }
+
+    @Test
+    void messageIdIndexFollowsCopiesAndRemovals() {
+        shard.write(deliver("a"), "Work");
+        long hash = shard.readMailbox(mailbox -> mailbox.getEmails()
+                .get(mailbox.listMessages("Work").getFirst().emailId())
+                .messageIdHash());
+        Function<StoredMailbox, Boolean> findsMessage =
+                mailbox -> mailbox.getEmails().findSoleMessage(hash) != null;
+        createChild("Copies");
+
+        shard.write(Requests.copy(select(shard.getFolder("Work").getId(), UidSet.ALL), "Copies"));
+        assertThat(shard.readMailbox(findsMessage)).isFalse();
+        shard.write(deleteFolder("Work"));
+        assertThat(shard.readMailbox(findsMessage)).isTrue();
+        shard.write(deleteFolder("Copies"));
+        assertThat(shard.readMailbox(findsMessage)).isFalse();
     }
 
     @Test
