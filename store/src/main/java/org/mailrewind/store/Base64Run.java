@@ -1,7 +1,9 @@
 package org.mailrewind.store;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import org.mailrewind.mime.Bytes;
 
@@ -16,6 +18,9 @@ import org.mailrewind.mime.Bytes;
 record Base64Run(int offset, int lineCount, int digitCount, int lineBytes) {
     /** A shorter run would not pay for a second row. */
     static final int MIN_SIZE_BYTES = 4096;
+
+    /** Encoding this many digits at a time keeps the temporary arrays in the first-level cache. */
+    private static final int BLOCK_DIGIT_COUNT = 2048;
 
     /** Zero for a base64 digit and one for any other octet. */
     private static final byte[] NON_DIGITS = createNonDigitTable();
@@ -60,6 +65,26 @@ record Base64Run(int offset, int lineCount, int digitCount, int lineBytes) {
                 .chars()
                 .forEach(digit -> table[digit] = 0);
         return table;
+    }
+
+    /** Consumes this run's bytes from {@code decoded}, and writes its lines to {@code target} at {@code start}. */
+    void encodeLines(ByteBuffer decoded, byte[] target, int start) {
+        int decodedLineBytes = digitCount / 4 * 3;
+        int linesPerBlock = Math.ceilDiv(BLOCK_DIGIT_COUNT, digitCount);
+        byte[] block = new byte[linesPerBlock * decodedLineBytes];
+        byte[] digits = new byte[linesPerBlock * digitCount];
+        for (int firstLine = 0; firstLine < lineCount; firstLine += linesPerBlock) {
+            int blockLineCount = Math.min(linesPerBlock, lineCount - firstLine);
+            decoded.get(block, 0, blockLineCount * decodedLineBytes);
+            Base64.getEncoder().encode(block, digits);
+            for (int line = 0; line < blockLineCount; line++) {
+                int index = start + (firstLine + line) * lineBytes;
+                System.arraycopy(digits, line * digitCount, target, index, digitCount);
+                // In a line without CR, both indexes are the same.
+                target[index + digitCount] = '\r';
+                target[index + lineBytes - 1] = '\n';
+            }
+        }
     }
 
     int getSizeBytes() {

@@ -8,8 +8,10 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.mailrewind.mime.ByteRange;
 import org.mailrewind.store.kv.StorageException;
 
 /** Compresses the parts of a {@link PackedBody}. Stored bytes that are fewer than the original's are a Zstandard frame. */
@@ -39,13 +41,14 @@ final class BodyCompression {
     }
 
     /** Returns the {@code sizeBytes} bytes that {@link #compress} turned into {@code stored}. */
-    static byte[] decompress(byte[] stored, int sizeBytes) {
-        if (stored.length == sizeBytes) {
+    static ByteBuffer decompress(ByteBuffer stored, int sizeBytes) {
+        if (stored.remaining() == sizeBytes) {
             return stored;
         }
         byte[] bytes = new byte[sizeBytes];
-        decompress(stored, 0, stored.length, bytes, 0, sizeBytes);
-        return bytes;
+        ByteRange frame = ByteRange.of(stored);
+        decompress(frame.getArray(), frame.getStart(), frame.getEnd(), bytes, 0, sizeBytes);
+        return ByteBuffer.wrap(bytes);
     }
 
     /** Writes the {@code sizeBytes} bytes that {@code stored[start, end)} holds to {@code target} at {@code offset}. */

@@ -2,8 +2,8 @@ package org.mailrewind.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
 import org.mailrewind.store.kv.Decoder;
@@ -70,7 +70,7 @@ final class BodyRow {
     }
 
     /** Returns at least the first {@code length} bytes. It calls {@code attachmentRow} only if they include a run. */
-    ByteString unpackPrefix(int length, Supplier<byte[]> attachmentRow) {
+    ByteString unpackPrefix(int length, Supplier<ByteBuffer> attachmentRow) {
         if (runs.isEmpty() || length > runs.getFirst().offset()) {
             byte[] bytes = new byte[sizeBytes];
             unpack(attachmentRow, bytes, 0);
@@ -82,30 +82,22 @@ final class BodyRow {
     }
 
     /** Writes {@link #getSizeBytes} bytes to {@code target} at {@code offset}. */
-    void unpack(Supplier<byte[]> attachmentRow, byte[] target, int offset) {
+    void unpack(Supplier<ByteBuffer> attachmentRow, byte[] target, int offset) {
         // The text starts at the end of the range, so no run overwrites text that has yet to move forward.
         int textIndex = offset + Base64Run.sumSizeBytes(runs);
         unpackText(target, textIndex);
         if (runs.isEmpty()) {
             return;
         }
-        byte[] digits = Base64.getEncoder()
-                .encode(BodyCompression.decompress(attachmentRow.get(), Base64Run.countDigits(runs) / 4 * 3));
-        int digitIndex = 0;
+        ByteBuffer decoded = BodyCompression.decompress(attachmentRow.get(), Base64Run.countDigits(runs) / 4 * 3);
         int index = offset;
         for (Base64Run run : runs) {
             int textBytes = offset + run.offset() - index;
             System.arraycopy(target, textIndex, target, index, textBytes);
             textIndex += textBytes;
             index += textBytes;
-            for (int line = 0; line < run.lineCount(); line++) {
-                System.arraycopy(digits, digitIndex, target, index, run.digitCount());
-                // In a line without CR, both indexes are the same.
-                target[index + run.digitCount()] = '\r';
-                target[index + run.lineBytes() - 1] = '\n';
-                digitIndex += run.digitCount();
-                index += run.lineBytes();
-            }
+            run.encodeLines(decoded, target, index);
+            index += run.getSizeBytes();
         }
     }
 }

@@ -3,6 +3,7 @@ package org.mailrewind.store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import org.mailrewind.mime.AbridgedEmail;
@@ -22,6 +23,7 @@ public final class EmailReader {
 
     private final EmailTable emails;
     private final ValueBuffer rowBuffer = new ValueBuffer(0);
+    private final ValueBuffer attachmentBuffer = new ValueBuffer(0);
     private final EmailBuffer whole = new EmailBuffer(false);
     private final EmailBuffer abridged = new EmailBuffer(true);
 
@@ -90,6 +92,16 @@ public final class EmailReader {
         }
     }
 
+    private ByteBuffer readAttachmentRow(byte[] key) {
+        try (Cursor row = emails.scanAttachmentRow(key)) {
+            if (!row.next()) {
+                throw new IllegalStateException("body " + HexFormat.of().formatHex(key) + " lacks its attachment row");
+            }
+            int rowBytes = attachmentBuffer.read(row);
+            return ByteBuffer.wrap(attachmentBuffer.getArray(), 0, rowBytes);
+        }
+    }
+
     /** Collects one email, with or without its base64 runs. */
     private final class EmailBuffer {
         final List<Integer> gapIndexes = new ArrayList<>();
@@ -128,7 +140,7 @@ public final class EmailReader {
                     omittedBytes += run.getSizeBytes();
                 }
             } else {
-                row.unpack(() -> emails.scanAttachmentRow(cursor.getKey()), bytes, offset);
+                row.unpack(() -> readAttachmentRow(cursor.getKey()), bytes, offset);
             }
             return row.getSizeBytes();
         }

@@ -7,6 +7,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -140,11 +141,9 @@ public final class EmailTable {
         return rows.scanPrefix(BODIES, Keys.of(mailbox, Keys.UPLOAD_CHUNK, uploadId));
     }
 
-    /** Returns the attachment row of the body or chunk with this key. {@link EmailReader} says why it scans. */
-    byte[] scanAttachmentRow(byte[] key) {
-        try (Cursor row = rows.scanPrefix(ATTACHMENTS, key)) {
-            return requireRow(ATTACHMENTS, row.next() ? row.getValue() : null);
-        }
+    /** Scans the attachment row of the body or chunk with this key. */
+    Cursor scanAttachmentRow(byte[] key) {
+        return rows.scanPrefix(ATTACHMENTS, key);
     }
 
     public ByteString readWhole(EmailId id) {
@@ -175,7 +174,8 @@ public final class EmailTable {
     }
 
     private ByteString unpackPrefix(byte[] key, byte[] bodyRow, int length) {
-        return new BodyRow(bodyRow, bodyRow.length).unpackPrefix(length, () -> getRequired(ATTACHMENTS, key));
+        return new BodyRow(bodyRow, bodyRow.length)
+                .unpackPrefix(length, () -> ByteBuffer.wrap(getRequired(ATTACHMENTS, key)));
     }
 
     public @Nullable Upload findUpload(long uploadId) {
@@ -353,10 +353,7 @@ public final class EmailTable {
     }
 
     private byte[] getRequired(Family family, byte[] key) {
-        return requireRow(family, rows.get(family, key));
-    }
-
-    private byte[] requireRow(Family family, byte @Nullable [] value) {
+        byte[] value = rows.get(family, key);
         if (value == null) {
             throw new IllegalStateException("an email of mailbox " + mailbox + " lacks a row of " + family);
         }

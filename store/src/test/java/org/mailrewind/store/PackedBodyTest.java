@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -22,7 +23,7 @@ class PackedBodyTest {
     private final Random random = new Random(1);
 
     @ParameterizedTest
-    @CsvSource({"76, true", "72, true", "64, false", "4, true", "996, false"})
+    @CsvSource({"76, true", "72, true", "64, false", "4, true", "996, false", "4000, true"})
     void attachmentIsStoredDecoded(int digitCount, boolean hasCr) {
         byte[] attachment = generateBytes(30_001);
         byte[] body = (TEXT + encode(attachment, digitCount, hasCr ? "\r\n" : "\n")).getBytes(US_ASCII);
@@ -32,7 +33,7 @@ class PackedBodyTest {
         int bytesPerLine = digitCount / 4 * 3;
         assertThat(packed.attachmentRow().toByteArray())
                 .isEqualTo(Arrays.copyOfRange(attachment, bytesPerLine, 30_001 / bytesPerLine * bytesPerLine));
-        assertThat(packed.bodyRow().size()).isLessThan(2000);
+        assertThat(packed.bodyRow().size()).isLessThan(200 + 2 * digitCount);
         assertThat(unpack(packed)).isEqualTo(body);
     }
 
@@ -106,7 +107,9 @@ class PackedBodyTest {
 
     private static byte[] unpack(PackedBody packed) {
         return decodeRow(packed)
-                .unpackPrefix(packed.getSizeBytes(), packed.attachmentRow()::toByteArray)
+                .unpackPrefix(
+                        packed.getSizeBytes(),
+                        () -> ByteBuffer.wrap(packed.attachmentRow().toByteArray()))
                 .toByteArray();
     }
 
