@@ -31,10 +31,6 @@ public final class AbridgedEmail {
         return parts;
     }
 
-    public boolean isWhole() {
-        return gapIndexes.isEmpty();
-    }
-
     /** Returns whether every omitted line belongs to the body of a leaf for which {@code isNeeded} is false. */
     public boolean isCompleteFor(Predicate<MimePart> isNeeded) {
         int partIndex = 0;

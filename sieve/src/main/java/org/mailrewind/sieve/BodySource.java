@@ -1,8 +1,10 @@
 package org.mailrewind.sieve;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.mailrewind.mime.ByteRange;
+import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HtmlText;
 import org.mailrewind.mime.MimePart;
 
@@ -12,9 +14,8 @@ interface BodySource extends ValueSource {
     record Raw() implements BodySource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
-            return new ByteRange[] {
-                ByteRange.of(evaluation.getWholeParts().getFirst().getBody())
-            };
+            ByteBuffer email = evaluation.getWholeEmail().slice();
+            return new ByteRange[] {ByteRange.of(email.position(HeaderBlock.findEnd(email)))};
         }
     }
 

@@ -31,6 +31,7 @@ final class Evaluation {
     private final boolean[] searchesDone;
     private @Nullable HeaderIndex headers;
     private @Nullable AbridgedEmail abridged;
+    private @Nullable ByteBuffer wholeEmail;
     private @Nullable List<MimePart> wholeParts;
 
     private final List<SieveTarget> targets = new ArrayList<>(1);
@@ -142,17 +143,21 @@ final class Evaluation {
         return mailboxes;
     }
 
-    /** Returns the email's MIME parts, the root first. */
-    List<MimePart> getWholeParts() {
+    ByteBuffer getWholeEmail() {
+        if (wholeEmail == null) {
+            wholeEmail = input.email().readWhole();
+        }
+        return wholeEmail;
+    }
+
+    private List<MimePart> getWholeParts() {
         if (wholeParts == null) {
-            wholeParts = abridged != null && abridged.isWhole()
-                    ? abridged.getParts()
-                    : MimePart.parse(input.email().readWhole()).flatten();
+            wholeParts = MimePart.parse(getWholeEmail()).flatten();
         }
         return wholeParts;
     }
 
-    /** Like {@link #getWholeParts}, but only the leaves for which {@code isNeeded} is true are sure to have their bodies. */
+    /** Returns the email's MIME parts. Only the leaves for which {@code isNeeded} is true are sure to have their bodies. */
     List<MimePart> getParts(Predicate<MimePart> isNeeded) {
         if (wholeParts != null) {
             return wholeParts;
