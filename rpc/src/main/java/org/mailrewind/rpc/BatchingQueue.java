@@ -39,15 +39,19 @@ final class BatchingQueue<T> {
         }
     }
 
+    /** A failure, such as a lack of direct memory, must not stop all later batches. */
     private void drain() {
-        T item;
-        for (int count = 0; count < MAX_BATCH_ITEMS && (item = items.poll()) != null; count++) {
-            consumer.accept(item);
-        }
-        flush.run();
-        drainScheduled.set(false);
-        if (!items.isEmpty()) {
-            scheduleDrain();
+        try {
+            T item;
+            for (int count = 0; count < MAX_BATCH_ITEMS && (item = items.poll()) != null; count++) {
+                consumer.accept(item);
+            }
+            flush.run();
+        } finally {
+            drainScheduled.set(false);
+            if (!items.isEmpty()) {
+                scheduleDrain();
+            }
         }
     }
 }
