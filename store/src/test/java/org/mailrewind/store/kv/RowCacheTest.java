@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Cursors bypass the cache, so they give the expected value of every cached read. */
 class RowCacheTest {
     private static final byte[] KEY = {1};
+    private static final byte[] OTHER_KEY = {2};
 
     @AutoClose
     private final StorageEngine engine = new StorageEngine(32 << 20, 2);
@@ -101,6 +104,55 @@ class RowCacheTest {
             }
             writer.join();
         }
+    }
+
+    @Test
+    void cachedRowsAndSnapshotsSeeWholeCommitsAndNeverAnEarlierOne() throws IOException {
+        try (Database database = new Database(engine, directory.resolve("database"))) {
+            AtomicInteger committedCounter = new AtomicInteger();
+            CompletableFuture<Void> writer =
+                    CompletableFuture.runAsync(() -> incrementCounter(database, committedCounter));
+            Random random = new Random(1);
+            int counter = 0;
+            while (!writer.isDone()) {
+                int minCounter = Math.max(counter, committedCounter.get());
+                try {
+                    if (random.nextInt(4) == 0) {
+                        try (Snapshot snapshot = database.openSnapshot()) {
+                            counter = readCounter(snapshot);
+                        }
+                    } else {
+                        counter = readCounter(database.getCachedRows());
+                    }
+                } catch (CachedRows.MissException _) {
+                    continue;
+                }
+                assertThat(counter).isGreaterThanOrEqualTo(minCounter);
+            }
+            writer.join();
+        }
+    }
+
+    /** The counter alternates between two rows, so each commit deletes one and creates the other. */
+    private static void incrementCounter(Database database, AtomicInteger committedCounter) {
+        try (WriteBuffer buffer = database.openWriteBuffer()) {
+            for (int counter = 1; counter <= 200_000; counter++) {
+                byte[] value =
+                        ByteBuffer.allocate(Integer.BYTES).putInt(counter).array();
+                write(buffer, KEY, counter % 2 == 0 ? value : null);
+                write(buffer, OTHER_KEY, counter % 2 == 0 ? null : value);
+                buffer.commit();
+                committedCounter.set(counter);
+            }
+        }
+    }
+
+    private static int readCounter(RowReader rows) {
+        byte[] even = rows.get(Family.STATE, KEY);
+        byte[] odd = rows.get(Family.STATE, OTHER_KEY);
+        assertThat(even == null || odd == null).as("at most one row exists").isTrue();
+        byte[] value = even != null ? even : odd;
+        return value == null ? 0 : ByteBuffer.wrap(value).getInt();
     }
 
     private static void writeRandomRows(Database database) {
