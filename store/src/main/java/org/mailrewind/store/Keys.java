@@ -14,6 +14,7 @@ final class Keys {
     static final char FILTER = 'f'; // version
     static final char PURGED_COUNT = 'o'; // operation id
     static final char PIN = 'p'; // undo
+    static final char REPLY_EXPIRY = 'q'; // milliseconds, client id, sequence
     static final char REPLY = 'r'; // client id, sequence
     static final char SNAPSHOT = 's'; // name
     static final char TIME = 't'; // milliseconds

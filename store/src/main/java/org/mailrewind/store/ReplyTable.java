@@ -13,10 +13,16 @@ import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Rows;
 
 /**
- * The replies that clients may still be waiting for, which make a retried write apply once. The table is mirrored in
- * the heap, so its changes cannot be rolled back: make them last in a command.
+ * The replies that clients may still be waiting for, which make a retried write apply once.
+ *
+ * <p>A client that reports its completed requests is mirrored in the heap, so the table's changes cannot be rolled back:
+ * make them last in a command. The other clients, one per admin request, have no bound on their number. Their replies
+ * are only rows, and expire one by one.
  */
 public final class ReplyTable {
+    /** Bounds the time that one call of {@link #expireClients} occupies the apply thread. */
+    static final int MAX_EXPIRED_REPLY_COUNT = 2048;
+
     private static final class Client {
         final NavigableMap<Long, byte[]> replies = new TreeMap<>();
         long completedBelow;
@@ -36,12 +42,6 @@ public final class ReplyTable {
                 client.lastTimeMs = value.readVarint();
             }
         }
-        try (Cursor cursor = rows.scanPrefix(META, Keys.start(Keys.REPLY).build())) {
-            while (cursor.next()) {
-                Decoder key = new Decoder(cursor.getKey(), 1);
-                getClient(key.readOrdered()).replies.put(key.readOrdered(), cursor.getValue());
-            }
-        }
     }
 
     /** Returns whether the client has stopped waiting for this request, which must then never apply. */
@@ -52,14 +52,19 @@ public final class ReplyTable {
 
     public byte @Nullable [] findReply(long clientId, long sequence) {
         Client client = clients.get(clientId);
-        return client == null ? null : client.replies.get(sequence);
+        return client == null ? rows.get(META, getReplyKey(clientId, sequence)) : client.replies.get(sequence);
     }
 
     /** Stores a reply, and drops those below {@code completedBelow}. */
     public void putReply(long clientId, long sequence, byte[] reply, long completedBelow, long timeMs) {
+        rows.put(META, getReplyKey(clientId, sequence), reply);
+        if (completedBelow == 0 && !clients.containsKey(clientId)) {
+            Encoder expiryKey = Keys.start(Keys.REPLY_EXPIRY).putOrdered(timeMs);
+            rows.put(META, expiryKey.putOrdered(clientId).putOrdered(sequence).build(), Keys.EMPTY_VALUE);
+            return;
+        }
         Client client = getClient(clientId);
         client.replies.put(sequence, reply);
-        rows.put(META, getReplyKey(clientId, sequence), reply);
         client.completedBelow = Math.max(client.completedBelow, completedBelow);
         client.lastTimeMs = timeMs;
         deleteReplies(clientId, client, client.completedBelow);
@@ -76,6 +81,22 @@ public final class ReplyTable {
                 rows.delete(META, Keys.of(Keys.CLIENT, clientId));
             }
         }
+        expireUnmirroredReplies(Math.max(0, timeMs));
+    }
+
+    private void expireUnmirroredReplies(long timeMs) {
+        try (Cursor cursor =
+                rows.scan(META, Keys.start(Keys.REPLY_EXPIRY).build(), Keys.of(Keys.REPLY_EXPIRY, timeMs))) {
+            for (int count = 0; count < MAX_EXPIRED_REPLY_COUNT && cursor.next(); count++) {
+                Decoder key = new Decoder(cursor.getKey(), 1);
+                key.readOrdered();
+                long clientId = key.readOrdered();
+                if (!clients.containsKey(clientId)) {
+                    rows.delete(META, getReplyKey(clientId, key.readOrdered()));
+                }
+                rows.delete(META, cursor.getKey());
+            }
+        }
     }
 
     private void deleteReplies(long clientId, Client client, long belowSequence) {
@@ -86,7 +107,18 @@ public final class ReplyTable {
     }
 
     private Client getClient(long clientId) {
-        return clients.computeIfAbsent(clientId, _ -> new Client());
+        return clients.computeIfAbsent(clientId, _ -> loadClient(clientId));
+    }
+
+    private Client loadClient(long clientId) {
+        Client client = new Client();
+        byte[] prefix = Keys.of(Keys.REPLY, clientId);
+        try (Cursor cursor = rows.scanPrefix(META, prefix)) {
+            while (cursor.next()) {
+                client.replies.put(new Decoder(cursor.getKey(), prefix.length).readOrdered(), cursor.getValue());
+            }
+        }
+        return client;
     }
 
     static byte[] getReplyKey(long clientId, long sequence) {
