@@ -134,9 +134,6 @@ final class Generation {
 
     List<byte @Nullable []> getAll(ReadOptions options, Family family, List<byte[]> keys) {
         checkInService();
-        if (keys.isEmpty()) {
-            return List.of();
-        }
         try {
             List<byte @Nullable []> values = new ArrayList<>(
                     rocks.multiGetAsList(options, Collections.nCopies(keys.size(), getHandle(family)), keys));

@@ -1,8 +1,5 @@
 package org.mailrewind.store.kv;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,9 +19,6 @@ import org.rocksdb.WriteOptions;
  * key coalesce, and reach RocksDB as one sorted atomic batch.
  */
 public final class WriteBuffer implements Rows, AutoCloseable {
-    private static final VarHandle BIG_ENDIAN_LONG =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-
     /** A new value, or null for a deletion. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy per write would be wasteful.
     private record Write(byte[] key, byte @Nullable [] value) {}
@@ -44,16 +38,8 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         generation.acquire();
         this.generation = generation;
         for (int i = 0; i < Family.values().length; i++) {
-            writesByFamily.add(new TreeMap<>(WriteBuffer::compareKeys));
+            writesByFamily.add(new TreeMap<>(Arrays::compareUnsigned));
         }
-    }
-
-    /** The order of {@link Arrays#compareUnsigned}. Most keys differ in their mailbox id, which is one comparison. */
-    private static int compareKeys(byte[] first, byte[] second) {
-        int order = first.length < Long.BYTES || second.length < Long.BYTES
-                ? 0
-                : Long.compareUnsigned((long) BIG_ENDIAN_LONG.get(first, 0), (long) BIG_ENDIAN_LONG.get(second, 0));
-        return order != 0 ? order : Arrays.compareUnsigned(first, second);
     }
 
     @Override
