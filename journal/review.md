@@ -287,3 +287,49 @@ Netty's source was not read again; the third review covers it.
 - The library's own callback for a configuration entry does not check the term. It would count the leader wrongly only
   if it were delayed past a truncation and that replica's next election.
 - `WalLogManager` has 412 lines. It implements one interface of the library under one monitor, and was not split.
+
+# Sixth review: cached reads, packed bodies and queued watches
+
+A model that wrote none of the code read every change to the product since f30b054, and `FollowerPool`. It found no wrong
+answer and no loss of data.
+
+## Fixed
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| Each admin request became a client of the reply table, which is mirrored in the heap for 24 hours. An import sends up to two per folder. A million of them held 253 MB per replica, and each advance of the horizon visited them for 75 to 150 ms on the apply thread. | Their replies are only rows, with an index by time. The same million hold less than 1 MB, and an advance takes 1 ms, or 10 ms when it expires its limit of 2,048. | `ReplyTableTest` |
+| Coalescing moved the allocation of direct memory into the drain of an RPC queue. An exception there left the queue marked as scheduled, so later calls to that peer were never sent and never timed out. | The drain resets the mark in any case. | `BatchingQueueTest` |
+
+The figures are from one run each of the table alone. `BatchingQueueTest` injects the exception, and failed without the
+fix; no run has exhausted direct memory.
+
+## Read and found correct
+
+| Claim | Reason |
+| --- | --- |
+| A cached read never shows an older state than a snapshot has shown. | A commit marks its rows in the cache before RocksDB has them, so until it is published a cached read of one of them misses. `RowCacheTest` now races both kinds of read against a writer. |
+| A reader may run twice. | Only a fetch has a side effect, after its last read. Nothing between the cache and `tryReadCached` catches the miss. |
+| Replay's body filter sees what delivery's saw. | The first line of each run stays in the text and locates the run. 20,000 generated emails, cut into chunks at random or inside a delimiter, showed no difference. |
+| The scrub, checkpoints and reclamation cover `ATTACHMENTS`. | The first two visit every family, and only `EmailTable` deletes bodies. |
+| A watch that moves to the next leader misses no change. | That leader registers it and then compares the MODSEQ. |
+| A follower's back-off cannot stall a step. | The end of a failed task starts the leader's own batches. |
+
+## Netty 4.2.21
+
+`SslHandler`, `FlowControlHandler`, `IdleStateHandler` and `ByteToMessageDecoder` were read as decompiled from the jars in
+use, for the methods that the product relies on. The third review's assumptions about them hold. The product does not use
+`FlushConsolidationHandler`.
+
+| Behaviour | Effect |
+| --- | --- |
+| `SslHandler` stops encrypting above the high water mark. | Queued plaintext counts against writability, and a close encrypts it first. |
+| `SslHandler` may append to a buffer that it was given. | `FrameWriter` keeps no reference to one. |
+| `FlowControlHandler` releases one message for each `read()` while `autoRead` is off. | No handler behind it calls `read()`. |
+
+## Left
+
+- A shard stores no refusal of a password, quota or alias change. If a retry is refused and the cause is then removed, a
+  first attempt that is still delayed can apply.
+- An interrupted export leaves its unsynced group in `tmp`. The next run overwrites those files, unless their flags have
+  changed.
+- Cancelling a watch frees the session, but the shard keeps the watch until its timeout of 2 minutes.
