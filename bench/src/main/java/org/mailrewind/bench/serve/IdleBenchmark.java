@@ -85,10 +85,11 @@ public record IdleBenchmark(ProtocolService service, Incident incident, List<Lon
         }
     }
 
-    private static @Nullable InetAddress chooseSource(InetSocketAddress server, int index) throws IOException {
+    /** Generators with different seeds share only the default source address. */
+    private @Nullable InetAddress chooseSource(InetSocketAddress server, int index) throws IOException {
         int sourceIndex = index / CONNECTIONS_PER_SOURCE;
         return sourceIndex > 0 && server.getAddress().isLoopbackAddress()
-                ? InetAddress.getByAddress(new byte[] {127, 0, (byte) sourceIndex, 1})
+                ? InetAddress.getByAddress(new byte[] {127, (byte) incident.seed(), (byte) sourceIndex, 1})
                 : null;
     }
 
