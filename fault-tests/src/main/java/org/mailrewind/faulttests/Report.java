@@ -73,7 +73,9 @@ final class Report {
                 .forEach(write -> addCount(
                         write.verb() == Write.Verb.CREATE
                                 ? "targets_of_multi_recipient_deliveries"
-                                : "targets_of_multi_message_writes",
+                                : write.targetCount() > Write.MAX_ATOMIC_MESSAGE_COUNT
+                                        ? "targets_of_paged_writes"
+                                        : "targets_of_multi_message_writes",
                         write.outcome().name(),
                         1));
         for (Attempt attempt : mailbox.attempts()) {

@@ -118,7 +118,7 @@ final class MessageStateChecker implements Checker {
                         listing.describe() + " shows " + messages + " outside " + bounds + " for " + email));
                 continue;
             }
-            if (email.endsWithUnansweredMultiMessageWrite()
+            if (email.endsWithUnansweredAtomicWrite()
                     && appliedWrites.contains(email.writes().getLast())
                     && findEarliestMatch(
                                     email,
@@ -152,7 +152,7 @@ final class MessageStateChecker implements Checker {
             MailboxHistory mailbox, Map<String, Progress> knownProgress) {
         Set<Write> writes = new HashSet<>();
         for (EmailHistory email : mailbox.emailsBySubject().values()) {
-            if (email.endsWithUnansweredMultiMessageWrite()
+            if (email.endsWithUnansweredAtomicWrite()
                     && knownProgress
                                     .getOrDefault(email.subject(), Progress.NONE)
                                     .writeCount()

@@ -83,6 +83,11 @@ public final class AdminClient {
         return sendUntilAnswered("PATCH", path, JSON.valueToTree(body).toString());
     }
 
+    /** As {@link #post}. */
+    public JsonNode put(String path, Map<String, ?> body) {
+        return sendUntilAnswered("PUT", path, JSON.valueToTree(body).toString());
+    }
+
     public String runCommand(String... arguments) throws IOException {
         return Programs.runProgram(buildCommand(arguments).toArray());
     }

@@ -28,9 +28,13 @@ public record EmailHistory(
         return writes.getLast().outcome() == Outcome.ACKNOWLEDGED;
     }
 
-    public boolean endsWithUnansweredMultiMessageWrite() {
+    /** Returns whether the last write got no reply, and must apply to all or none of its several messages. */
+    public boolean endsWithUnansweredAtomicWrite() {
         Write last = writes.getLast();
-        return last.outcome() == Outcome.UNKNOWN && last.verb() != Write.Verb.CREATE && last.targetCount() > 1;
+        return last.outcome() == Outcome.UNKNOWN
+                && last.verb() != Write.Verb.CREATE
+                && last.targetCount() > 1
+                && last.targetCount() <= Write.MAX_ATOMIC_MESSAGE_COUNT;
     }
 
     /** Returns the length of the shortest prefix that {@code read} may show. */

@@ -18,6 +18,9 @@ public record Write(
         int targetCount) {
     public static final int NEVER_CANCELLED = Integer.MAX_VALUE;
 
+    /** An IMAP write to more messages is applied in pages. */
+    public static final int MAX_ATOMIC_MESSAGE_COUNT = 500;
+
     public enum Verb {
         CREATE,
         ADD_FLAG,

@@ -15,7 +15,8 @@ import org.mailrewind.faulttests.history.MailboxHistory;
  * @param unread get mail, and are first read at the end
  * @param background get occasional mail and visits. They share the busiest mailbox's shard, so that its leader has
  *     more mailboxes to replay than it has workers, and gives some to its followers.
- * @param reconfigured have their subscriptions, password and quota changed
+ * @param reconfigured have their subscriptions, password, quota and alias changed
+ * @param bulk has one user, who writes to hundreds of messages at once
  * @param hijacked gets mail and has readers, and its only IMAP writer is an intruder
  * @param deleted is deleted before each undo, and read only at the end
  */
@@ -24,6 +25,7 @@ public record MailboxSet(
         List<MailboxHistory> unread,
         List<MailboxHistory> background,
         List<MailboxHistory> reconfigured,
+        MailboxHistory bulk,
         MailboxHistory hijacked,
         MailboxHistory deleted) {
     private static final int INTERACTIVE_COUNT = 24;
@@ -46,6 +48,7 @@ public record MailboxSet(
                 generateMailboxes("reconfigured", domain)
                         .limit(RECONFIGURED_COUNT)
                         .toList(),
+                generateColocated("bulk", domain, prefix).findFirst().orElseThrow(),
                 generateColocated("hijacked", domain, prefix).findFirst().orElseThrow(),
                 generateColocated("deleted", domain, prefix).findFirst().orElseThrow());
     }
@@ -62,7 +65,7 @@ public record MailboxSet(
     }
 
     public List<MailboxHistory> listAll() {
-        return Stream.of(listActive(), background, reconfigured, List.of(deleted))
+        return Stream.of(listActive(), background, reconfigured, List.of(bulk, deleted))
                 .flatMap(List::stream)
                 .toList();
     }

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.Attempt;
+import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Outcome;
@@ -18,8 +19,12 @@ record MailboxWriter(MailboxHistory history, MailboxReader reader) {
 
     private static final AtomicInteger APPEND_COUNTER = new AtomicInteger();
 
-    /** Mail in Trash gets an old date, so that no clock fault changes what a purge selects. */
-    void appendEmail(Frontend frontend, EmailKind kind, Random random) {
+    /**
+     * Returns null if nothing was sent. Mail in Trash gets an old date, so that no clock fault changes what a purge
+     * selects.
+     */
+    @Nullable
+    EmailHistory appendEmail(Frontend frontend, EmailKind kind, Random random) {
         TestEmail email = TestEmail.generate("appended" + APPEND_COUNTER.incrementAndGet(), kind, random);
         String content = email.format();
         String destination = kind == EmailKind.TRASHED ? "Trash \"01-Jan-2001 00:00:00 +0000\"" : "INBOX";
@@ -28,6 +33,7 @@ record MailboxWriter(MailboxHistory history, MailboxReader reader) {
         if (write != null) {
             history.addEmail(email.subject(), email.kind(), TestEmail.computeChecksum(email.body()), write);
         }
+        return history.emailsBySubject().get(email.subject());
     }
 
     /** Returns null if the session failed before the command was sent. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.cluster.AdminClient;
@@ -18,9 +19,10 @@ import org.mailrewind.faulttests.history.Outcome;
 import org.mailrewind.faulttests.history.SettingAccess;
 import org.mailrewind.faulttests.history.Write;
 
-/** The only client of one mailbox. It changes the subscriptions, password and quota, and tests them on any front-end. */
+/** The only client of one mailbox. It changes the subscriptions, password, quota and alias, and tests them. */
 final class SettingsClient {
     private static final String OVER_QUOTA = "over quota";
+    private static final String HAS_ALIAS = "has alias";
     private static final String PASSWORD_PREFIX = "password ";
 
     private final MailboxHistory history;
@@ -31,6 +33,7 @@ final class SettingsClient {
     private String previousPassword = "never-valid";
     private int passwordCounter;
     private int deliveryCounter;
+    private boolean hasAlias;
     private boolean hasMessage;
 
     SettingsClient(MailboxHistory history, AdminClient admin, Random random) {
@@ -41,13 +44,14 @@ final class SettingsClient {
     }
 
     void performAction(Frontend frontend) {
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(10)) {
             case 0 -> changePassword("changed" + ++passwordCounter);
             case 1 -> changeQuota();
             case 2 -> changeSubscription(frontend);
             case 3 -> readSubscriptions(frontend, previousPassword);
             case 4, 5 -> readSubscriptions(frontend, password);
-            default -> deliverEmail(frontend);
+            case 6 -> toggleAlias();
+            default -> deliverEmail(frontend, random.nextBoolean());
         }
     }
 
@@ -73,20 +77,40 @@ final class SettingsClient {
     }
 
     private Interval updateMailbox(Map<String, ?> body) {
+        return sendChange(() -> admin.patch("/mailboxes/" + history.address(), body));
+    }
+
+    private void toggleAlias() {
+        hasAlias = !hasAlias;
+        String path = "/aliases/" + getAlias();
+        Interval interval =
+                sendChange(() -> hasAlias ? admin.put(path, Map.of("mailbox", history.address())) : admin.delete(path));
+        recordWrite(HAS_ALIAS, hasAlias, interval, Outcome.ACKNOWLEDGED);
+    }
+
+    private String getAlias() {
+        return "alias-" + history.address();
+    }
+
+    private Interval sendChange(Supplier<JsonNode> request) {
         long startNanos = System.nanoTime();
-        JsonNode response = admin.patch("/mailboxes/" + history.address(), body);
+        JsonNode response = request.get();
         if (response.has("code")) {
             throw new ViolationException(
-                    Promise.REFUSALS_ARE_RETRYABLE, body + " for " + history.address() + " got " + response);
+                    Promise.REFUSALS_ARE_RETRYABLE, "a change of " + history.address() + " got " + response);
         }
         return Interval.endNow(startNanos);
     }
 
-    private void deliverEmail(Frontend frontend) {
+    private void deliverEmail(Frontend frontend, boolean toAlias) {
         TestEmail email = TestEmail.generate("delivered" + ++deliveryCounter, EmailKind.STABLE, random);
         long startNanos = System.nanoTime();
-        Attempt attempt = SmtpClient.send(frontend, true, history.address(), email);
+        Attempt attempt = SmtpClient.send(frontend, true, toAlias ? getAlias() : history.address(), email);
         Interval interval = Interval.endNow(startNanos);
+        if (toAlias && attempt.reply().startsWith("550 5.1.1")) {
+            recordRead(HAS_ALIAS, false, interval);
+            return;
+        }
         history.attempts().add(attempt);
         history.addEmail(
                 email.subject(),
@@ -97,6 +121,9 @@ final class SettingsClient {
         hasMessage |= accepted;
         if (accepted || attempt.reply().startsWith("452 4.2.2")) {
             recordRead(OVER_QUOTA, !accepted, interval);
+            if (toAlias) {
+                recordRead(HAS_ALIAS, true, interval);
+            }
         }
     }
 

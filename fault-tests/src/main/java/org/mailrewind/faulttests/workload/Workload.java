@@ -50,6 +50,7 @@ public final class Workload implements AutoCloseable {
     private static final Duration BACKGROUND_SENDER_PAUSE = Duration.ofMillis(30);
     private static final Duration MULTI_RECIPIENT_SENDER_PAUSE = Duration.ofMillis(100);
     private static final Duration USER_PAUSE = Duration.ofMillis(40);
+    private static final Duration BULK_USER_PAUSE = Duration.ofMillis(10);
     private static final Duration READER_PAUSE = Duration.ofMillis(250);
     private static final List<Duration> RESYNC_PAUSES = List.of(Duration.ofSeconds(1), Duration.ofSeconds(20));
     private static final Duration SETTINGS_PAUSE = Duration.ofMillis(400);
@@ -105,6 +106,11 @@ public final class Workload implements AutoCloseable {
                 client.restorePassword();
             });
         }
+        startClient(random -> {
+            try (BulkUser user = new BulkUser(mailboxes.bulk(), random)) {
+                repeatAction(BULK_USER_PAUSE, random, () -> user.performAction(pickElement(frontends, random)));
+            }
+        });
         int partitionSize = background.size() / VISITOR_COUNT;
         for (int index = 0; index < VISITOR_COUNT && partitionSize > 0; index++) {
             startVisitor(background.subList(index * partitionSize, (index + 1) * partitionSize));
@@ -144,7 +150,7 @@ public final class Workload implements AutoCloseable {
                         reader.readEverything(pickElement(frontends, random));
                         // A listing is compared only with those that ended before it.
                         if (mailbox.emailsBySubject().values().stream()
-                                .anyMatch(EmailHistory::endsWithUnansweredMultiMessageWrite)) {
+                                .anyMatch(EmailHistory::endsWithUnansweredAtomicWrite)) {
                             reader.readEverything(pickElement(frontends, random));
                         }
                         return true;

@@ -213,6 +213,9 @@ class CheckerTest {
         assertThat(listBrokenPromises()).isEmpty();
         addListing("INBOX", 40, toMessage(1, "gen2"), toSecondMessage("gen2", "red"));
         assertThat(listBrokenPromises()).containsExactly(Promise.MULTI_MESSAGE_WRITE_IS_ATOMIC);
+        Write pagedWrite = write.withTargetCount(Write.MAX_ATOMIC_MESSAGE_COUNT + 1);
+        mailbox.emailsBySubject().values().forEach(email -> email.writes().set(1, pagedWrite));
+        assertThat(listBrokenPromises()).isEmpty();
     }
 
     @Test
