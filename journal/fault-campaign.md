@@ -135,3 +135,38 @@ The counts are messages in listings, not incidents.
 
 The run was made later with the same harness and scripts, by the author of the undo scheduler, with a new random fault
 plan: 26 faults, 24 committed undos and no violation. Followers replayed 14,049 mailboxes and prepared 7,375 cutovers.
+
+## Closing the list of unchecked promises
+
+A third author, again working from the manual alone, extended the workload.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| How to judge a client's cache | Record it as a listing, so that the existing model judges it. | Comparing it with fresh reads before and after: a flag that is set and cleared between them makes a right cache look wrong. |
+| How to see a lost `IDLE` notification | The client leaves `IDLE` only after a change is reported, and compares with a second connection while it is silent. | Leaving `IDLE` on a timer: each `DONE` would hide the loss. |
+| Undos that do not cover all mail | A timeline maps each email to a set of filters, which has several only if the delivery overlaps a boundary of a repair. | Stopping the senders around each boundary, which is where the races are. |
+| Where those undos go in the suite | A second round. | The first round, as tried first: its slow filter then met more mail, and that replay took 30 s instead of 19 s. |
+
+### Bug 9: a retried admin request applied twice
+
+This is the first wrong answer that the checker has found, in the first run with `SETTING_SURVIVES`. A password change went
+to a node that was cut off, and its retry with the same idempotency key succeeded on another. Two later changes succeeded
+too. When the partition healed, 14 s after the first attempt, the current password was rejected. In another mailbox a
+removed quota came back. The first attempts had reached their shards late. Since e419d5b a shard remembers the keys.
+
+### Wrong expectations in the new checks
+
+- After a revert, purged messages appeared in Junk. That is rule 2: a client was shown them while the purge was cancelled.
+  The model now allows it.
+- Twice, a `QRESYNC` cache had old flags on a message that a cutover removed during that `SELECT`. Such a message gets no
+  `FETCH`, and its `VANISHED` is held back. The client now sends `NOOP`, and takes only `VANISHED` from the reply.
+
+### A reading of the second author's changes
+
+| Change | Effect | Now |
+| --- | --- | --- |
+| A failed read started at its session's last reply. | P6 missed a `NO` on a session that had been unused since before the undo. | Only a broken connection is backdated. |
+| A fault could wait for a follower until the commit had ended. | The suite's power loss of all nodes came after its commit, in the one run before this change. | It waits for a third of the commit, unless its target is the follower. |
+| Passwords became `SSHA256` hashes instead of `PLAIN`. | No check changed. | Costly hashes are listed as unchecked. |
+
+The other changes are as strict or stricter.
