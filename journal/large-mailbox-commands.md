@@ -61,7 +61,7 @@ but the log and the store also changed between the runs: `STORE 1:*`, which only
 
 - **MultiGet by itself,** on 150,000 messages in table files: the shard's CPU time for a SUBJECT and a BODY search fell
   from 2.2 to 1.0 s. With an ASCII path in the case folding, the front-end's fell from 1.0 to 0.6 s, and the searches from
-  1.03 and 2.31 s to 0.77 and 1.20 s. A cursor would be faster for a dense folder, but steps over the other folders' emails.
+  1.03 and 2.31 s to 0.77 and 1.20 s.
 - **`MessageId` had a bad hash.** Its low 23 bits are mostly zero, so the 500 messages of a verb shared a few buckets. The
   tree bins were 69 of the 597 samples on the apply threads during a first `FETCH 1:*`.
 - **Reading ahead has a price.** One client wrote a flag in a loop to another mailbox of the same shard. Its p50 and p99 were
@@ -72,11 +72,40 @@ but the log and the store also changed between the runs: `STORE 1:*`, which only
   a cutover between them let one command show the new timeline and then the old one. A slice from an older timeline is now
   read again. The published run on a million messages precedes that fix; a later run on 10,000 was no slower.
 
+## A second pass, on a million messages
+
+Three alternating runs per version on one data directory, after a restart each, on six cores at a load average of 18 to 75.
+
+| Command | Change | Before | After |
+| --- | --- | --- | --- |
+| `mailbox export`, files/s in the first 12 s | One `syncfs` per group, one thread at a time in the directory, 128 emails per request | 3,547; 3,772; 4,926 | 11,223; 17,171; 16,674 |
+| `COPY 1:*`, s | A cursor reads the email rows of a page | 31.8; 30.1; 31.8 | 24.1; 26.2; 27.5 |
+| | Then: the Message-ID index row is not rewritten | 24.1; 26.2; 27.5 | 17.3; 21.2; 22.6 |
+| `DELETE`, s | The cursor | 26.1; 24.0; 27.6 | 21.2; 23.7; 23.4 |
+| | Then the index row | 21.2; 23.7; 23.4 | 14.1; 17.0; 18.1 |
+| SEARCH SUBJECT, the second one, s | The shard sends only the searched fields, and reads headers with the cursor | 5.1; 5.3; 4.8 | 4.0; 3.9; 3.7 |
+| `mailbox history`, the second one, s | The next page is requested before this one is parsed; no boxed ids; JSON straight to bytes | 10.7; 10.0; 10.2 | 8.4; 8.4; 7.9 |
+
+- **Wrong guess: the export waits for the disk.** It used 491 s of system time in 231 s: half in `O_SYNC` writes, and most of the
+  rest in `open` and `rename`, where 32 threads contended for two directories. Syncing each file at the end of a batch had
+  gained little (3,900 files/s against 2,900 to 3,500, with no server).
+- **`syncfs` was first rejected** because it flushes other programs' files too. It is now used only from 1,000 missing messages,
+  and only on kernels and file systems where it equals `fsync`. Files are renamed after the sync, so an interruption loses only
+  the groups in `tmp`. An export that was ended at 196,313 files resumed to 1,000,000 of the right sizes. No power loss was tested.
+  The larger requests showed no gain by themselves in single noisy runs (13,900 files/s with 32 emails).
+- **MultiGet for the email rows failed.** It cut their reads from 5.3 to 4.0 µs per message, and the command's time not at all.
+  With the cursor, the whole verb fell from 9.6 to 5.1 µs. `AdjacentRows` returns to point reads when fewer than a third of the
+  rows belong to the page, so a folder that is sparse in its mailbox gains nothing.
+- **The index row helps only while another copy exists.** The benchmark deletes a copy. Deleting an email's last message still
+  removes that row.
+- **Selecting the fields on the shard gained no time by itself** (4.3 s before and after). It moved work: the front-end's CPU time
+  fell from 4.1 to 1.6 s, and the shard's rose from 6.4 to 7.8 s, which the cursor brought back to 6.3 s. It stays because it
+  keeps 2 GB of headers off the network.
+
 ## Not done
 
-- **The export is bound by the file system.** Writing 8,192 small files with no server at all reached 2,900 to 3,500 files/s
-  with `O_SYNC` on 32 threads, no more on 128, 3,900 with the syncs at the end of each batch, and 8,200 to 8,900 with one
-  `syncfs`. The export keeps `O_SYNC`: Java has no `syncfs`, and it would flush every other program's files too.
+- COPY and DELETE are now bound by one page at a time: a commit, and then about three row writes per message on the apply
+  thread. `mailbox history` is a chain of dependent pages, and parsing the records is the largest link.
 - Three quarters of a trace's time on the shard is parsing history records, mostly the images of verbs that name 500
   messages. A reverse cursor would end the first pass early; only an index by email would shorten the second.
 - Text search has no index, and bulk writes send one page at a time, which keeps the shard's other clients responsive.
