@@ -119,3 +119,115 @@ read-ahead costs speed: 440 to 533 MB/s end to end against 632 to 667, with a p9
 Those two series differ in build and time as well. The BlobDB comparison and the roofline above used the large read-ahead,
 so BlobDB's lead in replay is probably smaller with the default. Explicit, bounded prefetch of the next bodies could give
 both the speed and the latency, and is the next thing to try.
+
+## Storing attachments apart
+
+After the leader began to [compress bodies with Zstandard](serving-speed.md), the undo on VMs gave 397 to 609 MB/s and was
+limited by its cores. Decompression was 40% of replay and RocksDB's blob checksum 18%. The first plan was to make each
+cheaper:
+
+| Option | Why not |
+| --- | --- |
+| Return to LZ4 | It gains at most 40%, and the log, the network and the disk carry 28% more bytes. |
+| Our own CRC-32C, with `verify_checksums` off | The library has no `crc32` instruction (`objdump`), so this would gain about a sixth. But the option also covers table blocks, which RocksDB would then parse unverified. |
+| Bodies in table files, whose checksum is fast | Every compaction would rewrite them. |
+
+None was built. All these stages work per byte, and 70% of the bytes are base64 attachments, which `body :text` never
+searches. So the leader now cuts runs of base64 lines out of each body and stores them decoded in a family of their own
+([the format](../docs/storage.md#layout)).
+
+- **Packing knows no MIME.** It looks only for lines that decode and encode to themselves. So no parser bug can change a
+  stored byte, and it works on the chunks of large mail, which hold a fifth of the bytes and had not been compressed.
+- **The filter decides what it needs.** It parses the email without the runs, and reads them after all unless each lies in
+  a leaf part that it does not search. Text in base64 is therefore still found.
+- **A family, not a key tag.** Under one mailbox prefix both kinds of row would share blob files, and read-ahead would
+  fetch the attachments anyway. The price is two more files per flush, and a second point read for a FETCH.
+- Every byte that is read is still verified. The scrub finds damage in attachments that nobody reads.
+
+The gain depends on the mail. The generator has 70% attachments; mail that is all text gains nothing. `:raw` reads every
+byte, and so shows the worst case for this mail.
+
+### Replay
+
+`StoredReplayBenchmark` on 0.91 GB of mail, [as before](replay-cost.md#bodies), on a 32-core VM with a load average near 60.
+Three alternating processes each. The first round includes the JVM's warm-up, and its files were evicted with
+`dd iflag=nocache count=0`. Every run found the same 1,349 changes.
+
+| Test | Build | Core-seconds per GB, third round | First round | Read from disk, MB |
+| --- | --- | --- | --- | --- |
+| `:text` | `f30b054` | 2.93, 2.40, 2.41 | 3.70, 3.75, 4.50 | 645 |
+| `:text` | `b04df09` | 1.06, 0.78, 0.78 | 1.73, 1.76, 1.78 | 148 |
+| `:raw` | `f30b054` | 3.11, 3.11, 2.64 | 3.62, 3.85, 4.93 | 645 |
+| `:raw` | `b04df09` | 1.43, 1.34, 1.68 | 2.30, 3.30, 3.69 | 595 |
+
+Each change by itself, as the best round of each process. The machine's load differed between rows.
+
+| Change | Test | Before | After |
+| --- | --- | --- | --- |
+| Attachments apart | `:text` | 2.02 | 0.73, 0.90 |
+| The same; the builds did not alternate | `:raw` | 1.84, 1.84, 1.88 | 1.57, 1.80 |
+| Sample every eighth byte if all keys have 13 | `:text` | 0.65, 0.61, 0.57 | 0.57, 0.53, 0.55 |
+| Encode runs in blocks of 2 KiB from a reused buffer, which allocates 70% less | `:raw` | 1.80, 2.22, 1.99 | 1.83, 1.61, 1.70 |
+| No MIME parse for `:raw`; it had 6% of a profile, which is within the noise | `:raw` | 1.83, 1.61, 1.70 | 1.44, 1.37, 1.96 |
+| Reverted: search for a hyphen in blocks of 2 KiB without an early exit | `:text` | 0.57, 0.53, 0.55 | 0.55, 0.51, 0.50 |
+
+The last one gains only because the generator's text has no hyphen.
+
+### A whole undo
+
+Three storage nodes with 6 shards and a front-end shared four cores, with a sixth of the VM run's traffic: `--verbs 120000`
+(1.9 GB of mail), `--imap-rate 375 --delivery-rate 100`. The files were evicted before each undo. Three clusters per build;
+the later build also has other changes to serving and to the commit's budget. No mailbox was wrong.
+
+| | `f30b054` | `b04df09` |
+| --- | --- | --- |
+| First undo, s | 10.1, 7.3, 12.3 | 5.7, 5.6, 8.4 |
+| Second undo, s | 5.8, 6.7, 7.8 | 3.4, 4.6, 5.0 |
+| Its workers' core-seconds | 8.6, 8.7, 9.4 | 2.9, 3.4, 3.7 |
+| Its client p99, ms | 95, 98, 91 | 88, 90, 172 |
+
+**The latency did not improve.** This setup overstates it: `cluster up` gives each node its own session, and with the
+kernel's autogroups a nice value counts only within a session. With all nodes in one session, warm undos had a p99 of 23
+to 48 ms instead of 52 to 86. The first undo of those processes still had 128 ms; the compiler takes a third of the CPU
+time during a first undo.
+
+A 10 ms scheduler slice for the workers (`sched_setattr`) then cut the rise of the median latency by 15 to 55% in four
+pairs of runs, but the p99 was 19 to 49 ms. `SCHED_IDLE` gave 21 to 68 ms. Neither was adopted.
+
+### Deliveries
+
+I expected packing to be cheaper than compressing the whole body. It is not: 1.45 to 1.51 core-seconds per GB against 1.43
+to 1.93. Zstandard is still two thirds of it, mostly on the text, and checking the digits is a sixth. The result is 0.635
+of the mail instead of 0.709, for the network, the log and the blob files.
+
+| 32 KB deliveries/s on four cores, 6 s each | `f30b054` | With packing only |
+| --- | --- | --- |
+| First pass | 790, 811, 967 | 740, 771, 882 |
+| Third pass | 2,074, 2,461, 2,383 | 2,123, 2,470, 2,386 |
+
+So the warm rate is unchanged, and the first pass is 5 to 9% slower. The other wrong guess was that large live mail is
+expensive because of its bytes. At the undo's traffic, packing, copies into RocksDB, log writes and flushes together are
+about a tenth of the CPU time; the rest is the cost per request of RPC, syncs and thread switches. At saturation a quarter
+is `write` and `pwrite`, mostly the kernel's clearing of new cache pages. Direct I/O for flushes would avoid that part, but
+an undo would then find no recent mail in the cache. It was not tried.
+
+### Final profile
+
+The shares of one profile each, applied to that process's warm rounds. The limits are estimates for an idle core. Per byte
+of mail, the text is 0.3 bytes; the rows read are 0.15 bytes for `:text` and 0.64 for `:raw`.
+
+| Stage, core-seconds per GB of mail | `:text` | Limit | `:raw` | Limit | The limit assumes |
+| --- | --- | --- | --- | --- | --- |
+| Zstandard | 0.22 | 0.20 | 0.22 | 0.20 | 1.5 GB/s of output |
+| Blob checksum | 0.10 | 0.01 | 0.44 | 0.03 | 20 GB/s with the processor's instruction |
+| Copy from the page cache | 0.02 | 0.02 | 0.12 | 0.06 | 10 GB/s |
+| Seeks, and copies to the heap | 0.05 | 0.03 | 0.11 | 0.09 | 1 µs per row and one copy |
+| Encoding base64 | 0 | 0 | 0.06 | 0.04 | 20 GB/s within the cache |
+| MIME structure | 0.07 | 0.02 | 0.01 | 0 | A vector search at 20 GB/s |
+| Key search | 0.05 | 0.03 | 0.14 | 0.10 | 10 GB/s |
+| Reading headers, and header rules | 0.07 | 0.03 | 0.08 | 0.03 | [Replay's roofline](replay-cost.md#roofline) |
+| History and diff | 0.10 | 0.02 | 0.10 | 0.02 | The same |
+| Total | 0.69 | 0.36 | 1.28 | 0.57 | |
+
+The goal of 540 MB/s now takes 0.4 warm cores of a node, or 0.7 with `:raw`. The largest gap is the checksum, which needs
+RocksDB built with SSE 4.2.

@@ -87,8 +87,9 @@ Third round of three processes each.
 | The same | [Zstandard](serving-speed.md) | 2.97, 3.09, 2.58 | 12,670 |
 | and one reused buffer for the frames | Zstandard | 2.71, 2.86, 2.19 | 5,240 |
 
-**With today's format, the body filter costs more CPU than before**: Zstandard was adopted for serving at the same time,
+**With that format, the body filter cost more CPU than before**: Zstandard was adopted for serving at the same time,
 and decompressing it is 40% of the profile. In return the database is 23% smaller, and so are the reads from the disk.
+[Storing attachments apart](body-storage.md#storing-attachments-apart) later cut the cost to a third.
 
 RocksDB's blob checksum is another 18% (37% with LZ4), because its Java build does not use the processor's CRC instruction.
 A checksum of our own would be several times faster, but `verify_checksums` also covers the table blocks on the way to the
@@ -115,3 +116,19 @@ help header filters too: with 8 workers, alternate mailboxes took 11 to 14% more
 
 The effect of that queue on a cluster was not measured by itself. A node with fewer replaying shards than workers, or a
 follower's tasks, still put several workers on one shard.
+
+## The compiler during a short undo
+
+`bench/compare-dovecot undo mailrewind` undoes a million verbs on four cores, in processes that have never replayed. One
+run of `f30b054` took 8.6 s: 0.5 s to start, 3.1 s to replay and 5.0 s to commit. Of its 27.5 core-seconds, the compilers
+took 10.3 and replay 4.3. Each storage node compiles the same code. In another run, C2 compiled 1,580 units in 7 s. A third
+of its time went to methods that it had compiled before, a quarter to Protobuf's code, and at most 4% to any one method.
+
+| Attempt | Result |
+| --- | --- |
+| All four `Tier4` thresholds 10 times higher | 6.1 s against 8.6 s in the first pair of runs, then 11.8 against 9.1 and 10.4 against 8.5. C2's time halves, but all other code stays longer in its slower, profiling form. The first pair was probably the machine's load. |
+| No inlining of Protobuf's read, write and build methods | In `StoredReplayBenchmark`, C2 took 2.4 to 2.6 s against 2.1 to 2.4 s. |
+| `MaxInlineLevel=4`; less loop unrolling | 2.3 to 2.8 s; 2.4 s |
+| `InlineSmallCode=400` | 1.9 to 2.1 s, but the process's CPU time did not fall. |
+
+None was adopted.
