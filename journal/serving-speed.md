@@ -157,6 +157,68 @@ commit profiled above. Old and new code were never timed side by side with all c
 than that. Against Dovecot, the worst IMAP pass went from 0.85 to 0.89, and the worst 32 KB pass from 1.5 to 1.98, the
 latter on a faster disk.
 
+## Third round
+
+The servers and the generator had their own cores, but other work on the remaining 24 still moved the unchanged code
+between 12,300 and 25,500 commands/s. So several clusters ran on the same four cores, and their generators took turns of
+0.5 s (SIGSTOP and SIGCONT). Even then, two identical clusters differed by 7%. The figures are from the second pass, and
+CPU times leave out the compiler and flushes. The generator's cores were 72 to 85% idle, so it is no limit.
+
+| Change, against `f30b054` | Commands/s | µs per command | Where |
+| --- | --- | --- | --- |
+| Reads that the row cache can answer run on the I/O thread. Readers fill the cache too, absent rows included, and it is 8-way associative. | +3% | 176 to 172 | Request pool 19.2 to 13.5, I/O thread 27.6 to 30.0 |
+| On top of that: small RPC frames share a buffer, sessions start after all ready sockets are read, `META` has an insert hint | 0% | 172 to 168 | Sessions 28.8 to 26.7 |
+| One carrier thread instead of four, and no leak sampling | +15% | 124 to 111 | Sessions 21.0 to 13.7; their switches 0.45 to 0.10. Two carriers were kept, at 0.20. |
+| Transparent huge pages for the heap, four pairs | +16%, -3%, +7%, -5% | 3% less on average | Flat. Pass 1 was 1 to 7% cheaper in all four, so it stays, but the gain is within the noise. |
+| All of them, and Get instead of MultiGet for one row | +27% | 180 to 143 | Switches 1.80 to 1.29 |
+| The same with 24 shards and 1,000 connections | 0% | 342 to 294 | Switches 1.65 to 1.40 |
+| The same for 4 KB deliveries, passes 1 to 3 | -22%, +9%, +6% | 714 to 659 in pass 3 | |
+
+Each row but the huge pages is one run. The hint alone gave 31.6, 30.6 and 31.0 µs per verb in `StoreBenchmark`, against
+32.0, 33.2 and 30.3.
+
+One server after the other, at load averages of 63 to 98, in commands/s:
+
+| Run | `f30b054` | `44bd01f` | Dovecot | Ratio |
+| --- | --- | --- | --- | --- |
+| 1 | 12,313 | 13,775 | 8,363 | 1.65 |
+| 2 | 14,597 | 21,801 | 11,544 | 1.89 |
+| 3 | 17,274 | 17,506 | 11,403 | 1.54 |
+
+Taking turns with Dovecot gave 23,156 against 11,226, a ratio of 2.06. That was one run, with 400 messages per mailbox
+against Dovecot's 300. The goal is not shown to be met. The old code's ratio here was 1.26 to 1.51, so much of the rise
+from 1.0 belongs to the machine, whose disk was shared too.
+
+### What did not help
+
+| Change | Result |
+| --- | --- |
+| `SCHED_BATCH` | +14% on the old code, -2% on the new. It removes the same preemptions as fewer carriers do. |
+| Huge pages for `malloc` | -3% |
+| Default inlining | -2%, and twice the compile time |
+| Two entries in flight instead of up to eight | The log writers save 2% of the CPU time, but a long round trip needs the eight. |
+| RPC on the mail event loop | Saves 1%. A burst of TLS handshakes would delay every session's responses. |
+| A row cache of 32,768 rows | Saves about 1%, for 12 MiB per replica. |
+| An insert hint per mailbox and tag in `STATE` | The leader's inserts fall from 8% to under 6% with 128 mailboxes. With 6,000 they cost more: 30.7, 34.3 and 33.7 µs per verb. |
+| Comparing the write buffer's keys by their first 8 bytes | Committed and removed: without it a verb took 29.5, 32.0 and 27.0 µs. |
+| The leader writes to RocksDB every 200 ms, as followers do | Not built. Its inserts take 8% against a follower's 1.2%, but mostly because the benchmark sends some 15 verbs to each mailbox in that time. Every snapshot would need an overlay. |
+
+### Where the time goes now
+
+| Share of the CPU samples | | Threads | |
+| --- | --- | --- | --- |
+| Java code | 45% | Applying, on three replicas | 26% |
+| Switching and waking threads | 13% | Storage nodes' I/O | 16% |
+| Socket reads and writes | 13% | IMAP sessions | 14% |
+| Memtable inserts | 9% | Front-end's mail sockets | 12% |
+| The log's writes and syncs | 7% | Log writers | 9% |
+| Compiler and collector | 7% | Request pool | 7% |
+| RocksDB's reads | 6% | Front-end's RPC | 7% |
+
+The cores are still idle for 14 to 25% of the time, but not in a convoy behind the sync, as the second round guessed. In
+one second of `perf` scheduler events, a core was idle for 51% of the time, and for 42 of those 51 points a thread was
+runnable behind another on a busy core. So only fewer threads with longer runs would recover that time.
+
 ## Commands by mailbox size
 
 | Gap, at 1,000 messages | Cause | After, at 10,000 messages |
