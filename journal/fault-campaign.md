@@ -145,7 +145,7 @@ A third author, again working from the manual alone, extended the workload.
 | How to judge a client's cache | Record it as a listing, so that the existing model judges it. | Comparing it with fresh reads before and after: a flag that is set and cleared between them makes a right cache look wrong. |
 | How to see a lost `IDLE` notification | The client leaves `IDLE` only after a change is reported, and compares with a second connection while it is silent. | Leaving `IDLE` on a timer: each `DONE` would hide the loss. |
 | Undos that do not cover all mail | A timeline maps each email to a set of filters, which has several only if the delivery overlaps a boundary of a repair. | Stopping the senders around each boundary, which is where the races are. |
-| Where those undos go in the suite | A second round. | The first round, as tried first: its slow filter then met more mail, and that replay took 30 s instead of 19 s. |
+| Where those undos go in the suite | A second round. | The first round, as tried first: its slow filter then met about twice the mail, which leaves less margin to the timeout, and the later faults got other random draws. |
 
 ### Bug 9: a retried admin request applied twice
 
