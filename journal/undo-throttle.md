@@ -168,6 +168,14 @@ applies two peers' cutovers. But once the peers are done it does not, so the nod
 share. A round now pays for the follower work that the node has really applied, up to that factor of three, and the share
 is 10%.
 
+With it, five nodes at the full load per node took 35.5, 32.8 and 34.2 s, against 45.3, 38.9 and 43.9 s for `64d74cc`. Those
+were other machines, and other changes lie between the two, so this change's own gain is not known. In the same runs the
+first and last node finished 4 to 8 s apart, in undos half as long again as those above. The full size was not run again.
+
+A rerun of the 25-million-verb window timed out while loading. The loader plays each mailbox in order, so its 50,000-verb
+mailboxes need about 11 minutes at these round trips, by extrapolation from the 66 s of the short window. That one undid in
+4.5 s, at a p99 of 37 ms.
+
 ## Keeping replays for the commit
 
 With the cache disabled, on a cluster like those above, `undo run` took 23.9, 35.0 and 35.5 s against 20.2, 15.1 and 13.3 s
