@@ -170,3 +170,16 @@ removed quota came back. The first attempts had reached their shards late. Since
 | Passwords became `SSHA256` hashes instead of `PLAIN`. | No check changed. | Costly hashes are listed as unchecked. |
 
 The other changes are as strict or stricter.
+
+## 20751fa on one machine
+
+Two suites and four campaigns passed, with 167 faults and 85 undos.
+
+The first run of seed 1002 ended after 16 faults with `SERVICE_RESUMES`: a frozen node shut down in order, without an
+error. In that second, the shell that had started the run in the background exited. A script without Mailrewind showed
+that the kernel then sends SIGHUP to a stopped process, and not to a running one. The run's record was right, and the seed
+then passed with 28 faults.
+
+Both suites took about 10 min 40 s, on eight cores that were mostly shared with a campaign and partly with a soak test. The
+slow replay took 95 s and 83 s of its 2 minutes. Half an hour before the first, the same harness took 4 min 9 s. The cause
+of the difference was not found.
