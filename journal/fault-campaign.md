@@ -182,4 +182,5 @@ then passed with 28 faults.
 
 Both suites took about 10 min 40 s, on eight cores that were mostly shared with a campaign and partly with a soak test. The
 slow replay took 95 s and 83 s of its 2 minutes. Half an hour before the first, the same harness took 4 min 9 s. The cause
-of the difference was not found, except for 88 s by which the wall clock jumped during the second.
+of the difference was not found, except for 88 s by which the wall clock jumped during the second. In `.ci/run` on 20 shared
+cores, the same code took 4 min 27 s, so it was not the product.
