@@ -189,6 +189,17 @@ Taking turns with Dovecot gave 23,156 against 11,226, a ratio of 2.06. That was 
 against Dovecot's 300. The goal is not shown to be met. The old code's ratio here was 1.26 to 1.51, so much of the rise
 from 1.0 belongs to the machine, whose disk was shared too.
 
+On a machine that ran nothing else, alternately, in commands/s of passes 1 to 4:
+
+| Run | `f30b054` | `20751fa` | Dovecot |
+| --- | --- | --- | --- |
+| 1 | 14,262; 21,859; 21,437; 16,357 | 18,254; 24,943; 24,145; 23,448 | 13,969 |
+| 2 | 15,947; 16,979; 17,470; 20,781 | 19,307; 27,073; 25,985; 22,486 | 13,590 |
+| 3 | 15,372; 23,463; 18,854; 16,398 | 14,575; 22,678; 25,723; 26,181 | 12,784 |
+| Median, without pass 1 | 18,854 | 24,943 | 13,590 |
+
+The round gained 32%, and took the ratio to Dovecot from 1.39 to 1.84. The goal of 2 is missed.
+
 ### What did not help
 
 | Change | Result |
