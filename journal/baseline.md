@@ -1,6 +1,6 @@
 # Baseline
 
-Commit `ff0d054`, tagged `baseline`, is the first version that runs the whole main job. Later versions are measured
+Commit `ff0d054` is the first version that runs the whole main job. Later versions are measured
 against it. It has no staged cutovers and no retention, and it commits with three fixed-size commands in flight per shard.
 
 | Run | Verbs | Undo | Per storage core | p99 | p99.9 | Slowest write | Wrong mailboxes |
