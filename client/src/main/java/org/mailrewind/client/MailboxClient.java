@@ -3,6 +3,7 @@ package org.mailrewind.client;
 import java.util.concurrent.CompletableFuture;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.FeatureLevel;
 
 /** Executes front-end requests on the shard that owns the mailbox. Thread-safe and non-blocking. */
 public interface MailboxClient {
@@ -17,4 +18,9 @@ public interface MailboxClient {
      * UnavailableException}, so a response never has a {@code failure}.
      */
     CompletableFuture<MailboxResponse> call(MailboxRequest request);
+
+    /** Returns the cluster's level as this node knows it. A shard's leader can learn of a rise a moment later. */
+    default FeatureLevel getFeatureLevel() {
+        return FeatureLevel.LATEST;
+    }
 }

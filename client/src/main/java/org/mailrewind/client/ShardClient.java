@@ -17,6 +17,7 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.RequestId;
 import org.mailrewind.client.proto.ShardMap;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
@@ -43,6 +44,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("shard-client").daemon().factory());
     private volatile List<ShardRoute> routes = List.of();
+    private volatile FeatureLevel featureLevel = FeatureLevel.RELEASE_0_1;
     private long mapEpoch = -1;
 
     /** Calls fail as unavailable until {@link #updateShardMap} has been called. */
@@ -71,7 +73,13 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
             }
         }
         mapEpoch = map.getEpoch();
+        featureLevel = featureLevel.max(FeatureLevel.fromNumber(map.getFeatureLevel()));
         routes = List.copyOf(updated);
+    }
+
+    @Override
+    public FeatureLevel getFeatureLevel() {
+        return featureLevel;
     }
 
     public boolean hasShardMap() {

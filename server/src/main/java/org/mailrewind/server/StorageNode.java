@@ -42,7 +42,12 @@ final class StorageNode {
                 JRaftNode.open(createRaftSettings(configuration), rpcServer, transport.getClient(), context.registry));
         UndoService undo = context.register(new UndoService(UndoOptions.defaults(), context.registry));
         ShardHost shards = context.register(new ShardHost(
-                createShardOptions(configuration), raft, rpcServer, transport.getClient(), undo, context.registry));
+                createShardOptions(configuration).withClusterFeatureLevel(shardClient::getFeatureLevel),
+                raft,
+                rpcServer,
+                transport.getClient(),
+                undo,
+                context.registry));
 
         StorageAgentOptions agentOptions = createAgentOptions(configuration);
         NodeDescription.Builder description = context.describeNode().setHost(address.host());

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
@@ -54,6 +55,7 @@ final class Proposer {
 
     private final Supplier<RaftGroup<Entry, List<Object>>> group;
     private final InstantSource clock;
+    private final Supplier<FeatureLevel> featureLevel;
     private final AtomicLong nodeAvailableBytes;
 
     private final Queue<Pending> queue = new ArrayDeque<>();
@@ -65,9 +67,14 @@ final class Proposer {
     private boolean draining;
 
     /** @param nodeAvailableBytes the budget that the proposers of a node share */
-    Proposer(Supplier<RaftGroup<Entry, List<Object>>> group, InstantSource clock, AtomicLong nodeAvailableBytes) {
+    Proposer(
+            Supplier<RaftGroup<Entry, List<Object>>> group,
+            InstantSource clock,
+            Supplier<FeatureLevel> featureLevel,
+            AtomicLong nodeAvailableBytes) {
         this.group = group;
         this.clock = clock;
+        this.featureLevel = featureLevel;
         this.nodeAvailableBytes = nodeAvailableBytes;
     }
 
@@ -177,6 +184,10 @@ final class Proposer {
 
     private void propose(List<Pending> batch, boolean useReserve) {
         Entry.Builder builder = Entry.newBuilder().setTimeMs(clock.millis());
+        FeatureLevel level = featureLevel.get();
+        if (level != FeatureLevel.RELEASE_0_1) {
+            builder.setFeatureLevel(level.getNumber());
+        }
         batch.forEach(pending -> builder.addCommands(pending.command()));
         Entry entry = builder.build();
         CompletableFuture<List<Object>> results;

@@ -3,6 +3,8 @@ package org.mailrewind.shard;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.function.Supplier;
+import org.mailrewind.model.FeatureLevel;
 
 /**
  * The settings that all shard replicas of a node share.
@@ -14,6 +16,7 @@ import java.time.InstantSource;
  *     shrinks
  * @param scrubBytesPerSecond the rate at which the node reads its data in the background to verify checksums
  * @param clock stamps log entries
+ * @param clusterFeatureLevel returns the level of this node's latest topology
  */
 public record ShardOptions(
         Path dataDirectory,
@@ -21,7 +24,8 @@ public record ShardOptions(
         Duration retentionWindow,
         long retentionBudgetBytes,
         long scrubBytesPerSecond,
-        InstantSource clock) {
+        InstantSource clock,
+        Supplier<FeatureLevel> clusterFeatureLevel) {
     private static final long MIN_MEMORY_BYTES = 16L << 20;
 
     public ShardOptions {
@@ -38,19 +42,38 @@ public record ShardOptions(
     /** Returns 512 MiB of memory, a window of 7 days, a budget of 1 TiB per shard and a scrub at 8 MiB/s. */
     public static ShardOptions defaults(Path dataDirectory) {
         return new ShardOptions(
-                dataDirectory, 512L << 20, Duration.ofDays(7), 1L << 40, 8L << 20, InstantSource.system());
+                dataDirectory,
+                512L << 20,
+                Duration.ofDays(7),
+                1L << 40,
+                8L << 20,
+                InstantSource.system(),
+                () -> FeatureLevel.LATEST);
     }
 
     public ShardOptions withMemoryBytes(long bytes) {
         return new ShardOptions(
-                dataDirectory, bytes, retentionWindow, retentionBudgetBytes, scrubBytesPerSecond, clock);
+                dataDirectory,
+                bytes,
+                retentionWindow,
+                retentionBudgetBytes,
+                scrubBytesPerSecond,
+                clock,
+                clusterFeatureLevel);
     }
 
     public ShardOptions withRetention(Duration window, long budgetBytes) {
-        return new ShardOptions(dataDirectory, memoryBytes, window, budgetBytes, scrubBytesPerSecond, clock);
+        return new ShardOptions(
+                dataDirectory, memoryBytes, window, budgetBytes, scrubBytesPerSecond, clock, clusterFeatureLevel);
+    }
+
+    public ShardOptions withClusterFeatureLevel(Supplier<FeatureLevel> level) {
+        return new ShardOptions(
+                dataDirectory, memoryBytes, retentionWindow, retentionBudgetBytes, scrubBytesPerSecond, clock, level);
     }
 
     public ShardOptions withScrubBytesPerSecond(long rate) {
-        return new ShardOptions(dataDirectory, memoryBytes, retentionWindow, retentionBudgetBytes, rate, clock);
+        return new ShardOptions(
+                dataDirectory, memoryBytes, retentionWindow, retentionBudgetBytes, rate, clock, clusterFeatureLevel);
     }
 }

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
@@ -44,6 +45,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     private final ControlService controlService;
     private final Maintenance maintenance;
     private volatile ActiveFilter activeFilter = new ActiveFilter(0, "");
+    private volatile FeatureLevel appliedFeatureLevel = FeatureLevel.RELEASE_0_1;
     private volatile boolean leading;
 
     /** Set from a replacement of the rows until the next leadership; meanwhile they may lack acknowledged writes. */
@@ -57,7 +59,8 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         this.resources = resources;
         this.raftNode = raftNode;
         database = new Database(resources.engine, directory);
-        proposer = new Proposer(this::getGroup, resources.options.clock(), resources.availableWriteBytes);
+        proposer = new Proposer(
+                this::getGroup, resources.options.clock(), this::getFeatureLevel, resources.availableWriteBytes);
         extension = createExtension(factory);
         stateMachine = openStateMachine(extension);
         mailboxService = new MailboxService(this, resources);
@@ -182,6 +185,11 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         return resources.options.clock().millis();
     }
 
+    /** Returns, on the leader, a level that the shard will have reached when a command that is submitted now applies. */
+    FeatureLevel getFeatureLevel() {
+        return appliedFeatureLevel.max(resources.options.clusterFeatureLevel().get());
+    }
+
     ActiveFilter getActiveFilter() {
         return activeFilter;
     }
@@ -265,6 +273,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         public void onLeaderStart(ShardWriter state) {
             updateFilter(state);
             countedPosition = state.getPosition();
+            appliedFeatureLevel = state.getFeatureLevel();
             watches.open();
             rebuilding = false;
             leading = true;

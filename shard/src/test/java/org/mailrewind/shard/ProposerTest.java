@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
@@ -31,7 +32,8 @@ class ProposerTest {
     private final Queue<Proposal> proposals = new ArrayDeque<>();
     private final AtomicLong availableBytes = new AtomicLong(NODE_BUDGET_BYTES);
     private Instant now = Instant.EPOCH;
-    private final Proposer proposer = new Proposer(this::createGroup, () -> now, availableBytes);
+    private final Proposer proposer =
+            new Proposer(this::createGroup, () -> now, () -> FeatureLevel.LATEST, availableBytes);
     private boolean diskFull;
 
     @Test

@@ -66,6 +66,7 @@ import org.mailrewind.client.proto.TestFilter;
 import org.mailrewind.client.proto.TraceMessages;
 import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.client.proto.Watch;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.undo.UndoOptions;
@@ -346,7 +347,14 @@ class ShardHostTest {
     void leaderSetsTheTimeBackOnceTheClockIsCorrected() throws IOException, InterruptedException {
         Instant now = Instant.now();
         AtomicReference<Instant> clock = new AtomicReference<>(now.plus(Duration.ofDays(30)));
-        restart(new ShardOptions(directory, 32 << 20, Duration.ofDays(7), Long.MAX_VALUE, 1 << 20, clock::get));
+        restart(new ShardOptions(
+                directory,
+                32 << 20,
+                Duration.ofDays(7),
+                Long.MAX_VALUE,
+                1 << 20,
+                clock::get,
+                () -> FeatureLevel.LATEST));
         call(deliver("ahead"));
         clock.set(now);
 

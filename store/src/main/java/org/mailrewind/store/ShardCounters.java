@@ -1,12 +1,14 @@
 package org.mailrewind.store;
 
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
 /** The shard's scalar state: one row, written with every batch. */
 final class ShardCounters {
-    static final int FORMAT_VERSION = 1;
+    /** Its number is the version of the storage format. */
+    FeatureLevel featureLevel = FeatureLevel.RELEASE_0_1;
 
     long appliedIndex;
     long position;
@@ -32,10 +34,12 @@ final class ShardCounters {
         }
         Decoder in = new Decoder(value);
         long formatVersion = in.readVarint();
-        if (formatVersion != FORMAT_VERSION) {
-            throw new IllegalStateException("the shard has storage format " + formatVersion
-                    + ", but this release reads " + FORMAT_VERSION + "; run the release that wrote it or a later one");
+        if (formatVersion > FeatureLevel.LATEST.getNumber()) {
+            throw new IllegalStateException(
+                    "the shard has storage format " + formatVersion + ", but this release reads up to "
+                            + FeatureLevel.LATEST.getNumber() + "; run the release that wrote it or a later one");
         }
+        counters.featureLevel = FeatureLevel.fromNumber(formatVersion);
         counters.appliedIndex = in.readVarint();
         counters.position = in.readVarint();
         counters.timeMs = in.readVarint();
@@ -52,7 +56,7 @@ final class ShardCounters {
 
     byte[] encode() {
         return new Encoder(80)
-                .putVarint(FORMAT_VERSION)
+                .putVarint(featureLevel.getNumber())
                 .putVarint(appliedIndex)
                 .putVarint(position)
                 .putVarint(timeMs)

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
@@ -37,6 +38,11 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** Returns the index of the last Raft entry that the rows contain. */
     public long getAppliedIndex() {
         return getCounters().appliedIndex;
+    }
+
+    /** Returns the level that decides the effect of a command and the encoding of the rows that it writes. */
+    public FeatureLevel getFeatureLevel() {
+        return getCounters().featureLevel;
     }
 
     /** Returns the position of the shard's last verb, or zero. */

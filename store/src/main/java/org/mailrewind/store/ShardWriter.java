@@ -6,6 +6,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.kv.Cursor;
@@ -45,6 +46,11 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     @Override
     ShardCounters getCounters() {
         return counters;
+    }
+
+    /** Sets the feature level of the commands that follow, unless the shard has a higher one. */
+    public void raiseFeatureLevel(FeatureLevel level) {
+        counters.featureLevel = counters.featureLevel.max(level);
     }
 
     /** Sets the time of the commands that follow, unless the shard has seen a later one. */

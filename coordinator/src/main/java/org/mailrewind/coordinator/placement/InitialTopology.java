@@ -9,6 +9,7 @@ import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.Placement;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.model.FeatureLevel;
 
 /** Computes a new cluster's topology. Every node that has the same configuration gets the same result. */
 public final class InitialTopology {
@@ -26,7 +27,8 @@ public final class InitialTopology {
         Topology.Builder topology = Topology.newBuilder()
                 .setEpoch(Topologies.INITIAL_EPOCH)
                 .setClusterId(computeClusterId(nodes, shardCount))
-                .setLastNodeId(nodes.size());
+                .setLastNodeId(nodes.size())
+                .setFeatureLevel(FeatureLevel.LATEST.getNumber());
         for (NodeDescription node : nodes) {
             int id = topology.getNodesCount() + 1;
             topology.addNodes(Node.newBuilder().setId(id).setDescription(node));

@@ -15,6 +15,7 @@ import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.Placement;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.rpc.NodeAddress;
 
 /** Look-ups in a {@link Topology}. A group is a shard number or {@link #COORDINATOR_GROUP}. */
@@ -33,6 +34,10 @@ public final class Topologies {
         } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException("the coordinator sent an unreadable topology", e);
         }
+    }
+
+    public static FeatureLevel getFeatureLevel(Topology topology) {
+        return FeatureLevel.fromNumber(topology.getFeatureLevel());
     }
 
     public static int[] listGroups(Topology topology) {
@@ -109,8 +114,10 @@ public final class Topologies {
         Map<Integer, String> addresses = topology.getNodesList().stream()
                 .collect(Collectors.toMap(
                         Node::getId, node -> node.getDescription().getRpcAddress()));
-        ShardMap.Builder map =
-                ShardMap.newBuilder().setEpoch(topology.getEpoch()).setClusterId(topology.getClusterId());
+        ShardMap.Builder map = ShardMap.newBuilder()
+                .setEpoch(topology.getEpoch())
+                .setClusterId(topology.getClusterId())
+                .setFeatureLevel(topology.getFeatureLevel());
         for (Placement placement : topology.getShardsList()) {
             map.addShardsBuilder()
                     .addAllReplicas(

@@ -22,6 +22,7 @@ import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.rpc.NodeAddress;
@@ -152,6 +153,7 @@ final class SimulatedShard implements AutoCloseable {
 
         CompletableFuture<Object> log(Command.Builder command) {
             Entry entry = Entry.newBuilder()
+                    .setFeatureLevel(FeatureLevel.LATEST.getNumber())
                     .setTimeMs(events.getTimeMs())
                     .addCommands(command)
                     .build();

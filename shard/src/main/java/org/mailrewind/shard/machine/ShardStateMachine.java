@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.proto.Command;
@@ -74,6 +75,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     @Override
     public List<Object> apply(long index, ByteString bytes, @Nullable Entry attachment) {
         Entry entry = attachment != null ? attachment : parseEntry(bytes);
+        shard.raiseFeatureLevel(FeatureLevel.fromNumber(entry.getFeatureLevel()));
         shard.advanceTime(entry.getTimeMs());
         List<Object> results = new ArrayList<>(entry.getCommandsCount());
         for (Command command : entry.getCommandsList()) {

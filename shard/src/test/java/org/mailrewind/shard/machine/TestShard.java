@@ -19,6 +19,7 @@ import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.ChangeKind;
@@ -51,6 +52,7 @@ final class TestShard implements AutoCloseable {
 
     final List<Entry> log = new ArrayList<>();
     long timeMs = START_TIME_MS;
+    FeatureLevel featureLevel = FeatureLevel.LATEST;
     boolean keepsLog = true;
     ShardStateMachine.Listener listener = (_, _) -> {};
 
@@ -93,8 +95,11 @@ final class TestShard implements AutoCloseable {
 
     /** Applies the commands as one entry. */
     List<Object> applyAll(List<Command> commands) {
-        Entry entry =
-                Entry.newBuilder().setTimeMs(timeMs).addAllCommands(commands).build();
+        Entry entry = Entry.newBuilder()
+                .setFeatureLevel(featureLevel.getNumber())
+                .setTimeMs(timeMs)
+                .addAllCommands(commands)
+                .build();
         if (keepsLog) {
             log.add(entry);
         }

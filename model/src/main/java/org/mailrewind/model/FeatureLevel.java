@@ -1,0 +1,44 @@
+package org.mailrewind.model;
+
+/**
+ * A set of log commands, their effects, stored rows and RPC messages that every node of a cluster understands. A
+ * cluster's level only rises, and only when all of its nodes support the next one.
+ */
+public enum FeatureLevel {
+    RELEASE_0_1(1),
+    RELEASE_0_2(2);
+
+    /** The highest level that this program supports, and that of a new cluster. */
+    public static final FeatureLevel LATEST = RELEASE_0_2;
+
+    private final int number;
+
+    FeatureLevel(int number) {
+        this.number = number;
+    }
+
+    /**
+     * Returns the level with a stored or transmitted number. Release 0.1.0 writes none, which reads as zero.
+     *
+     * @throws IllegalArgumentException if {@code number} belongs to a later release
+     */
+    public static FeatureLevel fromNumber(long number) {
+        if (number < 0 || number > LATEST.number) {
+            throw new IllegalArgumentException("feature level " + number + " is unknown; this release supports up to "
+                    + LATEST.number + ", so run a later one");
+        }
+        return number == RELEASE_0_2.number ? RELEASE_0_2 : RELEASE_0_1;
+    }
+
+    public int getNumber() {
+        return number;
+    }
+
+    public boolean isAtLeast(FeatureLevel other) {
+        return number >= other.number;
+    }
+
+    public FeatureLevel max(FeatureLevel other) {
+        return isAtLeast(other) ? this : other;
+    }
+}
