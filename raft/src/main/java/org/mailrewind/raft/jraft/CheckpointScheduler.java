@@ -21,7 +21,7 @@ final class CheckpointScheduler {
     private static final int LOW_DISK_INTERVAL_TICKS = NodeContext.toTicks(Duration.ofSeconds(30));
 
     private final NodeContext context;
-    private final LibraryNode node;
+    private final PatchedNodeImpl node;
     private final GroupLog log;
 
     private final double firstAgeFraction = ThreadLocalRandom.current().nextDouble(0.1, 0.9);
@@ -33,7 +33,7 @@ final class CheckpointScheduler {
     private volatile boolean inProgress;
     private volatile int delayTicks;
 
-    CheckpointScheduler(NodeContext context, LibraryNode node, GroupLog log) {
+    CheckpointScheduler(NodeContext context, PatchedNodeImpl node, GroupLog log) {
         this.context = context;
         this.node = node;
         this.log = log;

@@ -45,7 +45,7 @@ final class Elector {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
     private final NodeContext context;
-    private final LibraryNode node;
+    private final PatchedNodeImpl node;
     private final BooleanSupplier storageAllowsCampaign;
     /** Peers that addressed this group; an empty or outdated replica learns the voters from them. */
     private final Set<NodeAddress> contacts = new LinkedHashSet<>();
@@ -70,7 +70,7 @@ final class Elector {
     private long highestTerm;
     private int failedCampaignCount;
 
-    Elector(NodeContext context, LibraryNode node, BooleanSupplier storageAllowsCampaign) {
+    Elector(NodeContext context, PatchedNodeImpl node, BooleanSupplier storageAllowsCampaign) {
         this.context = context;
         this.node = node;
         this.storageAllowsCampaign = storageAllowsCampaign;

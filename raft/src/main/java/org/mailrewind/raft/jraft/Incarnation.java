@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class Incarnation<A, R> implements StateMachineDriver.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
 
-    final LibraryNode node;
+    final PatchedNodeImpl node;
     final Elector elector;
     final ApplyPacer applyPacer = new ApplyPacer();
     final StoredEntries storedEntries;
@@ -34,7 +34,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     private final NodeContext context;
     private final GroupLog log;
     private final GroupDirectory directory;
-    private final Repair.Trigger supervisor;
+    private final RecoveryAction.Trigger supervisor;
     private final StateMachineDriver<A, R> driver;
 
     private final WalVoteStorage voteStorage;
@@ -61,14 +61,14 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
             GroupLog log,
             GroupDirectory directory,
             StateMachine<A, R> stateMachine,
-            Repair.Trigger supervisor) {
+            RecoveryAction.Trigger supervisor) {
         this.context = context;
         this.log = log;
         this.directory = directory;
         this.supervisor = supervisor;
         this.rolledBack = directory.isRolledBack();
         this.driver = new StateMachineDriver<>(stateMachine, log, directory, this);
-        this.node = new LibraryNode(groupId, context.address());
+        this.node = new PatchedNodeImpl(groupId, context.address());
         this.elector = new Elector(context, node, this::isStorageComplete);
         this.storedEntries = new StoredEntries(log, this);
         this.executor = new GroupExecutor(groupId);
@@ -98,11 +98,11 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
                 node.getFsmCaller().addLastAppliedLogIndexListener(_ -> releaseReadBarriers());
             } else if (inService) {
                 fail(
-                        Repair.REBUILD_FROM_PEERS,
+                        RecoveryAction.REBUILD_FROM_PEERS,
                         new IOException("the checkpoint is unreadable or does not meet the log"));
             }
         } catch (RuntimeException e) {
-            fail(Repair.RESTART, e);
+            fail(RecoveryAction.RESTART, e);
         }
     }
 
@@ -122,12 +122,12 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     }
 
     @Override
-    public void fail(Repair repair, Throwable cause) {
+    public void fail(RecoveryAction action, Throwable cause) {
         boolean wasInService = inService;
         leaveService();
         // The library's errors while it stops are only echoes.
-        if (wasInService || repair != Repair.RESTART) {
-            supervisor.fail(repair, cause);
+        if (wasInService || action != RecoveryAction.RESTART) {
+            supervisor.fail(action, cause);
         }
     }
 
@@ -199,7 +199,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
             directory.clearRollbackMarker();
             rolledBack = false;
         } catch (IOException e) {
-            fail(Repair.RESTART, e);
+            fail(RecoveryAction.RESTART, e);
         }
     }
 

@@ -119,7 +119,7 @@ public final class JRaftNode implements RaftNode {
             try {
                 Optional.ofNullable(replica.onTick()).ifPresent(leaderships::add);
             } catch (RuntimeException e) {
-                replica.fail(Repair.RESTART, e);
+                replica.fail(RecoveryAction.RESTART, e);
             }
         });
         context.heartbeats().broadcast(leaderships);

@@ -52,7 +52,7 @@ final class Leadership {
     }
 
     private final NodeContext context;
-    private final LibraryNode node;
+    private final PatchedNodeImpl node;
     private final long term;
     private final HeartbeatRequest.Group heartbeat;
     private final Map<NodeAddress, FollowerState> followers = new ConcurrentHashMap<>();
@@ -69,7 +69,7 @@ final class Leadership {
     private volatile boolean quorumHasSpace = true;
     private int transferTicks;
 
-    Leadership(NodeContext context, LibraryNode node, long term) {
+    Leadership(NodeContext context, PatchedNodeImpl node, long term) {
         this.context = context;
         this.node = node;
         this.term = term;

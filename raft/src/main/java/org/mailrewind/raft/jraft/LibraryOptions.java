@@ -42,7 +42,7 @@ final class LibraryOptions extends NodeOptions {
         this.checkpointDirectory = checkpointDirectory;
         setInitialConf(Membership.of(initialVoters, List.of()).toConfiguration());
         setFsm(driver);
-        setElectionTimeoutMs(LibraryNode.TIMEOUT_MILLIS);
+        setElectionTimeoutMs(PatchedNodeImpl.TIMEOUT_MILLIS);
         setSnapshotIntervalSecs(0);
         setFilterBeforeCopyRemote(true);
         setRpcInstallSnapshotTimeout((int) CHECKPOINT_TRANSFER_TIMEOUT.toMillis());

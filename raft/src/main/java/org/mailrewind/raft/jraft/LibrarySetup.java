@@ -21,6 +21,7 @@ final class LibrarySetup {
         // (CVE-2022-3171). They parse only local files and the messages of authenticated nodes.
         System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
         loadKeepingSignalHandler();
+        PatchedNodeImpl.checkPrivateMembers();
     }
 
     /**

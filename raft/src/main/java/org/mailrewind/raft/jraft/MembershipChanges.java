@@ -18,13 +18,13 @@ final class MembershipChanges {
     private record Request(List<NodeAddress> replicas, CompletableFuture<Void> result) {}
 
     private final NodeContext context;
-    private final LibraryNode node;
+    private final PatchedNodeImpl node;
     private final AtomicReference<@Nullable Request> request = new AtomicReference<>();
 
     /** The configuration that the library is changing to. */
     private volatile @Nullable Membership pendingStep;
 
-    MembershipChanges(NodeContext context, LibraryNode node) {
+    MembershipChanges(NodeContext context, PatchedNodeImpl node) {
         this.context = context;
         this.node = node;
     }

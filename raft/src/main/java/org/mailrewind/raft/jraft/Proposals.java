@@ -19,13 +19,13 @@ final class Proposals<A, R> {
     /** Half of the followers' bound, which also has to hold the entries that they do not yet know to be committed. */
     private static final long MAX_PENDING_BYTES = LibraryOptions.MAX_UNAPPLIED_BYTES / 2;
 
-    private final LibraryNode node;
+    private final PatchedNodeImpl node;
     private final GroupExecutor executor;
     private final Set<Proposal> pending = ConcurrentHashMap.newKeySet();
     private final AtomicLong pendingBytes = new AtomicLong();
     private volatile boolean closed;
 
-    Proposals(LibraryNode node, GroupExecutor executor) {
+    Proposals(PatchedNodeImpl node, GroupExecutor executor) {
         this.node = node;
         this.executor = executor;
     }

@@ -149,6 +149,6 @@ final class Replica<A, R> implements RaftGroup<A, R> {
 
     @Override
     public void reportCorruption(Throwable cause) {
-        supervisor.fail(Repair.RESET_STATE, cause);
+        supervisor.fail(RecoveryAction.RESET_STATE, cause);
     }
 }

@@ -27,7 +27,7 @@ final class ReplicaSupervisor<A, R> {
     private final StateMachine<A, R> stateMachine;
     private final GroupLog log;
     private final GroupDirectory directory;
-    private final AtomicReference<@Nullable Repair> neededRepair = new AtomicReference<>();
+    private final AtomicReference<@Nullable RecoveryAction> neededAction = new AtomicReference<>();
     private final AtomicBoolean restartScheduled = new AtomicBoolean();
     private final AtomicBoolean verifying = new AtomicBoolean();
 
@@ -69,23 +69,24 @@ final class ReplicaSupervisor<A, R> {
     }
 
     /** Takes the replica out of service; never blocks. */
-    void fail(Repair repair, Throwable cause) {
+    void fail(RecoveryAction action, Throwable cause) {
         Incarnation<A, R> current = incarnation;
         if (current != null) {
-            current.fail(repair, cause);
+            current.fail(action, cause);
         } else {
-            recordFailure(repair, cause);
+            recordFailure(action, cause);
         }
     }
 
-    private void recordFailure(Repair repair, Throwable cause) {
-        Repair previous = neededRepair.getAndUpdate(old -> old == null || repair.compareTo(old) > 0 ? repair : old);
-        if (previous == null || repair.compareTo(previous) > 0) {
+    private void recordFailure(RecoveryAction action, Throwable cause) {
+        RecoveryAction previous =
+                neededAction.getAndUpdate(old -> old == null || action.compareTo(old) > 0 ? action : old);
+        if (previous == null || action.compareTo(previous) > 0) {
             peerHasData = false;
             context.registry()
-                    .counter("mailrewind.raft.failures", "repair", repair.name())
+                    .counter("mailrewind.raft.failures", "repair", action.name())
                     .increment();
-            LOG.error("Replica of group {} on {} is out of service: {}", groupId, context.address(), repair, cause);
+            LOG.error("Replica of group {} on {} is out of service: {}", groupId, context.address(), action, cause);
         }
     }
 
@@ -94,11 +95,11 @@ final class ReplicaSupervisor<A, R> {
     Leadership onTick() {
         Incarnation<A, R> running = getRunning();
         ticksInState++;
-        if (running != null && neededRepair.get() == null) {
+        if (running != null && neededAction.get() == null) {
             restartDelayTicks = ticksInState > STABLE_TICKS ? 0 : restartDelayTicks;
             return running.onTick();
         }
-        if (neededRepair.get() != null
+        if (neededAction.get() != null
                 && ticksInState > restartDelayTicks
                 && restartScheduled.compareAndSet(false, true)) {
             ticksInState = 0;
@@ -137,7 +138,7 @@ final class ReplicaSupervisor<A, R> {
             incarnation = next;
         } catch (IOException | InterruptedException | RuntimeException e) {
             LOG.error("Failed to restart the replica of group {}; trying again later", groupId, e);
-            neededRepair.compareAndSet(null, Repair.RESTART);
+            neededAction.compareAndSet(null, RecoveryAction.RESTART);
         }
     }
 
@@ -156,29 +157,30 @@ final class ReplicaSupervisor<A, R> {
 
     /** Returns false if the replica has to wait for a peer. */
     private boolean repairStorage() throws IOException {
-        if (neededRepair.get() == Repair.RESET_STATE) {
+        if (neededAction.get() == RecoveryAction.RESET_STATE) {
             verifyCheckpoint();
-        } else if (neededRepair.get() == null || neededRepair.get() == Repair.RESTART) {
+        } else if (neededAction.get() == null || neededAction.get() == RecoveryAction.RESTART) {
             verifyCheckpointListing();
         }
-        Repair repair = neededRepair.get();
-        if (repair == Repair.REBUILD_FROM_PEERS && !peerHasData) {
+        RecoveryAction action = neededAction.get();
+        if (action == RecoveryAction.REBUILD_FROM_PEERS && !peerHasData) {
             LOG.error(
                     "Group {} keeps its damaged data on {} until another replica is running",
                     groupId,
                     context.address());
             return false;
         }
-        if (repair == Repair.REBUILD_FROM_PEERS || repair == Repair.ADOPT_NEW_HISTORY) {
+        if (action == RecoveryAction.REBUILD_FROM_PEERS || action == RecoveryAction.ADOPT_NEW_HISTORY) {
             directory.markRolledBack();
             stateMachine.reset();
             directory.deleteCheckpoints();
             log.reset(1);
-        } else if (repair == Repair.RESET_STATE || (repair == Repair.RESTART && stateMachine.getAppliedIndex() == 0)) {
+        } else if (action == RecoveryAction.RESET_STATE
+                || (action == RecoveryAction.RESTART && stateMachine.getAppliedIndex() == 0)) {
             // An in-memory state reports index 0 whatever it holds, so the log would apply to it a second time.
             stateMachine.reset();
         }
-        return neededRepair.compareAndSet(repair, null);
+        return neededAction.compareAndSet(action, null);
     }
 
     private void verifyCheckpointListing() throws IOException {
@@ -188,7 +190,7 @@ final class ReplicaSupervisor<A, R> {
                 checkpoint.get().verifyLibraryListing();
             }
         } catch (Checkpoint.DamagedException e) {
-            fail(Repair.REBUILD_FROM_PEERS, e);
+            fail(RecoveryAction.REBUILD_FROM_PEERS, e);
         }
     }
 
@@ -202,7 +204,7 @@ final class ReplicaSupervisor<A, R> {
         } catch (Checkpoint.DamagedException e) {
             // A newer checkpoint may have replaced this one meanwhile.
             if (checkpoint.equals(directory.findLatestCheckpoint())) {
-                fail(Repair.REBUILD_FROM_PEERS, e);
+                fail(RecoveryAction.REBUILD_FROM_PEERS, e);
             }
         }
     }
@@ -225,7 +227,9 @@ final class ReplicaSupervisor<A, R> {
     synchronized @Nullable Incarnation<A, R> forceElection() {
         Incarnation<A, R> running = getRunning();
         if (running != null && running.isStateAheadOfLog()) {
-            running.fail(Repair.RESET_STATE, new IOException("the state is ahead of the log that is being recovered"));
+            running.fail(
+                    RecoveryAction.RESET_STATE,
+                    new IOException("the state is ahead of the log that is being recovered"));
             restart();
             running = getRunning();
         }

@@ -40,7 +40,7 @@ final class ReplicationPacer implements WalLogManager.Listener {
 
     private record Step(Follower follower, Runnable action) {}
 
-    private final LibraryNode node;
+    private final PatchedNodeImpl node;
     private final GroupExecutor executor;
     private final HeartbeatSender heartbeats;
     private final Map<Endpoint, Follower> followers = new HashMap<>();
@@ -58,7 +58,7 @@ final class ReplicationPacer implements WalLogManager.Listener {
 
     private long watchedSinceNanos;
 
-    ReplicationPacer(LibraryNode node, GroupExecutor executor, HeartbeatSender heartbeats) {
+    ReplicationPacer(PatchedNodeImpl node, GroupExecutor executor, HeartbeatSender heartbeats) {
         this.heartbeats = heartbeats;
         this.node = node;
         this.executor = executor;
@@ -105,7 +105,7 @@ final class ReplicationPacer implements WalLogManager.Listener {
     public void resume(WalLogManager.Waiter waiter) {
         Step step;
         synchronized (this) {
-            step = new Step(getFollower(LibraryNode.getReplicatorEndpoint(waiter.replicatorId())), waiter);
+            step = new Step(getFollower(PatchedNodeImpl.getReplicatorEndpoint(waiter.replicatorId())), waiter);
             // A zero count means that the append which woke this replicator has filled a batch.
             if (deferredBytes > 0 && tryDefer(step)) {
                 return;

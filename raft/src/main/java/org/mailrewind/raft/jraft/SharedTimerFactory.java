@@ -67,7 +67,7 @@ public final class SharedTimerFactory implements RaftTimerFactory {
         /** The library derives these delays from two readings of the wall clock; the cap bounds the effect of a step. */
         @Override
         public ScheduledFuture<?> schedule(Runnable command, long delay, TimeUnit unit) {
-            long delayMillis = Math.min(unit.toMillis(delay), LibraryNode.TIMEOUT_MILLIS);
+            long delayMillis = Math.min(unit.toMillis(delay), PatchedNodeImpl.TIMEOUT_MILLIS);
             return THREAD.schedule(command, delayMillis, TimeUnit.MILLISECONDS);
         }
 

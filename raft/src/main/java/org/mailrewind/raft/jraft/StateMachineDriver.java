@@ -28,7 +28,7 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
     private static final int MAX_BATCH_BYTES = 4 << 20;
 
     /** The rest of the replica. */
-    interface Listener extends Repair.Trigger {
+    interface Listener extends RecoveryAction.Trigger {
         boolean isInService();
 
         void onServingStart(long term);
@@ -67,7 +67,7 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
                 applyBatch(entries);
             }
         } catch (IOException | RuntimeException | Error e) {
-            listener.fail(Repair.RESET_STATE, e);
+            listener.fail(RecoveryAction.RESET_STATE, e);
         }
         if (entries.hasNext()) {
             entries.setErrorAndRollback(1, new Status(RaftError.ESTATEMACHINE, "the replica is out of service"));
@@ -160,9 +160,9 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
             return true;
         } catch (Checkpoint.DamagedException e) {
             listener.onDamagedCheckpoint();
-            listener.fail(Repair.REBUILD_FROM_PEERS, e);
+            listener.fail(RecoveryAction.REBUILD_FROM_PEERS, e);
         } catch (IOException | RuntimeException e) {
-            listener.fail(Repair.RESET_STATE, e);
+            listener.fail(RecoveryAction.RESET_STATE, e);
         }
         return false;
     }
@@ -198,12 +198,12 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
         try {
             notification.run();
         } catch (RuntimeException e) {
-            listener.fail(Repair.RESET_STATE, e);
+            listener.fail(RecoveryAction.RESET_STATE, e);
         }
     }
 
     @Override
     public void onError(RaftException error) {
-        listener.fail(Repair.RESTART, error);
+        listener.fail(RecoveryAction.RESTART, error);
     }
 }

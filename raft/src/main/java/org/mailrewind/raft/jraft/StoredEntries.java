@@ -20,10 +20,10 @@ final class StoredEntries {
     private static final LogEntryCodecFactory CONTROL_CODEC = LogEntryV2CodecFactory.getInstance();
 
     private final GroupLog log;
-    private final Repair.Trigger trigger;
+    private final RecoveryAction.Trigger trigger;
     private final AtomicLong firstDamagedIndex = new AtomicLong(Long.MAX_VALUE);
 
-    StoredEntries(GroupLog log, Repair.Trigger trigger) {
+    StoredEntries(GroupLog log, RecoveryAction.Trigger trigger) {
         this.log = log;
         this.trigger = trigger;
     }
@@ -50,7 +50,7 @@ final class StoredEntries {
         if (failure instanceof DamagedLogException damage) {
             firstDamagedIndex.accumulateAndGet(damage.getIndex(), Math::min);
         }
-        trigger.fail(Repair.RESTART, failure);
+        trigger.fail(RecoveryAction.RESTART, failure);
     }
 
     /** The entries are durable after the log's next sync. */

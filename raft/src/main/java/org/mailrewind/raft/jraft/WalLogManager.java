@@ -56,7 +56,7 @@ final class WalLogManager implements LogManager {
     private final StoredEntries stored;
     private final LogWriter writer;
     private final GroupExecutor executor;
-    private final Repair.Trigger trigger;
+    private final RecoveryAction.Trigger trigger;
     private final Listener listener;
     private final LogTail tail = new LogTail();
     private final Map<Long, Waiter> waiters = new HashMap<>();
@@ -79,7 +79,7 @@ final class WalLogManager implements LogManager {
             StoredEntries stored,
             LogWriter writer,
             GroupExecutor executor,
-            Repair.Trigger trigger,
+            RecoveryAction.Trigger trigger,
             Listener listener) {
         this.log = log;
         this.stored = stored;
@@ -189,7 +189,7 @@ final class WalLogManager implements LogManager {
             public void complete(@Nullable Exception failure) {
                 if (failure != null && writeFailure == null) {
                     writeFailure = failure;
-                    trigger.fail(Repair.RESTART, failure);
+                    trigger.fail(RecoveryAction.RESTART, failure);
                 }
                 callback.accept(writeFailure == null ? Status.OK() : new Status(RaftError.EIO, "%s", writeFailure));
             }

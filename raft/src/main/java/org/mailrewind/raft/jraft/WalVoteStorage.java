@@ -25,7 +25,7 @@ final class WalVoteStorage implements RaftMetaStorage {
     private final PeerId self;
     private final LongPredicate mayCampaign;
     private final LongSupplier dataTerm;
-    private final Repair.Trigger trigger;
+    private final RecoveryAction.Trigger trigger;
     private volatile long forcedTerm;
 
     /**
@@ -34,7 +34,11 @@ final class WalVoteStorage implements RaftMetaStorage {
      * @param dataTerm the term of the replica's last entry, or -1 if it holds no data at all
      */
     WalVoteStorage(
-            GroupLog log, NodeAddress self, LongPredicate mayCampaign, LongSupplier dataTerm, Repair.Trigger trigger) {
+            GroupLog log,
+            NodeAddress self,
+            LongPredicate mayCampaign,
+            LongSupplier dataTerm,
+            RecoveryAction.Trigger trigger) {
         this.log = log;
         this.self = Membership.toPeerId(self);
         this.mayCampaign = mayCampaign;
@@ -57,7 +61,9 @@ final class WalVoteStorage implements RaftMetaStorage {
         if (getRecoveryEpoch(term) > getRecoveryEpoch(Math.max(log.getTerm(), forcedTerm))) {
             long lastTerm = dataTerm.getAsLong();
             if (lastTerm >= 0 && getRecoveryEpoch(term) > getRecoveryEpoch(lastTerm)) {
-                trigger.fail(Repair.ADOPT_NEW_HISTORY, new IOException("term " + term + " follows a forced recovery"));
+                trigger.fail(
+                        RecoveryAction.ADOPT_NEW_HISTORY,
+                        new IOException("term " + term + " follows a forced recovery"));
                 return false;
             }
         }
@@ -65,7 +71,7 @@ final class WalVoteStorage implements RaftMetaStorage {
             log.storeVote(term, vote.isEmpty() ? "" : vote.toString());
             return true;
         } catch (IOException e) {
-            trigger.fail(Repair.RESTART, e);
+            trigger.fail(RecoveryAction.RESTART, e);
             return false;
         }
     }

@@ -28,7 +28,7 @@ class CampaignTest {
             // Without its peers, the replica starts no campaign by itself.
             Node replica = cluster.nodes.getFirst();
             replica.start();
-            LibraryNode node = (LibraryNode)
+            PatchedNodeImpl node = (PatchedNodeImpl)
                     NodeManager.getInstance().get(TestCluster.GROUP, Membership.toPeerId(replica.address));
             long term = node.getTerm();
 

@@ -33,7 +33,7 @@ class WalLogManagerTest implements WalLogManager.Listener {
         LibrarySetup.initialize();
     }
 
-    private final List<Repair> repairs = new CopyOnWriteArrayList<>();
+    private final List<RecoveryAction> repairs = new CopyOnWriteArrayList<>();
     private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
     private CompletableFuture<Void> writerReleased = new CompletableFuture<>();
 
@@ -49,7 +49,7 @@ class WalLogManagerTest implements WalLogManager.Listener {
         log = WriteAheadLog.open(directory, 64 << 10, _ -> {}, registry);
         writer = new LogWriter(log);
         GroupLog group = log.openGroup("group");
-        Repair.Trigger trigger = (repair, _) -> repairs.add(repair);
+        RecoveryAction.Trigger trigger = (repair, _) -> repairs.add(repair);
         manager = new WalLogManager(
                 group, new StoredEntries(group, trigger), writer, new GroupExecutor("group"), trigger, this);
         LogManagerOptions options = new LogManagerOptions();
@@ -212,6 +212,6 @@ class WalLogManagerTest implements WalLogManager.Listener {
         log.close();
         assertThat(append(1, 1).join().isOk()).isFalse();
         assertThat(append(1, 1).join().isOk()).isFalse();
-        assertThat(repairs).containsExactly(Repair.RESTART);
+        assertThat(repairs).containsExactly(RecoveryAction.RESTART);
     }
 }

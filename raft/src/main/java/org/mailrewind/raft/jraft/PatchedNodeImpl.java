@@ -38,11 +38,11 @@ import org.mailrewind.rpc.NodeAddress;
 
 /**
  * The library's replica, with the operations that its public interface lacks. All access to its private members is
- * here, and fails at class loading if another version of the library renames them.
+ * here, and {@link #checkPrivateMembers} verifies them before a node opens its log.
  *
  * <p>The getters take no lock that is held during disk I/O. The other methods may block.
  */
-final class LibraryNode extends NodeImpl {
+final class PatchedNodeImpl extends NodeImpl {
     /** The library's own timeout is only a backstop: {@link Elector} and {@link Leadership} act much earlier. */
     static final int TIMEOUT_MILLIS = 5000;
 
@@ -70,9 +70,16 @@ final class LibraryNode extends NodeImpl {
     /** The library releases its lock during a campaign, and throws if a second one has stepped down meanwhile. */
     private final Object campaignLock = new Object();
 
-    LibraryNode(String groupId, NodeAddress address) {
+    PatchedNodeImpl(String groupId, NodeAddress address) {
         super(groupId, Membership.toPeerId(address));
     }
+
+    /**
+     * Initializes this class, which resolves each private member by name and type.
+     *
+     * @throws LinkageError if the library on the class path lacks one
+     */
+    static void checkPrivateMembers() {}
 
     private static VarHandle findField(String name, Class<?> type) {
         return findField(NodeImpl.class, name, type);
@@ -82,7 +89,7 @@ final class LibraryNode extends NodeImpl {
         try {
             return MethodHandles.privateLookupIn(owner, MethodHandles.lookup()).findVarHandle(owner, name, type);
         } catch (ReflectiveOperationException e) {
-            throw new LinkageError("unsupported SOFAJRaft version", e);
+            throw createLinkageError(owner, name, e);
         }
     }
 
@@ -91,8 +98,13 @@ final class LibraryNode extends NodeImpl {
             return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
                     .findVirtual(owner, name, MethodType.methodType(void.class, parameterTypes));
         } catch (ReflectiveOperationException e) {
-            throw new LinkageError("unsupported SOFAJRaft version", e);
+            throw createLinkageError(owner, name, e);
         }
+    }
+
+    private static LinkageError createLinkageError(Class<?> owner, String member, Throwable cause) {
+        return new LinkageError(
+                "unsupported SOFAJRaft version: " + owner.getName() + " lacks the member " + member, cause);
     }
 
     long getTerm() {

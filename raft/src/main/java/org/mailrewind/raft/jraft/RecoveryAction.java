@@ -1,7 +1,7 @@
 package org.mailrewind.raft.jraft;
 
 /** What a failed replica needs before it starts again, from the mildest to the most drastic. */
-enum Repair {
+enum RecoveryAction {
     /** Nothing: the log could not be written, for example for lack of space. */
     RESTART,
     /** The state machine is rebuilt from the local checkpoint and log. */
@@ -14,6 +14,6 @@ enum Repair {
     /** Takes the replica out of service at once; never blocks. */
     @FunctionalInterface
     interface Trigger {
-        void fail(Repair repair, Throwable cause);
+        void fail(RecoveryAction action, Throwable cause);
     }
 }
