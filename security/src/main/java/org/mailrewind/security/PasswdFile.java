@@ -1,5 +1,6 @@
 package org.mailrewind.security;
 
+import java.util.OptionalLong;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -11,12 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 
-/** Parses Dovecot's passwd-file format, {@code address:{SCHEME}password[:uid:gid:...]}, in UTF-8. */
+/** Parses Dovecot's passwd-file format, {@code address:{SCHEME}password[:uid:gid:gecos:home:shell:extra]}, in UTF-8. */
 public final class PasswdFile {
     private static final int MAX_REPORTED_ERRORS = 20;
 
-    /** One valid line. {@code passwordField} may be plaintext: store {@link PasswordHashes#toStoredHash} of it. */
-    public record Entry(int lineNumber, String address, String passwordField) {
+    /**
+     * One valid line.
+     *
+     * @param passwordField may be plaintext: store {@link PasswordHashes#toStoredHash} of it
+     * @param quotaBytes empty if the line has no quota rule; 0 is unlimited
+     */
+    public record Entry(int lineNumber, String address, String passwordField, OptionalLong quotaBytes) {
         @Override
         public String toString() {
             return "line " + lineNumber + " (" + address + ")";
@@ -49,8 +55,9 @@ public final class PasswdFile {
                     Entry previous = entriesByAddress.putIfAbsent(entry.address(), entry);
                     if (previous == null) {
                         entries.add(entry);
-                    } else if (!previous.passwordField().equals(entry.passwordField())) {
-                        throw new IllegalArgumentException(entry.address() + " has another password on line "
+                    } else if (!previous.passwordField().equals(entry.passwordField()) || !previous.quotaBytes().equals(entry.quotaBytes())) {
+String difference = previous.quotaBytes().equals(entry.quotaBytes()) ? "password" : "quota";
+                        throw new IllegalArgumentException(entry.address() + " has another " + difference + " on line "
                                 + previous.lineNumber() + "; remove one of the lines");
                     }
                 } catch (IllegalArgumentException e) {
@@ -78,6 +85,6 @@ public final class PasswdFile {
             throw new IllegalArgumentException(
                     "a colon ends the password field; set a password that contains one with `mailbox set-password`");
         }
-        return new Entry(lineNumber, normalizeAddress.apply(fields[0].strip()), passwordField);
+        return new Entry(lineNumber, normalizeAddress.apply(fields[0].strip()), passwordField, PasswdExtraFields.parseQuota(List.of(fields).subList(2, fields.length)));
     }
 }

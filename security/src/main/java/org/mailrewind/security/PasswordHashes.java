@@ -1,5 +1,8 @@
 package org.mailrewind.security;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
@@ -34,21 +37,68 @@ public final class PasswordHashes {
     private static final int MAX_ARGON2_LANES = 64;
     private static final int MAX_BCRYPT_COST = 16;
     private static final int MAX_ROUNDS = 5_000_000;
+    private static final int MAX_SALTED_DIGEST_BYTES = 192;
 
-    private static final Pattern SCHEME = Pattern.compile("\\{([A-Za-z0-9._-]{1,32})}(.*)", Pattern.DOTALL);
+    private static final Pattern SCHEME = Pattern.compile("(?is)\\{([A-Z0-9._-]{1,32}?)(?:\\.(B64|BASE64|HEX))?}(.*)");
     private static final Pattern ARGON2 = Pattern.compile(
             "\\$argon2(id|i)\\$v=19\\$m=(\\d{1,9}),t=(\\d{1,9}),p=(\\d{1,9})\\$([A-Za-z0-9+/]{11,128})\\$([A-Za-z0-9+/]{22,128})");
     private static final Pattern BCRYPT = Pattern.compile("\\$2[aby]\\$(\\d\\d)\\$[./A-Za-z0-9]{53}");
     private static final Pattern SHA_CRYPT = Pattern.compile(
             "\\$(?:5(?=.*\\$.{43}$)|6(?=.*\\$.{86}$))\\$(?:rounds=(\\d{1,9})\\$)?[./A-Za-z0-9]{1,16}\\$[./A-Za-z0-9]+");
     private static final Pattern PBKDF2 = Pattern.compile("\\$1\\$([^$]{1,128})\\$(\\d{1,9})\\$(\\p{XDigit}{40})");
-    private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]{44,256}={0,2}");
+    private static final Pattern MD5_CRYPT = Pattern.compile("\\$1\\$[./A-Za-z0-9]{1,8}\\$[./A-Za-z0-9]{22}");
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** Concurrent Argon2 computations share a quarter of the heap, however many threads run them. */
     private static final int ARGON2_BUDGET_KIB = Math.clamp(Runtime.getRuntime().maxMemory() / 4 / 1024, 1, 1 << 30);
 
     private static final Semaphore AVAILABLE_ARGON2_KIB = new Semaphore(ARGON2_BUDGET_KIB, true);
+
+    /**
+     * A password field, {@code {SCHEME[.ENCODING]}value}.
+     *
+     * @param encoding null if the value has the scheme's default encoding
+     */
+    private record Field(String scheme, @Nullable String encoding, String value) {
+        static Field parse(String text) {
+            Matcher matcher = SCHEME.matcher(text);
+            if (matcher.matches()) {
+                return new Field(matcher.group(1).toUpperCase(Locale.ROOT), matcher.group(2), matcher.group(3));
+            }
+            return new Field(text.startsWith("$") ? "CRYPT" : "", null, text);
+        }
+
+        /** Returns the value of a scheme that is text unless an encoding is named. */
+        String decodeText() {
+            try {
+                return encoding == null ? value : UTF_8.newDecoder().decode(ByteBuffer.wrap(decodeBytes(false))).toString();
+            } catch (CharacterCodingException e) {
+                throw new IllegalArgumentException("the decoded " + scheme + " password is not UTF-8 text", e);
+            }
+        }
+
+        byte[] decodeBytes(boolean hexByDefault) {
+            boolean hex = encoding == null ? hexByDefault : encoding.equalsIgnoreCase("HEX");
+            try {
+                return hex ? HexFormat.of().parseHex(value) : Base64.getDecoder().decode(value);
+            } catch (IllegalArgumentException _) {
+                // The decoder's message quotes a character of the value.
+                throw createSyntaxError();
+            }
+        }
+
+        Matcher match(Pattern pattern) {
+            Matcher matcher = pattern.matcher(decodeText());
+            if (!matcher.matches()) {
+                throw createSyntaxError();
+            }
+            return matcher;
+        }
+
+        IllegalArgumentException createSyntaxError() {
+            return new IllegalArgumentException("the password is not a valid " + scheme + (encoding == null ? "" : "." + encoding) + " hash");
+        }
+    }
 
     private PasswordHashes() {}
 
@@ -69,9 +119,7 @@ public final class PasswordHashes {
 
     /** Whether {@code field} is {@code {PLAIN}password} or one of Dovecot's synonyms for it. */
     public static boolean isPlaintext(String field) {
-        Matcher matcher = SCHEME.matcher(field);
-        return matcher.matches()
-                && switch (matcher.group(1).toUpperCase(Locale.ROOT)) {
+        return switch (Field.parse(field).scheme()) {
                     case "PLAIN", "CLEAR", "CLEARTEXT" -> true;
                     default -> false;
                 };
@@ -80,7 +128,7 @@ public final class PasswordHashes {
     /** Returns the value to store for a password field: a new hash for plaintext, otherwise the validated field. */
     public static String toStoredHash(String field) {
         validateField(field);
-        return isPlaintext(field) ? hashPassword(field.substring(field.indexOf('}') + 1)) : field;
+        return isPlaintext(field) ? hashPassword(Field.parse(field).decodeText()) : field;
     }
 
     /**
@@ -91,7 +139,7 @@ public final class PasswordHashes {
     public static void validateField(String field) {
         if (!isPlaintext(field)) {
             parseHash(field);
-        } else if (field.indexOf('}') == field.length() - 1) {
+        } else if (Field.parse(field).decodeText().isEmpty()) {
             throw new IllegalArgumentException("the password is empty");
         }
     }
@@ -101,30 +149,38 @@ public final class PasswordHashes {
         return parseHash(storedHash).test(password.getBytes(UTF_8));
     }
 
-    private static Predicate<byte[]> parseHash(String field) {
-        Matcher matcher = SCHEME.matcher(field);
-        boolean hasScheme = matcher.matches();
-        if (!hasScheme && !field.startsWith("$")) {
-            throw new IllegalArgumentException("the password has no {SCHEME} prefix; write {PLAIN} before plaintext");
-        }
-        String scheme = hasScheme ? matcher.group(1).toUpperCase(Locale.ROOT) : "CRYPT";
-        String hash = hasScheme ? matcher.group(2) : field;
-        return switch (scheme) {
-            case "ARGON2ID", "ARGON2I", "ARGON2" -> parseArgon2(matchHash(ARGON2, scheme, hash));
-            case "BLF-CRYPT" -> parseBcrypt(matchHash(BCRYPT, scheme, hash));
-            case "SHA512-CRYPT", "SHA256-CRYPT" -> parseShaCrypt(matchHash(SHA_CRYPT, scheme, hash));
-            case "CRYPT" ->
-                hash.startsWith("$2")
-                        ? parseBcrypt(matchHash(BCRYPT, scheme, hash))
-                        : parseShaCrypt(matchHash(SHA_CRYPT, scheme, hash));
-            case "SSHA256" -> parseSaltedDigest("SHA-256", matchHash(BASE64, scheme, hash));
-            case "SSHA512" -> parseSaltedDigest("SHA-512", matchHash(BASE64, scheme, hash));
-            case "PBKDF2" -> parsePbkdf2(matchHash(PBKDF2, scheme, hash));
+    private static Predicate<byte[]> parseHash(String text) {
+        Field field = Field.parse(text);
+        return switch (field.scheme()) {
+            case "" -> throw new IllegalArgumentException("the password has no {SCHEME} prefix; write {PLAIN} before plaintext");
+            case "ARGON2ID", "ARGON2I", "ARGON2" -> parseArgon2(field.match(ARGON2));
+            case "BLF-CRYPT" -> parseBcrypt(field.match(BCRYPT));
+            case "SHA512-CRYPT", "SHA256-CRYPT" -> parseShaCrypt(field.match(SHA_CRYPT));
+            case "MD5-CRYPT" -> createCryptVerifier(field.match(MD5_CRYPT));
+            case "CRYPT" -> parseCrypt(field);
+            case "PBKDF2" -> parsePbkdf2(field.match(PBKDF2));
+            case "SMD5" -> parseDigest("MD5", field, true);
+            case "SSHA" -> parseDigest("SHA-1", field, true);
+            case "SSHA256" -> parseDigest("SHA-256", field, true);
+            case "SSHA512" -> parseDigest("SHA-512", field, true);
+            case "PLAIN-MD5", "LDAP-MD5" -> parseDigest("MD5", field, false);
+            case "SHA", "SHA1" -> parseDigest("SHA-1", field, false);
+            case "SHA256" -> parseDigest("SHA-256", field, false);
+            case "SHA512" -> parseDigest("SHA-512", field, false);
+            case "MD5" -> field.value().startsWith("$") ? createCryptVerifier(field.match(MD5_CRYPT)) : parseDigest("MD5", field, false);
             default ->
                 throw new IllegalArgumentException(
-                        "the password scheme " + scheme
-                                + " is not supported; use ARGON2ID, BLF-CRYPT, SHA512-CRYPT, PBKDF2, SSHA256, SSHA512 or PLAIN");
+                        "the password scheme " + field.scheme()
+                                + " is not supported; use one such as ARGON2ID, BLF-CRYPT, SHA512-CRYPT or PLAIN");
         };
+    }
+
+    private static Predicate<byte[]> parseCrypt(Field field) {
+        String hash = field.decodeText();
+        if (hash.startsWith("$1")) {
+            return createCryptVerifier(field.match(MD5_CRYPT));
+        }
+        return hash.startsWith("$2") ? parseBcrypt(field.match(BCRYPT)) : parseShaCrypt(field.match(SHA_CRYPT));
     }
 
     private static Predicate<byte[]> parseArgon2(Matcher hash) {
@@ -148,6 +204,10 @@ public final class PasswordHashes {
         if (hash.group(1) != null) {
             parseCost("SHA-crypt round count", hash.group(1), 1000, MAX_ROUNDS);
         }
+        return createCryptVerifier(hash);
+    }
+
+    private static Predicate<byte[]> createCryptVerifier(Matcher hash) {
         return password -> MessageDigest.isEqual(
                 hash.group().getBytes(UTF_8),
                 Crypt.crypt(password, hash.group()).getBytes(UTF_8));
@@ -165,11 +225,12 @@ public final class PasswordHashes {
     }
 
     /** The encoded value is the digest of password and salt, followed by the salt. */
-    private static Predicate<byte[]> parseSaltedDigest(String algorithm, Matcher hash) {
-        byte[] decoded = Base64.getDecoder().decode(hash.group());
+    private static Predicate<byte[]> parseDigest(String algorithm, Field field, boolean salted) {
         int digestBytes = DigestUtils.getDigest(algorithm).getDigestLength();
-        if (decoded.length <= digestBytes) {
-            throw new IllegalArgumentException("the salted " + algorithm + " hash is too short");
+        // Dovecot tells an unsalted digest's encoding from its length.
+        byte[] decoded = field.decodeBytes(!salted && field.value().length() == 2 * digestBytes);
+        if (salted ? decoded.length <= digestBytes || decoded.length > MAX_SALTED_DIGEST_BYTES : decoded.length != digestBytes) {
+            throw field.createSyntaxError();
         }
         return password -> {
             MessageDigest digest = DigestUtils.getDigest(algorithm);
@@ -191,14 +252,6 @@ public final class PasswordHashes {
         } finally {
             AVAILABLE_ARGON2_KIB.release(memoryKib);
         }
-    }
-
-    private static Matcher matchHash(Pattern pattern, String scheme, String hash) {
-        Matcher matcher = pattern.matcher(hash);
-        if (!matcher.matches()) {
-            throw new IllegalArgumentException("the password is not a valid " + scheme + " hash");
-        }
-        return matcher;
     }
 
     private static int parseCost(String name, String digits, int minimum, int maximum) {

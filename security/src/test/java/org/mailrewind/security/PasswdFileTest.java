@@ -1,5 +1,8 @@
 package org.mailrewind.security;
 
+import java.util.OptionalLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,8 +31,8 @@ class PasswdFileTest {
                 "ann@example.com:{PLAIN}one two  ");
         assertThat(readEntries(text.getBytes(UTF_8)))
                 .containsExactly(
-                        new PasswdFile.Entry(1, "ann@example.com", "{PLAIN}one two"),
-                        new PasswdFile.Entry(4, "bob@example.com", "{PLAIN}b#b"));
+                        new PasswdFile.Entry(1, "ann@example.com", "{PLAIN}one two", OptionalLong.empty()),
+                        new PasswdFile.Entry(4, "bob@example.com", "{PLAIN}b#b", OptionalLong.empty()));
     }
 
     @Test
@@ -47,6 +50,35 @@ class PasswdFileTest {
     @Test
     void namesTheEncodingOfAFileThatIsNotUtf8() {
         assertThatThrownBy(() -> readEntries("a@x:{PLAIN}p\n".getBytes(UTF_16))).hasMessageContaining("not UTF-8");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "::::::userdb_quota_rule=*:storage=1G, 1073741824",
+        "::::::userdb_quota_rule=*:storage=100, 102400",
+        "::::::userdb_quota_rule=*:bytes=100, 100",
+        "::::::userdb_quota_rule=*:storage=0, 0",
+        "::::::userdb_quota_storage_size=2MB, 2097152",
+        "::::userdb_quota_rule=*:bytes=1k, 1024",
+        ":1:1:Ann B:/home/a:/usr/sbin/nologin:userdb_mail=maildir:~/M userdb_quota_rule=*:bytes=5M:messages=0, 5242880"
+    })
+    void readsTheQuotaInDovecotsUnits(String columns, long expectedBytes) throws IOException {
+        assertThat(readEntries(("a@x:{PLAIN}p" + columns).getBytes(UTF_8)).getFirst().quotaBytes()).hasValue(expectedBytes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "::::::nologin, nologin",
+        ":::::NoLogin=y, nologin",
+        "::::::userdb_mail=maildir:~/M allow_nets=::1, allow_nets",
+        "::::::fail, fail",
+        "::::::proxy=y host=192.0.2.1, proxy",
+        "::::::userdb_quota_rule=*:messages=10, *:messages=10",
+        "::::::userdb_quota_rule=*:storage=1G userdb_quota_rule2=Trash:storage=+1M, trash:storage",
+        "::::::userdb_quota_rule=*:storage=99999999999T, not a size"
+    })
+    void refusesARestrictionThatItCannotApply(String columns, String expectedCause) {
+        assertThatThrownBy(() -> readEntries(("a@x:{PLAIN}p" + columns).getBytes(UTF_8))).hasMessageContainingAll("line 1", expectedCause);
     }
 
     private List<PasswdFile.Entry> readEntries(byte[] content) throws IOException {

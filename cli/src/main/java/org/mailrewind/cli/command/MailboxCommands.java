@@ -52,7 +52,7 @@ final class MailboxCommands extends BaseCommand {
             @Option(
                             names = "--quota",
                             paramLabel = "SIZE",
-                            description = "The quota of each new mailbox, such as 10GiB. Default: none.")
+                            description = "The quota of lines without a quota rule, such as 10GiB. Default: none.")
                     @Nullable
                     ByteSize quota)
             throws IOException, InterruptedException {
@@ -74,7 +74,7 @@ final class MailboxCommands extends BaseCommand {
                                     if (hashedCount.incrementAndGet() % 100 == 0) {
                                         progress.updateCount("creating", hashedCount.get(), entries.size());
                                     }
-                                    return quota == null ? mailbox : mailbox.put("quota_bytes", quota.bytes());
+                                    return mailbox.put("quota_bytes", entry.quotaBytes().orElse(quota == null ? 0 : quota.bytes()));
                                 })
                                 .toList();
                 ObjectNode body = Json.createObject();
