@@ -3,6 +3,8 @@ package org.mailrewind.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -40,6 +42,29 @@ public record Address(String value) implements Comparable<Address> {
 
     public String getDomain() {
         return value.substring(value.indexOf('@') + 1);
+    }
+
+    /**
+     * Returns this address, followed by those with the other spellings of its domain. An account is stored under the
+     * spelling that created it, so a lookup tries each in turn.
+     */
+    public List<Address> listSpellings() {
+        String prefix = value.substring(0, value.indexOf('@') + 1);
+        List<String> domains = DomainNames.listSpellings(getDomain());
+        List<Address> spellings = new ArrayList<>(List.of(this));
+        for (String domain : domains.subList(1, domains.size())) {
+            try {
+                spellings.add(new Address(prefix + domain));
+            } catch (IllegalArgumentException _) {
+                // No account can have a spelling that is too long or otherwise invalid.
+            }
+        }
+        return spellings;
+    }
+
+    /** Returns text that is equal for all spellings of this address. */
+    public String getComparisonKey() {
+        return value.substring(0, value.indexOf('@') + 1) + DomainNames.toAscii(getDomain());
     }
 
     @Override

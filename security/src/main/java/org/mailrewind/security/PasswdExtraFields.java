@@ -54,8 +54,9 @@ final class PasswdExtraFields {
             } else if (key.equals("quota_storage_size")) {
                 quotaBytes = OptionalLong.of(parseSize(value, 0));
             } else if (!IRRELEVANT_KEY.matcher(key).matches()) {
-                throw new IllegalArgumentException("the field '" + parts[0]
-                        + "' is not supported, so the mailbox would not be restricted by it; remove the field or the line");
+                throw new IllegalArgumentException(
+                        "the field '" + parts[0]
+                                + "' is not supported, so the mailbox would not be restricted by it; remove the field or the line");
             }
         }
         return quotaBytes;

@@ -1,6 +1,5 @@
 package org.mailrewind.security;
 
-import java.util.OptionalLong;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 
 /** Parses Dovecot's passwd-file format, {@code address:{SCHEME}password[:uid:gid:gecos:home:shell:extra]}, in UTF-8. */
@@ -55,8 +55,9 @@ public final class PasswdFile {
                     Entry previous = entriesByAddress.putIfAbsent(entry.address(), entry);
                     if (previous == null) {
                         entries.add(entry);
-                    } else if (!previous.passwordField().equals(entry.passwordField()) || !previous.quotaBytes().equals(entry.quotaBytes())) {
-String difference = previous.quotaBytes().equals(entry.quotaBytes()) ? "password" : "quota";
+                    } else if (!previous.passwordField().equals(entry.passwordField())
+                            || !previous.quotaBytes().equals(entry.quotaBytes())) {
+                        String difference = previous.quotaBytes().equals(entry.quotaBytes()) ? "password" : "quota";
                         throw new IllegalArgumentException(entry.address() + " has another " + difference + " on line "
                                 + previous.lineNumber() + "; remove one of the lines");
                     }
@@ -85,6 +86,10 @@ String difference = previous.quotaBytes().equals(entry.quotaBytes()) ? "password
             throw new IllegalArgumentException(
                     "a colon ends the password field; set a password that contains one with `mailbox set-password`");
         }
-        return new Entry(lineNumber, normalizeAddress.apply(fields[0].strip()), passwordField, PasswdExtraFields.parseQuota(List.of(fields).subList(2, fields.length)));
+        return new Entry(
+                lineNumber,
+                normalizeAddress.apply(fields[0].strip()),
+                passwordField,
+                PasswdExtraFields.parseQuota(List.of(fields).subList(2, fields.length)));
     }
 }

@@ -1,10 +1,9 @@
 package org.mailrewind.security;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -22,6 +21,7 @@ import org.bouncycastle.crypto.generators.OpenBSDBCrypt;
 import org.bouncycastle.crypto.generators.PKCS5S2ParametersGenerator;
 import org.bouncycastle.crypto.params.Argon2Parameters;
 import org.bouncycastle.crypto.params.KeyParameter;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and verifies password hashes in Dovecot's {@code {SCHEME}hash} format. Hashing blocks for milliseconds. */
 public final class PasswordHashes {
@@ -71,7 +71,11 @@ public final class PasswordHashes {
         /** Returns the value of a scheme that is text unless an encoding is named. */
         String decodeText() {
             try {
-                return encoding == null ? value : UTF_8.newDecoder().decode(ByteBuffer.wrap(decodeBytes(false))).toString();
+                return encoding == null
+                        ? value
+                        : UTF_8.newDecoder()
+                                .decode(ByteBuffer.wrap(decodeBytes(false)))
+                                .toString();
             } catch (CharacterCodingException e) {
                 throw new IllegalArgumentException("the decoded " + scheme + " password is not UTF-8 text", e);
             }
@@ -80,7 +84,9 @@ public final class PasswordHashes {
         byte[] decodeBytes(boolean hexByDefault) {
             boolean hex = encoding == null ? hexByDefault : encoding.equalsIgnoreCase("HEX");
             try {
-                return hex ? HexFormat.of().parseHex(value) : Base64.getDecoder().decode(value);
+                return hex
+                        ? HexFormat.of().parseHex(value)
+                        : Base64.getDecoder().decode(value);
             } catch (IllegalArgumentException _) {
                 // The decoder's message quotes a character of the value.
                 throw createSyntaxError();
@@ -96,7 +102,8 @@ public final class PasswordHashes {
         }
 
         IllegalArgumentException createSyntaxError() {
-            return new IllegalArgumentException("the password is not a valid " + scheme + (encoding == null ? "" : "." + encoding) + " hash");
+            return new IllegalArgumentException(
+                    "the password is not a valid " + scheme + (encoding == null ? "" : "." + encoding) + " hash");
         }
     }
 
@@ -120,9 +127,9 @@ public final class PasswordHashes {
     /** Whether {@code field} is {@code {PLAIN}password} or one of Dovecot's synonyms for it. */
     public static boolean isPlaintext(String field) {
         return switch (Field.parse(field).scheme()) {
-                    case "PLAIN", "CLEAR", "CLEARTEXT" -> true;
-                    default -> false;
-                };
+            case "PLAIN", "CLEAR", "CLEARTEXT" -> true;
+            default -> false;
+        };
     }
 
     /** Returns the value to store for a password field: a new hash for plaintext, otherwise the validated field. */
@@ -152,7 +159,9 @@ public final class PasswordHashes {
     private static Predicate<byte[]> parseHash(String text) {
         Field field = Field.parse(text);
         return switch (field.scheme()) {
-            case "" -> throw new IllegalArgumentException("the password has no {SCHEME} prefix; write {PLAIN} before plaintext");
+            case "" ->
+                throw new IllegalArgumentException(
+                        "the password has no {SCHEME} prefix; write {PLAIN} before plaintext");
             case "ARGON2ID", "ARGON2I", "ARGON2" -> parseArgon2(field.match(ARGON2));
             case "BLF-CRYPT" -> parseBcrypt(field.match(BCRYPT));
             case "SHA512-CRYPT", "SHA256-CRYPT" -> parseShaCrypt(field.match(SHA_CRYPT));
@@ -167,11 +176,13 @@ public final class PasswordHashes {
             case "SHA", "SHA1" -> parseDigest("SHA-1", field, false);
             case "SHA256" -> parseDigest("SHA-256", field, false);
             case "SHA512" -> parseDigest("SHA-512", field, false);
-            case "MD5" -> field.value().startsWith("$") ? createCryptVerifier(field.match(MD5_CRYPT)) : parseDigest("MD5", field, false);
+            case "MD5" ->
+                field.value().startsWith("$")
+                        ? createCryptVerifier(field.match(MD5_CRYPT))
+                        : parseDigest("MD5", field, false);
             default ->
-                throw new IllegalArgumentException(
-                        "the password scheme " + field.scheme()
-                                + " is not supported; use one such as ARGON2ID, BLF-CRYPT, SHA512-CRYPT or PLAIN");
+                throw new IllegalArgumentException("the password scheme " + field.scheme()
+                        + " is not supported; use one such as ARGON2ID, BLF-CRYPT, SHA512-CRYPT or PLAIN");
         };
     }
 
@@ -229,7 +240,9 @@ public final class PasswordHashes {
         int digestBytes = DigestUtils.getDigest(algorithm).getDigestLength();
         // Dovecot tells an unsalted digest's encoding from its length.
         byte[] decoded = field.decodeBytes(!salted && field.value().length() == 2 * digestBytes);
-        if (salted ? decoded.length <= digestBytes || decoded.length > MAX_SALTED_DIGEST_BYTES : decoded.length != digestBytes) {
+        if (salted
+                ? decoded.length <= digestBytes || decoded.length > MAX_SALTED_DIGEST_BYTES
+                : decoded.length != digestBytes) {
             throw field.createSyntaxError();
         }
         return password -> {

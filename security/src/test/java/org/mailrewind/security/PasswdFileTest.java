@@ -1,8 +1,5 @@
 package org.mailrewind.security;
 
-import java.util.OptionalLong;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,8 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PasswdFileTest {
     @TempDir
@@ -63,7 +63,10 @@ class PasswdFileTest {
         ":1:1:Ann B:/home/a:/usr/sbin/nologin:userdb_mail=maildir:~/M userdb_quota_rule=*:bytes=5M:messages=0, 5242880"
     })
     void readsTheQuotaInDovecotsUnits(String columns, long expectedBytes) throws IOException {
-        assertThat(readEntries(("a@x:{PLAIN}p" + columns).getBytes(UTF_8)).getFirst().quotaBytes()).hasValue(expectedBytes);
+        assertThat(readEntries(("a@x:{PLAIN}p" + columns).getBytes(UTF_8))
+                        .getFirst()
+                        .quotaBytes())
+                .hasValue(expectedBytes);
     }
 
     @ParameterizedTest
@@ -78,7 +81,8 @@ class PasswdFileTest {
         "::::::userdb_quota_rule=*:storage=99999999999T, not a size"
     })
     void refusesARestrictionThatItCannotApply(String columns, String expectedCause) {
-        assertThatThrownBy(() -> readEntries(("a@x:{PLAIN}p" + columns).getBytes(UTF_8))).hasMessageContainingAll("line 1", expectedCause);
+        assertThatThrownBy(() -> readEntries(("a@x:{PLAIN}p" + columns).getBytes(UTF_8)))
+                .hasMessageContainingAll("line 1", expectedCause);
     }
 
     private List<PasswdFile.Entry> readEntries(byte[] content) throws IOException {

@@ -21,20 +21,20 @@ class PasswordHashesTest {
                 "{PBKDF2}$1$i2uFkGqTHJj5g0de$5000$77898d873fd1968a70a0ceb745b4a3d7d5302cad",
                 "{SSHA256}nf8/DzImDBWIyRYq0p8zalVgsbYFWMGM2KIzFajmbmWpAEzV",
                 "{SSHA512}gwLkMKeEoS8/BSB22svmK4oVynbLUJc47z2SS/Si1Eoq+3Qj3sJ9/e16jDCjJQuvjqf7LsaGM+1BZCihlQWQ0X23rx0=",
-"{MD5-CRYPT}$1$SFYI7CY1$ItdQPHkzPyE9vPH.mHFZx0",
-"$1$SFYI7CY1$ItdQPHkzPyE9vPH.mHFZx0",
-"{MD5}$1$31PWecJq$KIuqg/OU3F00PatNebv8m.",
-"{SSHA}Lvt7bzbfesHtIDIDDsWawnCjQdX/ScFh",
-"{SSHA.HEX}bdc2866115a70bbbec582cf74502ea6efe1352ca207b69b1",
-"{SSHA256.b64}Jy9DH8sUUWqqowQhogR99sWWQeYZJRKqIC7P4ybkY52Uq3/P",
-"{BLF-CRYPT.BASE64}JDJ5JDA1JDVJT2JqbWo3ZXhxZ1ZWV2tmVlRFbnVrQkYydlpFZ2pYbFRBQjB3U0NxWkFwTUtoeUl4RlRX",
-"{SHA}wBFJYYjnh5eS5Eft5JORpd7Gkko=",
-"{SHA256}f7RERuWhObO3oHciFhtpNCnGhD0FNBL7CyE3AkK4vbA=",
-"{SMD5}jLXJXfqMh/Nz6lk6M8+pc++pmKU=",
-"{PLAIN-MD5}ee0a0fa09df7c1e10c13c2792a1c5fba",
-"{PLAIN-MD5.B64}7goPoJ33weEME8J5Khxfug==",
-"{LDAP-MD5}7goPoJ33weEME8J5Khxfug==",
-"{CRYPT}$2y$05$CGcQ7WtO7qIwxQYcasPxVOwd3fgww8ix6PNF2skrVIdN4n1hl66ja",
+                "{MD5-CRYPT}$1$SFYI7CY1$ItdQPHkzPyE9vPH.mHFZx0",
+                "$1$SFYI7CY1$ItdQPHkzPyE9vPH.mHFZx0",
+                "{MD5}$1$31PWecJq$KIuqg/OU3F00PatNebv8m.",
+                "{SSHA}Lvt7bzbfesHtIDIDDsWawnCjQdX/ScFh",
+                "{SSHA.HEX}bdc2866115a70bbbec582cf74502ea6efe1352ca207b69b1",
+                "{SSHA256.b64}Jy9DH8sUUWqqowQhogR99sWWQeYZJRKqIC7P4ybkY52Uq3/P",
+                "{BLF-CRYPT.BASE64}JDJ5JDA1JDVJT2JqbWo3ZXhxZ1ZWV2tmVlRFbnVrQkYydlpFZ2pYbFRBQjB3U0NxWkFwTUtoeUl4RlRX",
+                "{SHA}wBFJYYjnh5eS5Eft5JORpd7Gkko=",
+                "{SHA256}f7RERuWhObO3oHciFhtpNCnGhD0FNBL7CyE3AkK4vbA=",
+                "{SMD5}jLXJXfqMh/Nz6lk6M8+pc++pmKU=",
+                "{PLAIN-MD5}ee0a0fa09df7c1e10c13c2792a1c5fba",
+                "{PLAIN-MD5.B64}7goPoJ33weEME8J5Khxfug==",
+                "{LDAP-MD5}7goPoJ33weEME8J5Khxfug==",
+                "{CRYPT}$2y$05$CGcQ7WtO7qIwxQYcasPxVOwd3fgww8ix6PNF2skrVIdN4n1hl66ja",
                 "$2y$05$CGcQ7WtO7qIwxQYcasPxVOwd3fgww8ix6PNF2skrVIdN4n1hl66ja"
             })
     void verifiesDovecotHashes(String hash) {
@@ -60,9 +60,9 @@ class PasswordHashesTest {
                 "hunter2 | no {SCHEME} prefix",
                 "{PLAIN} | empty",
                 "{CRAM-MD5}hunter2 | CRAM-MD5 is not supported",
-"{MD5}hunter2 | not a valid MD5",
-"{SSHA}hunter2 | not a valid SSHA",
-"{PLAIN.HEX}hunter2 | not a valid PLAIN.HEX",
+                "{MD5}hunter2 | not a valid MD5",
+                "{SSHA}hunter2 | not a valid SSHA",
+                "{PLAIN.HEX}hunter2 | not a valid PLAIN.HEX",
                 "{SHA512-CRYPT}$6$hunter2$truncated | not a valid SHA512-CRYPT",
                 "{BLF-CRYPT}$2y$31$rHMkave0j3goWzDB9TDYau5DUwJEQnoGRel58MeUUMcTXVwUIHLYq | cost 31 is outside",
                 "{ARGON2ID}$argon2id$v=19$m=99999999,t=3,p=1$SqlROFTbdkm9rNHa9rT9ig$0vb6w79cOtZZiFa6Vx/HWf | memory"
@@ -76,6 +76,7 @@ class PasswordHashesTest {
     @ParameterizedTest
     @ValueSource(strings = {"{PLAIN.B64}cMOkc3N3b3JkIDE=", "{PLAIN.HEX}70c3a47373776f72642031"})
     void decodesPlaintextBeforeHashingIt(String field) {
-        assertThat(PasswordHashes.verifyPassword("pässword 1", PasswordHashes.toStoredHash(field))).isTrue();
+        assertThat(PasswordHashes.verifyPassword("pässword 1", PasswordHashes.toStoredHash(field)))
+                .isTrue();
     }
 }

@@ -74,7 +74,9 @@ final class MailboxCommands extends BaseCommand {
                                     if (hashedCount.incrementAndGet() % 100 == 0) {
                                         progress.updateCount("creating", hashedCount.get(), entries.size());
                                     }
-                                    return mailbox.put("quota_bytes", entry.quotaBytes().orElse(quota == null ? 0 : quota.bytes()));
+                                    return mailbox.put(
+                                            "quota_bytes",
+                                            entry.quotaBytes().orElse(quota == null ? 0 : quota.bytes()));
                                 })
                                 .toList();
                 ObjectNode body = Json.createObject();
