@@ -11,6 +11,11 @@
   <description>The transport between nodes.</description>
   <dependencies>
     <dependency>
+      <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

@@ -20,6 +20,35 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards have no leader, so their mailboxes are unavailable. Run `mailrewind cluster status`."
+      - alert: MailrewindNoFrontend
+        expr: mailrewind_coordinator_frontends_up == 0 and mailrewind_coordinator_leader == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No front-end is up, so no mail can be delivered or read."
+      - alert: MailrewindUnderReplicated
+        expr: sum(mailrewind_under_replicated_groups) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} Raft groups have a replica that is down or catching up. Run `mailrewind cluster status`."
+      - alert: MailrewindReplicasShareZone
+        expr: sum(mailrewind_coordinator_shared_zone_groups) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} Raft groups would lose their majority with one zone. Run `mailrewind cluster status`."
+      - alert: MailrewindUpgradeUnfinished
+        expr: max(mailrewind_supported_feature_level) > max(mailrewind_feature_level)
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "An upgrade has not finished, so no undo can start. `mailrewind cluster status` names the old nodes."
+      - alert: MailrewindOutdatedNode
+        expr: increase(mailrewind_rpc_outdated_peers_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses a node that runs an old release. Its log has the address."
       - alert: MailrewindInboxShareDropped
         expr: sum(rate(mailrewind_filter_verdicts_total{verdict="inbox"}[10m])) / sum(rate(mailrewind_filter_verdicts_total[10m]))
           < 0.8 * sum(rate(mailrewind_filter_verdicts_total{verdict="inbox"}[1d])) / sum(rate(mailrewind_filter_verdicts_total[1d]))
@@ -46,6 +75,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "An undo waits for shards. Run `mailrewind undo status`."
+      - alert: MailrewindUndoLeftOpen
+        expr: time() - (max(mailrewind_coordinator_open_undo_start_seconds) > 0) > 6 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "An undo has been open for over 6 hours and keeps history from expiring. Run `mailrewind undo status`."
       - alert: MailrewindRetentionShortened
         expr: mailrewind_shard_over_budget > 0
         for: 5m

@@ -444,15 +444,17 @@ components:
       description: An RFC 3339 time, a duration ago (`6h`, `1h30m`), `snapshot:NAME` or `filter:VERSION`
     ClusterStatus:
       properties:
-        healthy: {type: boolean, description: Every shard has a leader and all replicas are caught up}
+        healthy: {type: boolean, description: "Every shard has a leader, all replicas are caught up, and not every front-end is down"}
         serving: {type: boolean, description: Every shard and the coordinator have a leader}
         cluster_id: {type: string}
+        feature_level: {type: integer, description: Rises by itself once every node runs a release that supports the next}
         coordinator_leader: {type: [string, "null"]}
         shard_count: {type: integer}
         moving_shards: {type: integer}
         leaderless_shards: {type: array, items: {type: integer}}
         degraded_shards: {type: array, items: {type: integer}}
         problems: {type: array, items: {type: string}, description: Each names its cause and the next step}
+        warnings: {type: array, items: {type: string}, description: "Risks that leave `healthy` true, such as mixed versions"}
         nodes:
           type: array
           items:
@@ -460,6 +462,7 @@ components:
               name: {type: string}
               role: {enum: [storage, frontend]}
               state: {enum: [up, down]}
+              version: {type: [string, "null"]}
               membership: {enum: [active, draining, drained, dead]}
               zone: {type: string}
               host: {type: string}

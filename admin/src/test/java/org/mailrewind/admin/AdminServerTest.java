@@ -81,7 +81,7 @@ class AdminServerTest {
         RaftNode raft =
                 register(JRaftNode.open(RaftSettings.defaults(directory.resolve("raft")), rpcServer, rpc, registry));
         ShardClient shards = register(new ShardClient(rpc, registry));
-        StorageAgent agent = register(StorageAgent.start(
+        StorageAgent agent = register(StorageAgent.open(
                 new StorageAgentOptions(
                         directory, List.of(new InitialNode("storage1", node, "")), 2, Duration.ofMinutes(10)),
                 NodeDescription.newBuilder().setName("storage1").build(),
@@ -91,6 +91,7 @@ class AdminServerTest {
                 shards,
                 new LeaderlessReplicas(),
                 registry));
+        agent.start();
         server = new AdminServer(
                 List.of(new AdminToken("alice", ADMIN, false), new AdminToken("monitor", READER, true)),
                 agent,

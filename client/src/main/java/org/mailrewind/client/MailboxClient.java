@@ -19,7 +19,7 @@ public interface MailboxClient {
      */
     CompletableFuture<MailboxResponse> call(MailboxRequest request);
 
-    /** Returns the cluster's level as this node knows it. A shard's leader can learn of a rise a moment later. */
+    /** Returns the cluster's level as this node knows it. A later call executes at this level or a higher one. */
     default FeatureLevel getFeatureLevel() {
         return FeatureLevel.LATEST;
     }

@@ -94,7 +94,8 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         }
         int shard = MailboxId.of(new Address(request.getAddress())).getShardIndex(knownRoutes.size());
         ShardRoute route = knownRoutes.get(shard);
-        MailboxRequest.Builder routed = request.toBuilder().setShard(shard);
+        MailboxRequest.Builder routed =
+                request.toBuilder().setShard(shard).setFeatureLevel(featureLevel.getFieldValue());
         if (request.hasWatch()) {
             return watchSender.startWatch(route, routed.build());
         }
@@ -124,7 +125,9 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         long start = System.nanoTime();
         var call = new ShardCall<>(
                 ShardMethods.CONTROL,
-                request,
+                request.toBuilder()
+                        .setFeatureLevel(Math.max(request.getFeatureLevel(), featureLevel.getFieldValue()))
+                        .build(),
                 response -> response.hasFailure() ? response.getFailure() : null,
                 0,
                 start + CONTROL_SUSPECT_DELAY.toNanos(),

@@ -34,8 +34,18 @@ public enum FeatureLevel {
         return number;
     }
 
+    /** Returns the value for a protobuf field. It is zero for the first level, so the message equals release 0.1.0's. */
+    public int getFieldValue() {
+        return this == RELEASE_0_1 ? 0 : number;
+    }
+
     public boolean isAtLeast(FeatureLevel other) {
         return number >= other.number;
+    }
+
+    /** Returns whether a peer whose highest level is {@code peerNumber}, zero for release 0.1.0, supports this one. */
+    public boolean isSupportedBy(int peerNumber) {
+        return number <= Math.max(peerNumber, RELEASE_0_1.number);
     }
 
     public FeatureLevel max(FeatureLevel other) {

@@ -23,6 +23,7 @@ final class ClientConnection extends FrameDecoder {
     private @Nullable Channel channel;
     private @Nullable FrameWriter writer;
     private boolean authenticated;
+    private int peerLevel;
     private boolean closed;
 
     ClientConnection(PeerLink link, NettyTransport transport, NodeAddress address, EventLoop eventLoop) {
@@ -48,7 +49,7 @@ final class ClientConnection extends FrameDecoder {
             writer = new FrameWriter(channel);
             connecting.addListener(result -> {
                 if (result.isSuccess()) {
-                    write(Frames.encode(Frames.HELLO, 0, clientNonce));
+                    write(Frames.encodeGreeting(Frames.HELLO, clientNonce));
                     flush();
                 } else {
                     close(Reason.UNREACHABLE, String.valueOf(result.cause().getMessage()));
@@ -65,6 +66,15 @@ final class ClientConnection extends FrameDecoder {
     /** A call that times out returns its budget, but Netty keeps its frame and never refuses a write. */
     boolean isBacklogged() {
         return authenticated && channel != null && channel.isActive() && !channel.isWritable();
+    }
+
+    /** Returns whether it has closed the connection. Valid once the peer's challenge has arrived. */
+    boolean closeIfPeerOutdated() {
+        boolean outdated = !transport.getAdmission().admitPeer(peerLevel, Objects.requireNonNull(channel));
+        if (outdated) {
+            close(Reason.UNAUTHORIZED, PeerAdmission.REFUSAL);
+        }
+        return outdated;
     }
 
     void write(ByteBuf frame) {
@@ -86,6 +96,7 @@ final class ClientConnection extends FrameDecoder {
     @Override
     void onFrame(ChannelHandlerContext context, byte type, int callId, int methodId, ByteBuffer payload) {
         if (!authenticated) {
+            peerLevel = methodId;
             answerChallenge(type, payload);
         } else if (type != Frames.KEEPALIVE) {
             link.onResult(type, callId, payload);
@@ -99,6 +110,9 @@ final class ClientConnection extends FrameDecoder {
                 || payload.remaining() < serverNonce.length
                 || !secret.verifyProof(Frames.CHALLENGE, clientNonce, serverNonce, payload.get(serverNonce))) {
             close(Reason.UNAUTHORIZED, "the peer has another cluster secret; check its address and configuration");
+            return;
+        }
+        if (closeIfPeerOutdated()) {
             return;
         }
         authenticated = true;

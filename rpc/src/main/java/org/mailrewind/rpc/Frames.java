@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.mailrewind.model.FeatureLevel;
 
 /** The wire format: {@code payload length (4) | type (1) | call id (4) | method id (4) | payload}, big-endian. */
 final class Frames {
@@ -34,6 +35,12 @@ final class Frames {
 
     static ByteBuf encode(byte type, int callId, byte[] payload) {
         return allocate(type, callId, 0, payload.length).writeBytes(payload);
+    }
+
+    /** Encodes a HELLO or CHALLENGE. Its method id is the sender's highest feature level; release 0.1.0 sends zero. */
+    static ByteBuf encodeGreeting(byte type, byte[] payload) {
+        return allocate(type, 0, FeatureLevel.LATEST.getNumber(), payload.length)
+                .writeBytes(payload);
     }
 
     static ByteBuf encode(byte type, int callId, int methodId, MessageLite message) {

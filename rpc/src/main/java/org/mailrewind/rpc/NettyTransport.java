@@ -28,7 +28,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
 
 /** The TCP transport of one process: a client and any number of servers on shared I/O threads. */
 public final class NettyTransport implements AutoCloseable {
@@ -37,6 +39,7 @@ public final class NettyTransport implements AutoCloseable {
             new WriteBufferWaterMark(PeerLink.MAX_OUTSTANDING_BYTES / 2, PeerLink.MAX_OUTSTANDING_BYTES);
 
     private final ClusterSecret secret;
+    private final PeerAdmission admission;
     private final @Nullable RpcTls tls;
     private final MeterRegistry registry;
     private final EventLoopGroup eventLoops;
@@ -51,6 +54,7 @@ public final class NettyTransport implements AutoCloseable {
      */
     public NettyTransport(byte[] clusterSecret, @Nullable RpcTls tls, int ioThreadCount, MeterRegistry registry) {
         this.secret = new ClusterSecret(clusterSecret);
+        this.admission = new PeerAdmission(registry);
         this.tls = tls;
         this.registry = registry;
         this.eventLoops = new MultiThreadIoEventLoopGroup(
@@ -60,6 +64,11 @@ public final class NettyTransport implements AutoCloseable {
     /** Returns the transport's one client. */
     public RpcClient getClient() {
         return client;
+    }
+
+    /** From now on, exchanges no request with a peer that does not support {@code level}, which must not block. */
+    public void requirePeerLevel(Supplier<FeatureLevel> level) {
+        admission.setRequiredLevel(level);
     }
 
     /** Binds {@code bindAddress}; peers know the server as {@code advertisedAddress}. */
@@ -79,7 +88,7 @@ public final class NettyTransport implements AutoCloseable {
                         if (tls != null) {
                             channel.pipeline().addLast(tls.server().get().newHandler(channel.alloc()));
                         }
-                        channel.pipeline().addLast(new ServerConnection(channel, secret, methods));
+                        channel.pipeline().addLast(new ServerConnection(channel, secret, admission, methods));
                     }
                 })
                 .bind(bindAddress)
@@ -114,6 +123,10 @@ public final class NettyTransport implements AutoCloseable {
 
     ClusterSecret getSecret() {
         return secret;
+    }
+
+    PeerAdmission getAdmission() {
+        return admission;
     }
 
     boolean isClosed() {

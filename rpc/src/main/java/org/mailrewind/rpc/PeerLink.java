@@ -97,6 +97,8 @@ final class PeerLink {
             fail(call, Reason.UNREACHABLE, "the peer does not respond");
         } else if (connectFailure != null && System.nanoTime() - connectFailureNanos < RECONNECT_DELAY_NANOS) {
             fail(call, connectFailure.getReason(), String.valueOf(connectFailure.getMessage()));
+        } else if (connection != null && connection.isAuthenticated() && connection.closeIfPeerOutdated()) {
+            fail(call, Reason.UNAUTHORIZED, PeerAdmission.REFUSAL);
         } else if (connection != null && connection.isBacklogged()) {
             fail(call, Reason.OVERLOADED, "the peer has not read the requests of calls that timed out");
         } else {

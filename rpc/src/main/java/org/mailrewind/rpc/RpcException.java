@@ -11,7 +11,7 @@ public final class RpcException extends RuntimeException {
     public enum Reason {
         /** No connection could be established. */
         UNREACHABLE(false),
-        /** The peer rejected the handshake: another cluster's secret, or an untrusted certificate. */
+        /** The handshake failed: another cluster's secret, an untrusted certificate or an outdated release. */
         UNAUTHORIZED(false),
         /** The bound on outstanding bytes or calls for this peer is reached. */
         OVERLOADED(false),

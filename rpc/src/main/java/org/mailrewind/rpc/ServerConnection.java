@@ -21,17 +21,20 @@ final class ServerConnection extends FrameDecoder {
 
     private final Channel channel;
     private final ClusterSecret secret;
+    private final PeerAdmission admission;
     private final MethodTable methods;
     private final FrameWriter writer;
     private final BatchingQueue<ByteBuf> responses;
     private final byte[] clientNonce = new byte[ClusterSecret.NONCE_BYTES];
     private final byte[] serverNonce = ClusterSecret.generateNonce();
     private boolean authenticated;
+    private int peerLevel;
     private long lastFlushNanos = System.nanoTime();
 
-    ServerConnection(Channel channel, ClusterSecret secret, MethodTable methods) {
+    ServerConnection(Channel channel, ClusterSecret secret, PeerAdmission admission, MethodTable methods) {
         this.channel = channel;
         this.secret = secret;
+        this.admission = admission;
         this.methods = methods;
         this.writer = new FrameWriter(channel);
         this.responses = new BatchingQueue<>(channel.eventLoop(), writer::write, this::flush);
@@ -51,7 +54,12 @@ final class ServerConnection extends FrameDecoder {
 
     @Override
     void onFrame(ChannelHandlerContext context, byte type, int callId, int methodId, ByteBuffer payload) {
-        if (authenticated) {
+        if (!authenticated && type == Frames.HELLO) {
+            peerLevel = methodId;
+        }
+        if (!admission.admitPeer(peerLevel, channel)) {
+            channel.close();
+        } else if (authenticated) {
             if (type == Frames.REQUEST) {
                 handleRequest(callId, methodId, payload);
             }
@@ -59,8 +67,8 @@ final class ServerConnection extends FrameDecoder {
             payload.get(clientNonce);
             byte[] proof = secret.computeProof(Frames.CHALLENGE, clientNonce, serverNonce);
             ByteBuffer challenge = ByteBuffer.allocate(serverNonce.length + proof.length);
-            responses.add(Frames.encode(
-                    Frames.CHALLENGE, 0, challenge.put(serverNonce).put(proof).array()));
+            responses.add(Frames.encodeGreeting(
+                    Frames.CHALLENGE, challenge.put(serverNonce).put(proof).array()));
         } else if (type == Frames.PROOF && secret.verifyProof(Frames.PROOF, clientNonce, serverNonce, payload)) {
             authenticated = true;
         } else {

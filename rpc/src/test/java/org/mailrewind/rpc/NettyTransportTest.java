@@ -1,6 +1,7 @@
 package org.mailrewind.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.rpc.RpcException.Reason;
 
 @Timeout(60)
@@ -115,6 +117,43 @@ class NettyTransportTest {
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         }
         assertThat(echoCount).hasValue(0);
+    }
+
+    @Test
+    void closesTheConnectionsOfAnOldClientOnceAHigherLevelIsRequired() throws IOException {
+        try (OldPeer established = new OldPeer(new Socket(address.host(), address.port()))) {
+            established.authenticateAsClient();
+            established.writeFrame(Frames.REQUEST, ECHO.getId(), HELLO.toByteArray());
+            assertThat(established.readPayload()).isEqualTo(HELLO.toByteArray());
+
+            transports.getFirst().requirePeerLevel(() -> FeatureLevel.RELEASE_0_2);
+
+            established.writeFrame(Frames.REQUEST, ECHO.getId(), HELLO.toByteArray());
+            assertThatThrownBy(established::readPayload).isInstanceOf(IOException.class);
+        }
+        try (OldPeer connecting = new OldPeer(new Socket(address.host(), address.port()))) {
+            assertThatThrownBy(connecting::authenticateAsClient).isInstanceOf(IOException.class);
+        }
+        assertThat(echoCount).hasValue(1);
+        assertThat(client.call(address, ECHO, HELLO, TIMEOUT).join()).isEqualTo(HELLO);
+    }
+
+    @Test
+    void sendsNoRequestToAnOldServerOnceAHigherLevelIsRequired() throws IOException {
+        transports.getLast().requirePeerLevel(() -> FeatureLevel.RELEASE_0_2);
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<BytesValue> result =
+                    client.call(new NodeAddress(address.host(), listener.getLocalPort()), ECHO, HELLO, TIMEOUT);
+            try (OldPeer oldServer = new OldPeer(listener.accept())) {
+                oldServer.answerHello();
+
+                assertThatThrownBy(oldServer::readPayload).isInstanceOf(IOException.class);
+                assertThat(RpcException.findIn(catchThrowable(result::join))
+                                .orElseThrow()
+                                .isOutcomeUnknown())
+                        .isFalse();
+            }
+        }
     }
 
     @Test

@@ -49,6 +49,7 @@ final class FrontendNode {
         NodeConfiguration configuration = context.configuration;
         NettyTransport transport = context.createTransport();
         ShardClient shardClient = context.register(new ShardClient(transport.getClient(), context.registry));
+        transport.requirePeerLevel(shardClient::getFeatureLevel);
         LoginVerifier loginVerifier =
                 context.register(new LoginVerifier(Math.max(1, context.coreCount / 2), context.registry));
         Path spoolDirectory =

@@ -10,6 +10,7 @@ import org.mailrewind.coordinator.node.InitialNode;
 import org.mailrewind.coordinator.node.ShardReplicas;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.node.StorageAgentOptions;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
@@ -54,7 +55,7 @@ final class StorageNode {
         agentOptions.initialNodes().stream()
                 .filter(node -> node.rpcAddress().equals(address))
                 .forEach(node -> description.setZone(node.zone()));
-        StorageAgent agent = context.register(StorageAgent.start(
+        StorageAgent agent = context.register(StorageAgent.open(
                 agentOptions,
                 description.build(),
                 raft,
@@ -63,6 +64,8 @@ final class StorageNode {
                 shardClient,
                 new HostedReplicas(shards),
                 context.registry));
+        transport.requirePeerLevel(() -> Topologies.getRequiredPeerLevel(agent.getTopology()));
+        agent.start();
         context.bindAdminPort(
                 new AdminServer(context.credentials.tokens(), agent, shardClient, context.registry::scrape));
     }

@@ -183,11 +183,9 @@ final class Proposer {
     }
 
     private void propose(List<Pending> batch, boolean useReserve) {
-        Entry.Builder builder = Entry.newBuilder().setTimeMs(clock.millis());
-        FeatureLevel level = featureLevel.get();
-        if (level != FeatureLevel.RELEASE_0_1) {
-            builder.setFeatureLevel(level.getNumber());
-        }
+        Entry.Builder builder = Entry.newBuilder()
+                .setTimeMs(clock.millis())
+                .setFeatureLevel(featureLevel.get().getFieldValue());
         batch.forEach(pending -> builder.addCommands(pending.command()));
         Entry entry = builder.build();
         CompletableFuture<List<Object>> results;

@@ -26,6 +26,7 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
@@ -167,6 +168,7 @@ public final class ShardHost implements AutoCloseable {
         Timer.Sample sample = Timer.start();
         CompletableFuture<MailboxResponse> response = serve(
                 request.getShard(),
+                request.getFeatureLevel(),
                 replica -> replica.getMailboxService().handle(MailboxId.of(new Address(request.getAddress())), request),
                 failure -> MailboxResponse.newBuilder().setFailure(failure).build());
         return request.hasWatch() ? response : response.whenComplete((_, _) -> sample.stop(requestTimer));
@@ -175,6 +177,7 @@ public final class ShardHost implements AutoCloseable {
     private CompletableFuture<ControlResponse> handle(ControlRequest request) {
         return serve(
                 request.getShard(),
+                request.getFeatureLevel(),
                 replica -> replica.getControlService().handle(request),
                 failure -> ControlResponse.newBuilder().setFailure(failure).build());
     }
@@ -192,7 +195,10 @@ public final class ShardHost implements AutoCloseable {
     }
 
     private <R> CompletableFuture<R> serve(
-            int shard, Function<ShardReplica, CompletableFuture<R>> handler, Function<Failure, R> toResponse) {
+            int shard,
+            int senderLevel,
+            Function<ShardReplica, CompletableFuture<R>> handler,
+            Function<Failure, R> toResponse) {
         ShardReplica replica = replicas.get(shard);
         if (replica == null) {
             return CompletableFuture.completedFuture(toResponse.apply(Failures.create(
@@ -201,6 +207,7 @@ public final class ShardHost implements AutoCloseable {
         CompletableFuture<R> response;
         try {
             replica.checkLeader();
+            replica.adoptFeatureLevel(FeatureLevel.fromNumber(senderLevel));
             response = handler.apply(replica);
         } catch (RuntimeException e) {
             response = CompletableFuture.failedFuture(e);

@@ -44,8 +44,8 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     private final MailboxService mailboxService;
     private final ControlService controlService;
     private final Maintenance maintenance;
+    private volatile FeatureLevel knownFeatureLevel = FeatureLevel.RELEASE_0_1;
     private volatile ActiveFilter activeFilter = new ActiveFilter(0, "");
-    private volatile FeatureLevel appliedFeatureLevel = FeatureLevel.RELEASE_0_1;
     private volatile boolean leading;
 
     /** Set from a replacement of the rows until the next leadership; meanwhile they may lack acknowledged writes. */
@@ -187,7 +187,16 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
 
     /** Returns, on the leader, a level that the shard will have reached when a command that is submitted now applies. */
     FeatureLevel getFeatureLevel() {
-        return appliedFeatureLevel.max(resources.options.clusterFeatureLevel().get());
+        return knownFeatureLevel.max(resources.options.clusterFeatureLevel().get());
+    }
+
+    /** Notes a level that the cluster has reached. A request or the log can show it before this node's topology does. */
+    void adoptFeatureLevel(FeatureLevel level) {
+        if (!knownFeatureLevel.isAtLeast(level)) {
+            synchronized (this) {
+                knownFeatureLevel = knownFeatureLevel.max(level);
+            }
+        }
     }
 
     ActiveFilter getActiveFilter() {
@@ -273,7 +282,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         public void onLeaderStart(ShardWriter state) {
             updateFilter(state);
             countedPosition = state.getPosition();
-            appliedFeatureLevel = state.getFeatureLevel();
+            adoptFeatureLevel(state.getFeatureLevel());
             watches.open();
             rebuilding = false;
             leading = true;

@@ -6,8 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.LatencySummary;
@@ -19,12 +17,8 @@ import org.mailrewind.coordinator.proto.Topology;
 
 /** The JSON form of {@code cluster status}. */
 final class ClusterJson {
-    private static final long MAX_CLOCK_OFFSET_MS = 1_000;
-
     private final ClusterSurvey survey;
     private final Topology topology;
-    private final List<Integer> leaderlessShards = new ArrayList<>();
-    private final List<Integer> degradedShards = new ArrayList<>();
     private final Map<Integer, List<Integer>> shardsByLeader = new HashMap<>();
     private final Map<Integer, Integer> replicaCounts = new HashMap<>();
 
@@ -33,30 +27,22 @@ final class ClusterJson {
         this.topology = survey.getTopology();
         for (int shard = 0; shard < topology.getShardsCount(); shard++) {
             Topologies.listHosts(topology.getShards(shard)).forEach(id -> replicaCounts.merge(id, 1, Integer::sum));
-            Optional<ClusterSurvey.Replica> leader = survey.findLeader(shard);
-            if (leader.isEmpty()) {
-                leaderlessShards.add(shard);
-                continue;
-            }
-            shardsByLeader
-                    .computeIfAbsent(leader.get().node().getId(), _ -> new ArrayList<>())
-                    .add(shard);
-            if (!survey.isHealthy(shard)) {
-                degradedShards.add(shard);
-            }
+            survey.findLeader(shard)
+                    .ifPresent(leader -> shardsByLeader
+                            .computeIfAbsent(leader.node().getId(), _ -> new ArrayList<>())
+                            .add(leader.report().getGroup()));
         }
     }
 
     ObjectNode describeCluster() {
+        ClusterDiagnosis diagnosis = new ClusterDiagnosis(survey);
+        List<Integer> leaderlessShards = survey.listLeaderlessShards();
         Optional<ClusterSurvey.Replica> coordinator = survey.findLeader(Topologies.COORDINATOR_GROUP);
         ObjectNode json = Json.createObject()
-                .put(
-                        "healthy",
-                        leaderlessShards.isEmpty()
-                                && degradedShards.isEmpty()
-                                && survey.isHealthy(Topologies.COORDINATOR_GROUP))
+                .put("healthy", diagnosis.isHealthy())
                 .put("serving", leaderlessShards.isEmpty() && coordinator.isPresent())
                 .put("cluster_id", topology.getClusterId())
+                .put("feature_level", Topologies.getFeatureLevel(topology).getNumber())
                 .put(
                         "coordinator_leader",
                         coordinator
@@ -69,44 +55,10 @@ final class ClusterJson {
                                 .filter(shard -> shard.getDepartingCount() > 0)
                                 .count());
         json.set("leaderless_shards", Json.toArray(leaderlessShards));
-        json.set("degraded_shards", Json.toArray(degradedShards));
-        json.set("problems", Json.toArray(listProblems(coordinator.isPresent())));
+        json.set("degraded_shards", Json.toArray(survey.listDegradedShards()));
+        json.set("problems", Json.toArray(diagnosis.getProblems()));
+        json.set("warnings", Json.toArray(diagnosis.getWarnings()));
         return json.set("nodes", Json.toArray(survey.listNodes(), this::describeNode));
-    }
-
-    private List<String> listProblems(boolean coordinatorHasLeader) {
-        List<String> problems = new ArrayList<>();
-        for (Node node : survey.listNodes()) {
-            String name = node.getDescription().getName();
-            if (survey.findReport(node).isEmpty()) {
-                problems.add(name + " is down; start it"
-                        + (holdsReplicas(node) ? "" : ", or run `cluster remove-node " + name + "`"));
-            } else if (Math.abs(survey.getClockOffsetMs(node)) > MAX_CLOCK_OFFSET_MS) {
-                problems.add("the clock of " + name + " differs by " + survey.getClockOffsetMs(node)
-                        + " ms, which widens time points; check NTP");
-            }
-        }
-        if (!coordinatorHasLeader) {
-            problems.add("the coordinator has no leader, so operator commands wait"
-                    + describeRemedy(List.of(Topologies.COORDINATOR_GROUP)));
-        }
-        if (!leaderlessShards.isEmpty()) {
-            problems.add(leaderlessShards.size() + " shards have no leader, so their mailboxes are unavailable"
-                    + describeRemedy(leaderlessShards));
-        }
-        if (!degradedShards.isEmpty()) {
-            problems.add(degradedShards.size() + " shards have a replica that is down or catching up");
-        }
-        return problems;
-    }
-
-    private String describeRemedy(List<Integer> groups) {
-        Set<String> missingNodes = new TreeSet<>();
-        groups.forEach(group -> missingNodes.addAll(survey.listMissingNodes(group)));
-        return missingNodes.isEmpty()
-                ? "; an election is in progress"
-                : "; start " + String.join(", ", missingNodes)
-                        + ", or see `cluster force-recover` if they are lost for good";
     }
 
     private ObjectNode describeNode(Node node) {
@@ -118,6 +70,7 @@ final class ClusterJson {
                 .put("name", stored.getName())
                 .put("role", storage ? "storage" : "frontend")
                 .put("state", report.isPresent() ? "up" : "down")
+                .put("version", survey.findVersion(node).orElse(null))
                 .put("host", description.getHost())
                 .put("zone", stored.getZone())
                 .put("pid", report.isPresent() ? description.getPid() : null)
@@ -156,13 +109,9 @@ final class ClusterJson {
 
     private String describeMembership(Node node) {
         if (node.getDraining()) {
-            return holdsReplicas(node) ? "draining" : "drained";
+            return survey.holdsReplicas(node) ? "draining" : "drained";
         }
         return node.getDead() ? "dead" : "active";
-    }
-
-    private boolean holdsReplicas(Node node) {
-        return replicaCounts.containsKey(node.getId()) || isCoordinatorHost(node);
     }
 
     private boolean isCoordinatorHost(Node node) {

@@ -12,11 +12,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.mailrewind.coordinator.node.NodeMethods;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeReport;
+import org.mailrewind.coordinator.proto.OpenUndoReport;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.StatusRequest;
 import org.mailrewind.coordinator.proto.StatusResponse;
@@ -27,6 +29,9 @@ import org.mailrewind.rpc.RpcClient;
 final class ClusterSurvey {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
+    /** The only release whose reports have no version. */
+    private static final String UNREPORTED_VERSION = "0.1.0";
+
     /** One running replica. */
     record Replica(Node node, ReplicaReport report) {}
 
@@ -36,6 +41,8 @@ final class ClusterSurvey {
     private final Map<String, NodeReport> reportsByName = new TreeMap<>();
     private final Map<String, Long> clockOffsetsMs = new HashMap<>();
     private final Map<Integer, List<Replica>> replicasByGroup = new HashMap<>();
+
+    private Optional<OpenUndoReport> openUndo = Optional.empty();
 
     private ClusterSurvey(Topology topology) {
         this.topology = topology;
@@ -92,6 +99,35 @@ final class ClusterSurvey {
         return Optional.ofNullable(reportsByName.get(node.getDescription().getName()));
     }
 
+    /** Returns nothing while the coordinator has no leader. */
+    Optional<OpenUndoReport> findOpenUndo() {
+        return openUndo;
+    }
+
+    /** Returns the release of a node that is up. */
+    Optional<String> findVersion(Node node) {
+        return findReport(node).map(report -> report.getVersion().isEmpty() ? UNREPORTED_VERSION : report.getVersion());
+    }
+
+    List<Integer> listLeaderlessShards() {
+        return IntStream.range(0, topology.getShardsCount())
+                .filter(shard -> findLeader(shard).isEmpty())
+                .boxed()
+                .toList();
+    }
+
+    /** Returns the shards that have a leader and are not {@linkplain #isHealthy healthy}. */
+    List<Integer> listDegradedShards() {
+        return IntStream.range(0, topology.getShardsCount())
+                .filter(shard -> findLeader(shard).isPresent() && !isHealthy(shard))
+                .boxed()
+                .toList();
+    }
+
+    boolean holdsReplicas(Node node) {
+        return !Topologies.listHostedGroups(topology, node.getId()).isEmpty();
+    }
+
     long getClockOffsetMs(Node node) {
         return clockOffsetsMs.getOrDefault(node.getDescription().getName(), 0L);
     }
@@ -139,6 +175,9 @@ final class ClusterSurvey {
         String name = node.getDescription().getName();
         NodeReport report = response.getReport();
         reportsByName.put(name, report);
+        if (response.hasOpenUndo()) {
+            openUndo = Optional.of(response.getOpenUndo());
+        }
         clockOffsetsMs.put(
                 name, Math.max(0, report.getClockMs() - answeredMs) + Math.min(0, report.getClockMs() - sentMs));
         response.getFrontendsList()

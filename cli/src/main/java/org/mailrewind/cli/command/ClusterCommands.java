@@ -246,6 +246,7 @@ final class ClusterCommands extends BaseCommand {
                         "healthy",
                         "serving",
                         "shard_count",
+                        "feature_level",
                         "coordinator_leader",
                         "leaderless_shards",
                         "degraded_shards")
@@ -254,6 +255,7 @@ final class ClusterCommands extends BaseCommand {
                         selectNodes(status, "storage"),
                         "name",
                         "state",
+                        "version",
                         "membership",
                         "zone",
                         "pid",
@@ -266,16 +268,22 @@ final class ClusterCommands extends BaseCommand {
                         selectNodes(status, "frontend"),
                         "name",
                         "state",
+                        "version",
                         "pid",
                         "host",
                         "imap_port",
                         "smtp_port",
                         "lmtp_port")
-                + (status.path("problems").isEmpty() ? "" : "\nProblems\n")
-                + status.path("problems")
-                        .valueStream()
-                        .map(problem -> "- " + formatValue(problem) + "\n")
-                        .collect(Collectors.joining());
+                + formatFindings("Problems", status.path("problems"))
+                + formatFindings("Warnings", status.path("warnings"));
+    }
+
+    private static String formatFindings(String title, JsonNode findings) {
+        return findings.isEmpty()
+                ? ""
+                : findings.valueStream()
+                        .map(finding -> "- " + formatValue(finding) + "\n")
+                        .collect(Collectors.joining("", "\n" + title + "\n", ""));
     }
 
     private static ArrayNode selectNodes(JsonNode status, String role) {

@@ -205,6 +205,7 @@ public final class LocalCluster {
             return client.get(Resource.of("cluster"));
         } catch (IOException e) {
             ObjectNode status = Json.createObject().put("healthy", false).put("serving", false);
+            status.putArray("warnings");
             status.putArray("problems")
                     .add(
                             e instanceof ApiException

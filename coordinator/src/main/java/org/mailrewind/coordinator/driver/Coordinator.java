@@ -88,6 +88,11 @@ public final class Coordinator {
                     "this node does not lead the coordinator",
                     findLeader().orElse(null));
         }
+        Optional<Failure> refusal = UpgradePlanner.findRefusal(stateMachine.getState(), request.getCommand());
+        if (refusal.isPresent()) {
+            return CompletableFuture.completedFuture(
+                    CoordinatorResponse.newBuilder().setFailure(refusal.get()).build());
+        }
         return request.hasCommand()
                 ? current.logCommand(request.getCommand().toBuilder())
                 : group.readBarrier().thenComposeAsync(_ -> current.answerQuery(request.getQuery()), scheduler);

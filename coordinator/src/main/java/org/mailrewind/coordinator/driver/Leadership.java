@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.mailrewind.client.ControlClient;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
@@ -50,7 +51,14 @@ final class Leadership {
             Coordinator.Options options) {
         this.group = group;
         this.storedTopology = options.storedTopology();
-        this.environment = new Environment(options.scheduler(), options.shards(), state, this::logCommand);
+        // The nodes learn of a rise of the level by heartbeat, which can be later than the next request to a shard.
+        ControlClient shards = (request, timeout) -> options.shards()
+                .call(
+                        request.toBuilder()
+                                .setFeatureLevel(state.get().getTopology().getFeatureLevel())
+                                .build(),
+                        timeout);
+        this.environment = new Environment(options.scheduler(), shards, state, this::logCommand);
         this.tasks = new TaskSet(environment);
         this.monitor = new NodeMonitor(environment, options.rebuildDelay());
     }
@@ -151,7 +159,7 @@ final class Leadership {
         if (stored.getEpoch() > environment.state().get().getTopology().getEpoch()) {
             logCommand(Command.newBuilder().setBootstrap(stored));
         } else {
-            monitor.updatePlacement();
+            monitor.updateTopology();
         }
     }
 }

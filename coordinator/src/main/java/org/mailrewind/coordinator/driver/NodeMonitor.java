@@ -3,8 +3,8 @@ package org.mailrewind.coordinator.driver;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ import org.mailrewind.coordinator.proto.Topology;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The leader's failure detector. It turns heartbeats into placement changes, one logged update at a time. */
+/** The leader's failure detector. It turns heartbeats into topology changes, one logged update at a time. */
 final class NodeMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMonitor.class);
     /** A node is down after this long without a heartbeat. A new leader listens as long before it plans. */
@@ -50,12 +50,15 @@ final class NodeMonitor {
         NodeDescription.Builder description =
                 report.getDescription().toBuilder().clearPid();
         Node node = indexNodes().get(getKey(report.getDescription()));
+        if (node != null) {
+            heartbeats.put(
+                    node.getId(), new Heartbeat(report, environment.scheduler().getMonotonicMs()));
+        }
         if (description.getRole() == NodeRole.NODE_ROLE_STORAGE) {
             if (node == null) {
                 return;
             }
-            heartbeats.put(
-                    node.getId(), new Heartbeat(report, environment.scheduler().getMonotonicMs()));
+
             description.setName(node.getDescription().getName());
             if (description.getZone().isEmpty()) {
                 description.setZone(node.getDescription().getZone());
@@ -75,32 +78,47 @@ final class NodeMonitor {
                 .orElse(0);
     }
 
-    void updatePlacement() {
+    void updateTopology() {
         long nowMs = environment.scheduler().getMonotonicMs();
         Topology topology = environment.state().get().getTopology();
         if (updateInFlight || nowMs - startedMs < DOWN_TIMEOUT_MS || topology.getEpoch() == 0) {
             return;
         }
-        PlacementPlanner.plan(topology, observeNodes(topology, nowMs)).ifPresent(update -> {
+        planPlacement(topology, nowMs).or(() -> planUpgrade(nowMs)).ifPresent(command -> {
+            updateInFlight = true;
+            environment
+                    .log()
+                    .apply(command)
+                    .whenComplete((_, _) -> environment.scheduler().execute(() -> updateInFlight = false));
+        });
+    }
+
+    private Optional<Command.Builder> planPlacement(Topology topology, long nowMs) {
+        return PlacementPlanner.plan(topology, observeNodes(topology, nowMs)).map(update -> {
             LOG.info(
                     "Changing the placement of {} groups; dead node ids: {}",
                     update.getPlacementsCount(),
                     update.getDeadNodesList());
-            updateInFlight = true;
-            environment
-                    .log()
-                    .apply(Command.newBuilder().setUpdatePlacement(update))
-                    .whenComplete((_, _) -> environment.scheduler().execute(() -> updateInFlight = false));
+            return Command.newBuilder().setUpdatePlacement(update);
         });
+    }
+
+    private Optional<Command.Builder> planUpgrade(long nowMs) {
+        return UpgradePlanner.planNextStep(
+                environment.state().get(),
+                node -> Optional.ofNullable(heartbeats.get(node.getId()))
+                        .filter(heartbeat -> nowMs - heartbeat.receivedMs() < DOWN_TIMEOUT_MS)
+                        .map(Heartbeat::report));
     }
 
     private PlacementPlanner.Observations observeNodes(Topology topology, long nowMs) {
         Set<Integer> upNodes = new HashSet<>();
         Set<Integer> deadNodes = new HashSet<>();
         Map<Integer, LeaderReport> leaders = new HashMap<>();
-        List<Node> nodes = Topologies.listStorageNodes(topology);
-        heartbeats.keySet().retainAll(nodes.stream().map(Node::getId).collect(Collectors.toSet()));
-        for (Node node : nodes) {
+        heartbeats
+                .keySet()
+                .retainAll(topology.getNodesList().stream().map(Node::getId).collect(Collectors.toSet()));
+        for (Node node : Topologies.listStorageNodes(topology)) {
             Heartbeat heartbeat = heartbeats.get(node.getId());
             long silentMs = nowMs - (heartbeat == null ? startedMs : heartbeat.receivedMs());
             if (heartbeat != null && silentMs < DOWN_TIMEOUT_MS) {

@@ -27,10 +27,8 @@ import org.mailrewind.rpc.RpcMethod;
 public final class CoordinatorClient {
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
-    private static final Set<FailureCode> RETRYABLE_CODES = EnumSet.of(
-            FailureCode.FAILURE_CODE_NOT_LEADER,
-            FailureCode.FAILURE_CODE_OVERLOADED,
-            FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+    private static final Set<FailureCode> RETRYABLE_CODES =
+            EnumSet.of(FailureCode.FAILURE_CODE_NOT_LEADER, FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
 
     private final RpcClient rpc;
     private final Supplier<Topology> topology;

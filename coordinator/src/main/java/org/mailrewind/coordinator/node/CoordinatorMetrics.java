@@ -3,16 +3,20 @@ package org.mailrewind.coordinator.node;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.States;
+import org.mailrewind.model.FeatureLevel;
 
 /** Gauges for membership and undo. Those of the coordinator are zero except on its leader, so they can be summed. */
 final class CoordinatorMetrics {
@@ -23,12 +27,24 @@ final class CoordinatorMetrics {
             Supplier<Topology> topology,
             Supplier<Optional<CoordinatorState>> leaderState,
             Supplier<Number> clockOffsetMs,
-            Supplier<Number> shardLeaderCount) {
+            ReplicaReconciler replicas,
+            LongSupplier liveFrontendCount) {
         Gauge.builder("mailrewind.topology.shards", () -> topology.get().getShardsCount())
                 .description("Shards in the cluster")
                 .register(registry);
-        Gauge.builder("mailrewind.shard.leaders", shardLeaderCount)
+        Gauge.builder("mailrewind.shard.leaders", replicas::countShardLeaders)
                 .description("Shards that this node leads")
+                .register(registry);
+        Gauge.builder("mailrewind.under.replicated.groups", () -> replicas.countUnderReplicatedGroups(topology.get()))
+                .description("Raft groups that this node leads and that have a replica down or catching up")
+                .register(registry);
+        Gauge.builder(
+                        "mailrewind.feature.level",
+                        () -> Topologies.getFeatureLevel(topology.get()).getNumber())
+                .description("The cluster's feature level")
+                .register(registry);
+        Gauge.builder("mailrewind.supported.feature.level", FeatureLevel.LATEST::getNumber)
+                .description("The highest feature level of this node's release")
                 .register(registry);
         Gauge.builder("mailrewind.topology.epoch", () -> topology.get().getEpoch())
                 .register(registry);
@@ -40,6 +56,24 @@ final class CoordinatorMetrics {
                         "mailrewind.coordinator." + name,
                         () -> leaderState.get().map(value::applyAsLong).orElse(0L));
         leaderGauge.apply("leader", _ -> 1).register(registry);
+        leaderGauge.apply("frontends.up", _ -> liveFrontendCount.getAsLong()).register(registry);
+        leaderGauge
+                .apply(
+                        "shared.zone.groups",
+                        state -> Topologies.findGroupsSharingZones(state.getTopology()).values().stream()
+                                .mapToInt(List::size)
+                                .sum())
+                .description("Raft groups with two or more replicas in one zone")
+                .register(registry);
+        leaderGauge
+                .apply(
+                        "open.undo.start",
+                        state -> States.findOpenUndo(state)
+                                .map(undo -> undo.getOrigin().getTimeMs() / 1_000)
+                                .orElse(0L))
+                .description("When the open undo was started, in Unix time; zero if none is open")
+                .baseUnit("seconds")
+                .register(registry);
         leaderGauge
                 .apply("filter.version", state -> States.getActiveFilter(state).getVersion())
                 .register(registry);

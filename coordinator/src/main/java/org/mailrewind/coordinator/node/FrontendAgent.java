@@ -75,10 +75,7 @@ public final class FrontendAgent implements AutoCloseable {
         if (!shardClient.hasShardMap()) {
             shardClient.updateShardMap(Topologies.toShardMap(topology));
         }
-        NodeReport report = NodeReport.newBuilder()
-                .setDescription(description)
-                .setEpoch(topology.getEpoch())
-                .setClockMs(thread.getTimeMs())
+        NodeReport report = NodeReports.startReport(description, topology, thread.getTimeMs())
                 .setClientLatency(summarizeLatency())
                 .build();
         for (NodeAddress replica :

@@ -90,6 +90,13 @@ final class ReplicaReconciler {
                 .count();
     }
 
+    /** Returns the number of groups that this node leads and that have a required replica down or catching up. */
+    long countUnderReplicatedGroups(Topology topology) {
+        return createReports(topology).stream()
+                .filter(report -> report.getLeader() && !report.getFollowersCurrent())
+                .count();
+    }
+
     boolean areAllServing(Topology topology) {
         return listHostedGroups(topology).stream()
                 .allMatch(group ->

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,10 +25,13 @@ import org.mailrewind.coordinator.proto.HeartbeatResponse;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
+import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.StatusResponse;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.TopologyRequest;
 import org.mailrewind.coordinator.proto.TopologyResponse;
+import org.mailrewind.coordinator.state.States;
+import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
@@ -84,10 +88,10 @@ public final class StorageAgent implements AutoCloseable {
     }
 
     /**
-     * Starts the agent without waiting for other nodes. It keeps the map of {@code shardClient} current. Close it before
-     * the shard replicas and {@code raft}.
+     * Reads the stored topology; no replica runs before {@link #start}. The agent keeps the map of {@code shardClient}
+     * current. Close it before the shard replicas and {@code raft}.
      */
-    public static StorageAgent start(
+    public static StorageAgent open(
             StorageAgentOptions options,
             NodeDescription description,
             RaftNode raft,
@@ -105,10 +109,15 @@ public final class StorageAgent implements AutoCloseable {
                 agent::getTopology,
                 agent::findLeaderState,
                 () -> agent.clockOffsetMs,
-                agent.reconciler::countShardLeaders);
-        agent.replicaThread.repeat(RECONCILE_INTERVAL_MS, agent::reconcileReplicas);
-        agent.heartbeatThread.execute(agent::joinCluster);
+                agent.reconciler,
+                () -> agent.listLiveFrontends().size());
         return agent;
+    }
+
+    /** Starts the replicas and the heartbeats, without waiting for other nodes. */
+    public void start() {
+        replicaThread.repeat(RECONCILE_INTERVAL_MS, this::reconcileReplicas);
+        heartbeatThread.execute(this::joinCluster);
     }
 
     /** Returns whether every replica that belongs here has caught up and knows its leader. */
@@ -206,24 +215,30 @@ public final class StorageAgent implements AutoCloseable {
 
     private NodeReport createReport() {
         Topology topology = getTopology();
-        return NodeReport.newBuilder()
-                .setDescription(description)
-                .setEpoch(topology.getEpoch())
-                .addAllReplicas(reconciler.createReports(topology))
+        List<ReplicaReport> replicas = reconciler.createReports(topology);
+        return NodeReports.startReport(description, topology, heartbeatThread.getTimeMs())
+                .addAllReplicas(replicas)
                 .setClockOffsetMs(clockOffsetMs)
-                .setClockMs(heartbeatThread.getTimeMs())
                 .build();
     }
 
     private StatusResponse createStatus() {
+        StatusResponse.Builder status =
+                StatusResponse.newBuilder().setReport(createReport()).addAllFrontends(listLiveFrontends());
+        findLeaderState()
+                .flatMap(States::findOpenUndo)
+                .ifPresent(undo -> status.getOpenUndoBuilder()
+                        .setId(undo.getId())
+                        .setState(undo.getState())
+                        .setOpenedMs(undo.getOrigin().getTimeMs())
+                        .setRunning(UndoDirectives.isRunning(undo)));
+        return status.build();
+    }
+
+    private List<NodeReport> listLiveFrontends() {
         long oldestMs = heartbeatThread.getMonotonicMs() - FRONTEND_TIMEOUT_MS;
         frontends.values().removeIf(heartbeat -> heartbeat.receivedMs() < oldestMs);
-        return StatusResponse.newBuilder()
-                .setReport(createReport())
-                .addAllFrontends(frontends.values().stream()
-                        .map(FrontendHeartbeat::report)
-                        .toList())
-                .build();
+        return frontends.values().stream().map(FrontendHeartbeat::report).toList();
     }
 
     private TopologyResponse answerTopologyRequest(TopologyRequest request) {

@@ -13,6 +13,7 @@ import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.TopologyRequest;
 import org.mailrewind.coordinator.proto.TopologyResponse;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class TopologyDiscovery {
     TopologyResponse.Builder describeConfiguration() {
         return TopologyResponse.newBuilder()
                 .setInitialClusterId(initialClusterId)
+                .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber())
                 .addAllSeeds(seeds.stream().map(NodeAddress::toString).toList());
     }
 
@@ -79,7 +81,15 @@ final class TopologyDiscovery {
                     initialClusterId,
                     seeds.size(),
                     shardCount);
-            return Optional.of(InitialTopology.create(initialNodes, shardCount));
+            Topology topology = InitialTopology.create(initialNodes, shardCount);
+            // A node of release 0.1.0 computes the topology without a level, and all nodes must get the same.
+            boolean allUpgraded = responses.stream()
+                    .flatMap(Optional::stream)
+                    .allMatch(response -> FeatureLevel.LATEST.isSupportedBy(response.getSupportedFeatureLevel()));
+            return Optional.of(
+                    allUpgraded
+                            ? topology
+                            : topology.toBuilder().clearFeatureLevel().build());
         }
         if (++attemptCount % ATTEMPTS_PER_WARNING == 0) {
             LOG.warn("Cannot create the cluster yet: {}", String.join("; ", obstacles));

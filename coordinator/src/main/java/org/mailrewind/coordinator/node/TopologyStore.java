@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.node;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -7,15 +8,25 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.raft.wal.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A storage node's latest topology, in memory and on disk. Thread-safe. */
+/**
+ * A storage node's latest topology, in memory and on disk. Thread-safe.
+ *
+ * <p>The file also keeps a release from starting replicas whose log it cannot apply: this one refuses a higher feature
+ * level, and release 0.1.0 fails on {@link #LEVEL_MARKER}.
+ */
 final class TopologyStore {
     private static final Logger LOG = LoggerFactory.getLogger(TopologyStore.class);
+
+    /** Precedes a topology above the first feature level. No protobuf message starts with it. */
+    private static final ByteString LEVEL_MARKER = ByteString.copyFrom(new byte[] {0});
 
     private final Path directory;
     private final Path file;
@@ -45,7 +56,15 @@ final class TopologyStore {
             LOG.warn("{} fails its checksum; asking the other nodes for the topology", file);
             return;
         }
-        publish(Topology.parseFrom(content.get()));
+        ByteString encoded = ByteString.copyFrom(content.get());
+        Topology stored =
+                Topology.parseFrom(encoded.substring(encoded.startsWith(LEVEL_MARKER) ? LEVEL_MARKER.size() : 0));
+        if (stored.getFeatureLevel() > FeatureLevel.LATEST.getNumber()) {
+            throw new IOException(
+                    file + " has feature level " + stored.getFeatureLevel() + ", but this release supports up to "
+                            + FeatureLevel.LATEST.getNumber() + "; run the release that wrote it or a later one");
+        }
+        publish(stored);
     }
 
     /** Takes {@code candidate} if it is newer. Blocks on disk I/O. */
@@ -61,7 +80,7 @@ final class TopologyStore {
             return;
         }
         try {
-            write(candidate.toByteArray());
+            write(candidate);
         } catch (IOException e) {
             // A node with a full disk must still learn that its replicas have moved, so that it can delete them.
             LOG.warn("Cannot write {}: {}", file, e.toString());
@@ -70,13 +89,19 @@ final class TopologyStore {
     }
 
     private void publish(Topology newer) {
+        if (newer.getFeatureLevel() != topology.getFeatureLevel()) {
+            LOG.info("The cluster is at feature level {}", newer.getFeatureLevel());
+        }
         topology = newer;
         listener.accept(newer);
     }
 
-    private void write(byte[] encoded) throws IOException {
+    private void write(Topology newer) throws IOException {
+        ByteString marker =
+                Topologies.getFeatureLevel(newer) == FeatureLevel.RELEASE_0_1 ? ByteString.EMPTY : LEVEL_MARKER;
         Path temporary = file.resolveSibling(file.getFileName() + ".new");
-        ChecksummedFiles.writeContent(temporary, encoded);
+        ChecksummedFiles.writeContent(
+                temporary, marker.concat(newer.toByteString()).toByteArray());
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.sync(directory);
     }

@@ -3,10 +3,13 @@ package org.mailrewind.coordinator.placement;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,6 +41,31 @@ public final class Topologies {
 
     public static FeatureLevel getFeatureLevel(Topology topology) {
         return FeatureLevel.fromNumber(topology.getFeatureLevel());
+    }
+
+    /** Returns the level below which a node refuses a peer. */
+    public static FeatureLevel getRequiredPeerLevel(Topology topology) {
+        return FeatureLevel.fromNumber(Math.max(topology.getFeatureLevel(), topology.getRequiredPeerLevel()));
+    }
+
+    /** Returns the groups that have two or more of their required replicas in one zone, by the name of that zone. */
+    public static Map<String, List<Integer>> findGroupsSharingZones(Topology topology) {
+        Map<Integer, String> zonesByNodeId = topology.getNodesList().stream()
+                .collect(Collectors.toMap(
+                        Node::getId, node -> node.getDescription().getZone()));
+        Map<String, List<Integer>> groupsByZone = new TreeMap<>();
+        for (int group : listGroups(topology)) {
+            List<String> zones = getPlacement(topology, group).getReplicasList().stream()
+                    .map(zonesByNodeId::get)
+                    .toList();
+            zones.stream()
+                    .distinct()
+                    .filter(zone -> !zone.isEmpty() && Collections.frequency(zones, zone) > 1)
+                    .forEach(zone -> groupsByZone
+                            .computeIfAbsent(zone, _ -> new ArrayList<>())
+                            .add(group));
+        }
+        return groupsByZone;
     }
 
     public static int[] listGroups(Topology topology) {

@@ -46,6 +46,7 @@ final class AuditEntries {
                     STEP_ENDED,
                     DESCRIBE_NODE,
                     UPDATE_PLACEMENT,
+                    RAISE_FEATURE_LEVEL,
                     KIND_NOT_SET -> Optional.empty();
         };
     }

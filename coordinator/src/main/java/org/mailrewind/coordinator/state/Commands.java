@@ -94,6 +94,7 @@ public final class Commands {
             case STEP_ENDED -> undos.endStep(command.getStepEnded());
             case DESCRIBE_NODE -> nodes.describe(command.getDescribeNode());
             case UPDATE_PLACEMENT -> nodes.updatePlacement(command.getUpdatePlacement());
+            case RAISE_FEATURE_LEVEL -> nodes.raiseFeatureLevel(command.getRaiseFeatureLevel());
             case KIND_NOT_SET ->
                 throw Refusals.createInvalidArgument(
                         "the coordinator does not know this command; upgrade every storage node");

@@ -97,6 +97,14 @@ final class NodeCommands {
         publish(changed);
     }
 
+    /** Does nothing if the topology has changed since {@code epoch}, or while an undo commits at the present level. */
+    void raiseFeatureLevel(long epoch) {
+        if (epoch == topology.getEpoch() && !States.isUndoCommitting(state)) {
+            publish(topology.toBuilder()
+                    .setFeatureLevel(Topologies.getRequiredPeerLevel(topology).getNumber()));
+        }
+    }
+
     private Node getNode(String name) {
         return Topologies.findByName(topology, name)
                 .orElseThrow(() -> Refusals.createInvalidArgument(

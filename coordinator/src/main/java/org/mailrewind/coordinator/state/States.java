@@ -10,6 +10,7 @@ import org.mailrewind.coordinator.proto.Filter;
 import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoState;
 
 /** Look-ups in a {@link CoordinatorState}. */
 public final class States {
@@ -25,6 +26,17 @@ public final class States {
     public static Optional<Undo> findLatestUndo(CoordinatorStateOrBuilder state) {
         int count = state.getUndosCount();
         return count == 0 ? Optional.empty() : Optional.of(state.getUndos(count - 1));
+    }
+
+    /** Returns the undo that is neither committed nor aborted. */
+    public static Optional<Undo> findOpenUndo(CoordinatorStateOrBuilder state) {
+        return findLatestUndo(state).filter(undo -> UndoTransitions.isOpen(undo.getState()));
+    }
+
+    public static boolean isUndoCommitting(CoordinatorStateOrBuilder state) {
+        return findLatestUndo(state)
+                .filter(undo -> undo.getState() == UndoState.UNDO_STATE_COMMITTING)
+                .isPresent();
     }
 
     public static Optional<Filter> findFilter(CoordinatorStateOrBuilder state, long version) {

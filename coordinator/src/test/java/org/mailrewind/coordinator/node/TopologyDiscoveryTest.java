@@ -2,7 +2,9 @@ package org.mailrewind.coordinator.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,8 +13,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.TopologyResponse;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 
@@ -36,6 +42,40 @@ class TopologyDiscoveryTest {
         assertThat(discovery.findOrCreate())
                 .isPresent()
                 .isEqualTo(createDiscovery(4).findOrCreate());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void newClusterStartsAtTheLevelOfItsOldestNode(int oldestLevel) {
+        serve(0, createEmptyResponse(4));
+        serve(
+                1,
+                createEmptyResponse(4).toBuilder()
+                        .setSupportedFeatureLevel(oldestLevel)
+                        .build());
+        serve(2, createEmptyResponse(4));
+
+        assertThat(createDiscovery(4).findOrCreate().orElseThrow().getFeatureLevel())
+                .isEqualTo(oldestLevel);
+    }
+
+    @Test
+    void storedTopologyStopsAReleaseBelowItsLevel() throws IOException {
+        Path file = directory.resolve("topology.pb");
+        loadStore().adopt(createTopology(1));
+        assertThat(Topology.parseFrom(ChecksummedFiles.readContent(file).orElseThrow()))
+                .isEqualTo(createTopology(1));
+
+        Topology raised = createTopology(2).toBuilder().setFeatureLevel(2).build();
+        loadStore().adopt(raised);
+        assertThat(loadStore().get()).isEqualTo(raised);
+        assertThatThrownBy(() ->
+                        Topology.parseFrom(ChecksummedFiles.readContent(file).orElseThrow()))
+                .isInstanceOf(InvalidProtocolBufferException.class);
+
+        ChecksummedFiles.writeContent(
+                file, raised.toBuilder().setFeatureLevel(99).build().toByteArray());
+        assertThatThrownBy(this::loadStore).isInstanceOf(IOException.class).hasMessageContaining("feature level 99");
     }
 
     @Test
@@ -86,6 +126,7 @@ class TopologyDiscoveryTest {
 
     private TopologyResponse createEmptyResponse(int shardCount) {
         return TopologyResponse.newBuilder()
+                .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber())
                 .setInitialClusterId(
                         createDiscovery(shardCount).describeConfiguration().getInitialClusterId())
                 .build();

@@ -1,0 +1,162 @@
+package org.mailrewind.admin.routes;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.Node;
+import org.mailrewind.coordinator.proto.NodeRole;
+import org.mailrewind.coordinator.proto.OpenUndoReport;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.state.Names;
+import org.mailrewind.model.FeatureLevel;
+
+/**
+ * Turns a survey into the findings of {@code cluster status}. Each names its cause and the next step. A problem is a
+ * fault that exists now. A warning is a risk, and never makes the cluster unhealthy: a rolling restart waits for that.
+ */
+final class ClusterDiagnosis {
+    private static final long MAX_CLOCK_OFFSET_MS = 1_000;
+
+    private final ClusterSurvey survey;
+    private final Topology topology;
+    private final List<String> problems = new ArrayList<>();
+    private final List<String> warnings = new ArrayList<>();
+    private boolean healthy = true;
+
+    ClusterDiagnosis(ClusterSurvey survey) {
+        this.survey = survey;
+        this.topology = survey.getTopology();
+        checkNodes();
+        checkFrontends();
+        checkGroups();
+        checkPlacement();
+        checkUpgrade();
+        survey.findOpenUndo().ifPresent(this::checkOpenUndo);
+    }
+
+    boolean isHealthy() {
+        return healthy;
+    }
+
+    List<String> getProblems() {
+        return problems;
+    }
+
+    List<String> getWarnings() {
+        return warnings;
+    }
+
+    /** Adds a problem that makes the cluster unhealthy. */
+    private void addHealthProblem(String problem) {
+        healthy = false;
+        problems.add(problem);
+    }
+
+    private void checkNodes() {
+        for (Node node : survey.listNodes()) {
+            String name = node.getDescription().getName();
+            if (survey.findReport(node).isEmpty()) {
+                problems.add(name + " is down; start it"
+                        + (survey.holdsReplicas(node) ? "" : ", or run `cluster remove-node " + name + "`"));
+            } else if (Math.abs(survey.getClockOffsetMs(node)) > MAX_CLOCK_OFFSET_MS) {
+                problems.add("the clock of " + name + " differs by " + survey.getClockOffsetMs(node)
+                        + " ms, which widens time points; check NTP");
+            }
+        }
+    }
+
+    private void checkFrontends() {
+        List<Node> frontends = survey.listNodes().stream()
+                .filter(node -> node.getDescription().getRole() == NodeRole.NODE_ROLE_FRONTEND)
+                .toList();
+        if (frontends.isEmpty()) {
+            warnings.add("the cluster has no front-end, so no mail client can connect; start one");
+        } else if (frontends.stream().allMatch(node -> survey.findReport(node).isEmpty())) {
+            addHealthProblem("every front-end is down, so no mail can be delivered or read; start one");
+        }
+    }
+
+    private void checkGroups() {
+        if (survey.findLeader(Topologies.COORDINATOR_GROUP).isEmpty()) {
+            addHealthProblem("the coordinator has no leader, so operator commands wait"
+                    + describeRemedy(List.of(Topologies.COORDINATOR_GROUP)));
+        } else if (!survey.isHealthy(Topologies.COORDINATOR_GROUP)) {
+            addHealthProblem("the coordinator has a replica that is down or catching up");
+        }
+        List<Integer> leaderlessShards = survey.listLeaderlessShards();
+        if (!leaderlessShards.isEmpty()) {
+            addHealthProblem(leaderlessShards.size() + " shards have no leader, so their mailboxes are unavailable"
+                    + describeRemedy(leaderlessShards));
+        }
+        List<Integer> degradedShards = survey.listDegradedShards();
+        if (!degradedShards.isEmpty()) {
+            addHealthProblem(degradedShards.size() + " shards have a replica that is down or catching up");
+        }
+    }
+
+    private String describeRemedy(List<Integer> groups) {
+        Set<String> missingNodes = new TreeSet<>();
+        groups.forEach(group -> missingNodes.addAll(survey.listMissingNodes(group)));
+        return missingNodes.isEmpty()
+                ? "; an election is in progress"
+                : "; start " + String.join(", ", missingNodes)
+                        + ", or see `cluster force-recover` if they are lost for good";
+    }
+
+    private void checkPlacement() {
+        Topologies.findGroupsSharingZones(topology)
+                .forEach((zone, groups) -> warnings.add("zone " + zone + " holds two or more replicas of "
+                        + describeGroups(groups) + ", which its loss would stop; run storage nodes in "
+                        + Topologies.REPLICA_COUNT + " zones"));
+        List<Integer> smallGroups = Arrays.stream(Topologies.listGroups(topology))
+                .filter(group -> Topologies.getPlacement(topology, group).getReplicasCount() < Topologies.REPLICA_COUNT)
+                .boxed()
+                .toList();
+        if (!smallGroups.isEmpty()) {
+            warnings.add("there are fewer than " + Topologies.REPLICA_COUNT + " replicas of "
+                    + describeGroups(smallGroups) + "; add storage nodes with `cluster add-node`");
+        }
+    }
+
+    private static String describeGroups(List<Integer> groups) {
+        if (groups.size() == 1) {
+            return Topologies.describeGroup(groups.getFirst());
+        }
+        return groups.getFirst() == Topologies.COORDINATOR_GROUP
+                ? "the coordinator and " + describeGroups(groups.subList(1, groups.size()))
+                : groups.size() + " shards";
+    }
+
+    private void checkUpgrade() {
+        FeatureLevel level = Topologies.getFeatureLevel(topology);
+        if (level == FeatureLevel.LATEST) {
+            return;
+        }
+        List<String> obstacles = new ArrayList<>();
+        for (Node node : survey.listNodes()) {
+            if (survey.findReport(node)
+                    .filter(report -> FeatureLevel.LATEST.isSupportedBy(report.getSupportedFeatureLevel()))
+                    .isEmpty()) {
+                obstacles.add(node.getDescription().getName() + " ("
+                        + survey.findVersion(node).orElse("down") + ")");
+            }
+        }
+        String nextStep = obstacles.isEmpty()
+                ? "it finishes by itself once no undo is committing"
+                : "run the new release on, or remove: " + String.join(", ", obstacles);
+        warnings.add("an upgrade is in progress, so the cluster stays at feature level " + level.getNumber()
+                + " and no undo can start; " + nextStep);
+    }
+
+    private void checkOpenUndo(OpenUndoReport undo) {
+        if (!undo.getRunning()) {
+            warnings.add("undo " + Names.formatUndo(undo.getId()) + " has been open since "
+                    + Names.formatTime(undo.getOpenedMs())
+                    + " and waits in state " + Names.formatState(undo.getState())
+                    + ", which keeps history from expiring; see `undo status`, then finish or abort it");
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package org.mailrewind.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.proto.NodeReport;
+import org.mailrewind.coordinator.proto.NodeRole;
+import org.mailrewind.coordinator.proto.OpenUndo;
+import org.mailrewind.coordinator.proto.StoredResult;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.coordinator.state.Commands;
+import org.mailrewind.model.FeatureLevel;
+
+class UpgradePlannerTest {
+    private static final Command OPEN_UNDO = Command.newBuilder()
+            .setIdempotencyKey("key")
+            .setOpenUndo(OpenUndo.getDefaultInstance())
+            .build();
+
+    /** The supported level that each node that is up reports, by name. */
+    private final Map<String, Integer> levels = new HashMap<>(Map.of("storage", 2, "frontend", 2));
+
+    private CoordinatorState state = CoordinatorState.getDefaultInstance();
+    private long reportedEpoch;
+
+    @BeforeEach
+    void createClusterAtFirstLevel() {
+        NodeDescription storage = NodeDescription.newBuilder()
+                .setName("storage")
+                .setRpcAddress("host:1")
+                .build();
+        applyCommand(Command.newBuilder()
+                .setBootstrap(
+                        InitialTopology.create(List.of(storage), 1).toBuilder().clearFeatureLevel()));
+        addFrontend("frontend");
+    }
+
+    @Test
+    void levelRisesOnlyAfterEveryNodeHasTheTopologyThatRefusesOldPeers() {
+        applyCommand(planStep().orElseThrow());
+        assertLevels(FeatureLevel.RELEASE_0_1, FeatureLevel.LATEST);
+        assertThat(planStep()).isEmpty();
+
+        runSteps();
+        assertLevels(FeatureLevel.LATEST, FeatureLevel.LATEST);
+
+        levels.clear();
+        assertThat(planStep()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"storage", "frontend"})
+    void oldNodeHoldsTheLevelBack(String name) {
+        levels.put(name, 0);
+
+        assertThat(planStep()).isEmpty();
+    }
+
+    @Test
+    void frontendThatIsDownHoldsTheLevelBackUntilItIsRemoved() {
+        levels.remove("frontend");
+        assertThat(planStep()).isEmpty();
+
+        applyCommand(Command.newBuilder().setRemoveNode("frontend"));
+        runSteps();
+        assertLevels(FeatureLevel.LATEST, FeatureLevel.LATEST);
+    }
+
+    @Test
+    void nodeThatIsDowngradedBetweenTheStepsIsAdmittedAgain() {
+        applyCommand(planStep().orElseThrow());
+        levels.remove("storage");
+
+        runSteps();
+        assertLevels(FeatureLevel.RELEASE_0_1, FeatureLevel.RELEASE_0_1);
+    }
+
+    @Test
+    void frontendThatJoinsJustBeforeTheRiseCancelsIt() {
+        Command.Builder rise = planRise();
+        addFrontend("late");
+        applyCommand(rise);
+
+        runSteps();
+        assertLevels(FeatureLevel.RELEASE_0_1, FeatureLevel.RELEASE_0_1);
+    }
+
+    @Test
+    void commitThatStartsJustBeforeTheRiseDelaysIt() {
+        Command.Builder rise = planRise();
+        setUndoState(UndoState.UNDO_STATE_COMMITTING);
+        applyCommand(rise);
+        runSteps();
+        assertLevels(FeatureLevel.RELEASE_0_1, FeatureLevel.RELEASE_0_1);
+
+        setUndoState(UndoState.UNDO_STATE_COMMITTED);
+        runSteps();
+        assertLevels(FeatureLevel.LATEST, FeatureLevel.LATEST);
+    }
+
+    @Test
+    void newUndoIsRefusedUntilTheRiseUnlessItRepeatsAnAcceptedRequest() {
+        assertThat(UpgradePlanner.findRefusal(state, OPEN_UNDO).orElseThrow().getMessage())
+                .contains("upgrade");
+        assertThat(UpgradePlanner.findRefusal(
+                        state, OPEN_UNDO.toBuilder().setSetFilter("keep;").build()))
+                .isEmpty();
+        CoordinatorState accepted = state.toBuilder()
+                .addStoredResults(StoredResult.newBuilder().setIdempotencyKey("key"))
+                .build();
+        assertThat(UpgradePlanner.findRefusal(accepted, OPEN_UNDO)).isEmpty();
+
+        runSteps();
+        assertThat(UpgradePlanner.findRefusal(state, OPEN_UNDO)).isEmpty();
+    }
+
+    private Optional<Command.Builder> planStep() {
+        return UpgradePlanner.planNextStep(
+                state,
+                node -> Optional.ofNullable(levels.get(node.getDescription().getName()))
+                        .map(level -> NodeReport.newBuilder()
+                                .setEpoch(reportedEpoch)
+                                .setSupportedFeatureLevel(level)
+                                .build()));
+    }
+
+    private Optional<Command.Builder> planStepAfterHeartbeats() {
+        reportedEpoch = state.getTopology().getEpoch();
+        return planStep();
+    }
+
+    private Command.Builder planRise() {
+        applyCommand(planStep().orElseThrow());
+        return planStepAfterHeartbeats()
+                .filter(Command.Builder::hasRaiseFeatureLevel)
+                .orElseThrow();
+    }
+
+    private void runSteps() {
+        planStepAfterHeartbeats().ifPresent(command -> {
+            applyCommand(command);
+            runSteps();
+        });
+    }
+
+    private void addFrontend(String name) {
+        applyCommand(Command.newBuilder()
+                .setDescribeNode(NodeDescription.newBuilder().setName(name).setRole(NodeRole.NODE_ROLE_FRONTEND)));
+    }
+
+    private void setUndoState(UndoState undoState) {
+        state = state.toBuilder()
+                .clearUndos()
+                .addUndos(Undo.newBuilder().setId(1).setState(undoState))
+                .build();
+    }
+
+    private void applyCommand(Command.Builder command) {
+        state = Commands.apply(state, command.build()).state();
+    }
+
+    private void assertLevels(FeatureLevel expectedLevel, FeatureLevel expectedPeerLevel) {
+        assertThat(Topologies.getFeatureLevel(state.getTopology())).isEqualTo(expectedLevel);
+        assertThat(Topologies.getRequiredPeerLevel(state.getTopology())).isEqualTo(expectedPeerLevel);
+    }
+}
