@@ -21,3 +21,20 @@ Only CRLF.CRLF ends DATA, which prevents SMTP smuggling. Unstuffing is ambiguous
 no line start there, but a client that stuffs after every LF, as Python's smtplib does for bytes, doubles the dot. A
 doubled dot is therefore unstuffed and a single one kept. This recovers both kinds of sender, except a strict sender's
 line that starts with two dots after a bare LF, which loses one.
+
+## Identical transactions without a Message-ID
+
+Release 0.1.0 made the second of two identical transactions wait 4 s for the first, and then took it for a retry. A
+first transaction that stayed open longer lost one of two acknowledged emails, and a leader with a slow clock never
+ended the wait.
+
+| Option | Outcome |
+| --- | --- |
+| A longer timeout, or a lease that the front-end renews | Still depends on clocks, and a paused front-end still loses an email |
+| The later transaction takes the record over, and the earlier one delivers again | Two transactions can take it from each other for ever |
+| **The completion is a compare-and-delete** | Chosen. The first to complete owns the stored email. A loser delivers once more without a fingerprint, which needs no completion. No wait and no clock. |
+
+Mail with a Message-ID and no Received field now completes too, which costs it a second log entry. Completing after the
+250 would save that latency, but a crash in between would drop the next intended repeat. Treating a single recipient's
+delivery as its own completion would duplicate a retry that follows an outage of over an hour. Mail from an MTA has a
+Received field and pays nothing.

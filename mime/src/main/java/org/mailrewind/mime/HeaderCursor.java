@@ -6,6 +6,7 @@ package org.mailrewind.mime;
  */
 public final class HeaderCursor {
     private final byte[] bytes;
+    private final int blockStart;
     private final int limit;
     private int fieldStart;
     private int colonIndex;
@@ -16,7 +17,8 @@ public final class HeaderCursor {
     HeaderCursor(ByteRange block) {
         bytes = block.getArray();
         limit = block.getEnd();
-        fieldEnd = block.getStart();
+        blockStart = block.getStart();
+        fieldEnd = blockStart;
     }
 
     /** Moves to the next field; returns false at the end of the block. */
@@ -63,6 +65,16 @@ public final class HeaderCursor {
 
     int getFieldEnd() {
         return fieldEnd;
+    }
+
+    /** Returns the offset of the field's name in the header block. */
+    public int getStartOffset() {
+        return fieldStart - blockStart;
+    }
+
+    /** Returns the offset after the field's last line break. */
+    public int getEndOffset() {
+        return fieldEnd - blockStart;
     }
 
     public int getNameLength() {

@@ -15,7 +15,6 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
-import org.mailrewind.shard.machine.EmailCommands;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.IncomingEmail;
 import org.mailrewind.shard.machine.PackedBodies;
@@ -77,32 +76,20 @@ final class EmailIntake {
         MailboxCommand.Builder command =
                 MailboxCommand.newBuilder().setMailboxId(id.value()).setRequest(request);
         boolean needsStore = getContent(request).hasUploadId()
-                || request.getDeliver().getAnonymous()
                 || (request.hasDeliver() && filter.getScript().readsFolders());
         if (request.hasUploadChunk()) {
             PackedBodies.packChunk(command);
         } else if (!needsStore) {
             describeEmail(command, filter, null);
         } else {
-            boolean inProgress = replica.read(view -> {
+            replica.read(view -> {
                 StoredMailbox mailbox = view.findMailbox(id);
                 // The state machine refuses a command without a summary, unless it repeats one that has applied.
-                if (mailbox == null || !IncomingEmail.isComplete(getContent(request), mailbox.getEmails())) {
-                    return false;
+                if (mailbox != null && IncomingEmail.isComplete(getContent(request), mailbox.getEmails())) {
+                    describeEmail(command, filter, mailbox);
                 }
-                // Waiting here keeps attempts out of the log. A request that has a reply is itself the open one.
-                if (EmailCommands.isInProgress(mailbox, request.getDeliver(), replica.getTimeMs())
-                        && !view.hasReply(
-                                request.getRequestId().getClient(),
-                                request.getRequestId().getSequence())) {
-                    return true;
-                }
-                describeEmail(command, filter, mailbox);
-                return false;
+                return command;
             });
-            if (inProgress) {
-                return CompletableFuture.completedFuture(Retry.DELIVERY_IN_PROGRESS);
-            }
         }
         if (command.hasVerdict()) {
             resources.verdicts.recordVerdict(command.getVerdict());

@@ -1,16 +1,18 @@
 package org.mailrewind.smtp;
 
-import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.util.NetUtil;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.RefusedException;
@@ -18,11 +20,9 @@ import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.CompleteDelivery;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
-import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.DeliveryIdentity;
 import org.mailrewind.client.proto.MailboxRequest;
-import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.EmailId;
-import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.security.Connection;
 import org.mailrewind.smtp.RecipientResolver.Recipient;
 import org.slf4j.Logger;
@@ -51,6 +51,7 @@ final class Delivery {
     /** The email's progress towards one mailbox. */
     private static final class Copy {
         final Recipient recipient;
+        final Set<String> tags = new LinkedHashSet<>();
         DeliveryOutcome outcome = DeliveryOutcome.NOT_STORED;
         long emailId;
 
@@ -65,11 +66,8 @@ final class Delivery {
     private final String sender;
     private final TraceHeaders traceHeaders;
     private final ByteBuffer content;
-    private final ByteString fingerprint;
-
-    /** Mail with neither a Message-ID nor a Received header may repeat on purpose. */
-    private final boolean anonymous;
-
+    private final EmailIdentity identity;
+    private final BooleanSupplier inputExhausted;
     private final List<Copy> copies;
 
     /** One element per RCPT; the recipients that name one mailbox share their copy. */
@@ -77,20 +75,29 @@ final class Delivery {
 
     private boolean hasFailed;
 
-    /** The transaction must stay open until the future of {@link #run} completes. */
-    Delivery(ServerContext server, Connection connection, String clientName, MailTransaction transaction) {
+    /**
+     * The transaction must stay open until the future of {@link #run} completes.
+     *
+     * @param inputExhausted whether the client has ended its stream without a further command, such as QUIT
+     */
+    Delivery(
+            ServerContext server,
+            Connection connection,
+            String clientName,
+            MailTransaction transaction,
+            BooleanSupplier inputExhausted) {
         this.server = server;
         channel = connection.getChannel();
         clientAddress = NetUtil.toAddressString(connection.getClientAddress());
         sender = transaction.getSender();
         traceHeaders = new TraceHeaders(server, connection, clientName, transaction);
         content = transaction.getContent();
-        fingerprint = transaction.computeFingerprint();
-        HeaderBlock headers = HeaderBlock.of(content);
-        anonymous = headers.findFirst("Received") == null && headers.findMessageId() == null;
+        identity = transaction.computeIdentity();
+        this.inputExhausted = inputExhausted;
         Map<String, Copy> copiesByMailbox = new LinkedHashMap<>();
         for (Recipient recipient : transaction.getRecipients()) {
             copiesByRecipient.add(copiesByMailbox.computeIfAbsent(recipient.mailbox(), _ -> new Copy(recipient)));
+            copiesByRecipient.getLast().tags.add(recipient.getTag());
         }
         copies = List.copyOf(copiesByMailbox.values());
     }
@@ -113,11 +120,24 @@ final class Delivery {
         if (!channel.isActive() || (hasFailed && server.dialect() == SmtpDialect.SMTP)) {
             return CompletableFuture.completedFuture(null);
         }
+        return sendCopy(
+                copy,
+                DeliverEmail.newBuilder()
+                        .setFingerprint(identity.exactFingerprint())
+                        .setAnonymous(identity.anonymous())
+                        .setIdentity(describeIdentity(copy)));
+    }
+
+    private CompletableFuture<?> sendCopy(Copy copy, DeliverEmail.Builder deliver) {
+        deliver.getEnvelopeBuilder().setSender(sender).setRecipient(copy.recipient.envelopeAddress());
         return EmailUploader.upload(
                         server.client(), copy.recipient.mailbox(), traceHeaders.format(copy.recipient), content)
                 .thenCompose(uploaded -> {
                     copy.outcome = DeliveryOutcome.UNKNOWN;
-                    return server.client().call(createDeliverRequest(copy, uploaded));
+                    return server.client()
+                            .call(createRequest(copy)
+                                    .setDeliver(deliver.setContent(uploaded))
+                                    .build());
                 })
                 .handleAsync(
                         (response, failure) -> failure == null
@@ -147,9 +167,14 @@ final class Delivery {
         return copy;
     }
 
-    /** Lists the copies of anonymous mail that are about to get a 250, after which the same bytes are a new email. */
+    /** Lists the copies of mail without a Received field that are about to get a 250. */
     private List<Copy> listCopiesToComplete() {
-        if (!anonymous || !channel.isActive() || (hasFailed && server.dialect() == SmtpDialect.SMTP)) {
+        if (identity.anonymous() && inputExhausted.getAsBoolean()) {
+            // The sender has probably given up, and after a completion its retry would be stored again.
+            channel.close();
+            return List.of();
+        }
+        if (identity.relayed() || !channel.isActive() || (hasFailed && server.dialect() == SmtpDialect.SMTP)) {
             return List.of();
         }
         return copies.stream()
@@ -161,12 +186,29 @@ final class Delivery {
     /** Without a confirmed completion, a 250 could make the shard drop a later, intended repeat. */
     private CompletableFuture<?> completeCopy(Copy copy) {
         CompleteDelivery.Builder completion =
-                CompleteDelivery.newBuilder().setFingerprint(fingerprint).setEmailId(copy.emailId);
+                CompleteDelivery.newBuilder().setEmailId(copy.emailId).setIdentity(describeIdentity(copy));
+        if (identity.anonymous()) {
+            completion.setFingerprint(identity.exactFingerprint());
+        } else {
+            completion.setIdentifiedFingerprint(identity.exactFingerprint());
+        }
         return server.client()
                 .call(createRequest(copy).setCompleteDelivery(completion).build())
-                .handleAsync(
-                        (_, failure) -> copy.outcome = failure == null ? copy.outcome : DeliveryOutcome.UNKNOWN,
-                        channel.eventLoop());
+                .thenComposeAsync(
+                        response -> response.getDelivered().getDuplicate()
+                                ? storeSeparateCopy(copy)
+                                : CompletableFuture.completedFuture(copy.outcome),
+                        channel.eventLoop())
+                .exceptionallyAsync(_ -> copy.outcome = DeliveryOutcome.UNKNOWN, channel.eventLoop());
+    }
+
+    /**
+     * A concurrent transaction with the same bytes has claimed the stored email. A delivery without a fingerprint gives
+     * this one its own, and needs no completion.
+     */
+    private CompletableFuture<DeliveryOutcome> storeSeparateCopy(Copy copy) {
+        copy.outcome = DeliveryOutcome.NOT_STORED;
+        return sendCopy(copy, DeliverEmail.newBuilder()).thenApply(_ -> copy.outcome);
     }
 
     private Result decideSmtpReply() {
@@ -190,15 +232,12 @@ final class Delivery {
         return new Reply(250, "2.0.0 " + status + " as " + new EmailId(copy.emailId));
     }
 
-    private MailboxRequest createDeliverRequest(Copy copy, EmailContent uploaded) {
-        return createRequest(copy)
-                .setDeliver(DeliverEmail.newBuilder()
-                        .setEnvelope(
-                                Envelope.newBuilder().setSender(sender).setRecipient(copy.recipient.envelopeAddress()))
-                        .setContent(uploaded)
-                        .setFingerprint(fingerprint)
-                        .setAnonymous(anonymous))
-                .build();
+    private DeliveryIdentity describeIdentity(Copy copy) {
+        DeliveryIdentity.Builder description = DeliveryIdentity.newBuilder().addAllTags(copy.tags);
+        if (!identity.stableFingerprint().equals(identity.exactFingerprint())) {
+            description.setStableFingerprint(identity.stableFingerprint());
+        }
+        return description.build();
     }
 
     private MailboxRequest.Builder createRequest(Copy copy) {

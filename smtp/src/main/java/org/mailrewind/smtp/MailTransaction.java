@@ -1,14 +1,11 @@
 package org.mailrewind.smtp;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailSpool;
 import org.mailrewind.smtp.RecipientResolver.Recipient;
@@ -24,7 +21,7 @@ final class MailTransaction implements AutoCloseable {
     private final long declaredSizeBytes;
     private final List<Recipient> recipients = new ArrayList<>();
     private final EmailSpool spool;
-    private final MessageDigest digest = DigestUtils.getSha256Digest();
+    private final MessageDigest digest;
     private int reservedHeapBytes;
     private boolean hasDeferredRecipient;
     private boolean chunked;
@@ -35,8 +32,7 @@ final class MailTransaction implements AutoCloseable {
         this.sender = sender;
         this.declaredSizeBytes = declaredSizeBytes;
         spool = new EmailSpool(server.options().spoolDirectory());
-        // An address has no NUL, so the sender and the content cannot be confused.
-        digest.update((sender.address() + '\0').getBytes(UTF_8));
+        digest = EmailIdentity.startFingerprint(sender.address());
     }
 
     String getSender() {
@@ -120,9 +116,9 @@ final class MailTransaction implements AutoCloseable {
         return spool.getBytes();
     }
 
-    /** Returns the hash of the sender and the content. Call it once. */
-    ByteString computeFingerprint() {
-        return ByteString.copyFrom(digest.digest());
+    /** Call it once, after the last content. */
+    EmailIdentity computeIdentity() {
+        return EmailIdentity.of(getSender(), getContent(), ByteString.copyFrom(digest.digest()));
     }
 
     /** Idempotent. */

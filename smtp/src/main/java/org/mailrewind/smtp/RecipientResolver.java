@@ -23,7 +23,14 @@ final class RecipientResolver {
      * @param envelopeAddress as the sender wrote it
      * @param mailbox the case-folded address of the mailbox
      */
-    record Recipient(String envelopeAddress, String mailbox) implements Resolution {}
+    record Recipient(String envelopeAddress, String mailbox) implements Resolution {
+        /** Returns the local part from its first plus sign on, or an empty string. */
+        String getTag() {
+            int tagStart = envelopeAddress.indexOf('+');
+            int domainStart = envelopeAddress.lastIndexOf('@');
+            return tagStart > 0 && tagStart < domainStart ? envelopeAddress.substring(tagStart, domainStart) : "";
+        }
+    }
 
     record Refusal(Reply reply) implements Resolution {}
 

@@ -9,6 +9,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.timeout.IdleStateEvent;
@@ -52,11 +54,14 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
     private State state = Phase.READING_COMMAND;
     private int syntaxErrorCount;
     private boolean draining;
+    private boolean inputEnded;
 
     SmtpHandler(ServerContext server, Connection connection) {
         this.server = server;
         this.connection = connection;
         channel = connection.getChannel();
+        // Exim pipelines QUIT after the email and closes its half of the connection before it reads the replies.
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         session = new SmtpSession(server, connection, this);
     }
 
@@ -82,6 +87,9 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event == Protocol.Event.DRAIN) {
             draining = true;
+            processInput();
+        } else if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
             processInput();
         } else if (event instanceof IdleStateEvent && state != Phase.AWAITING_SHARD) {
             closeAfter(Reply.IDLE_TIMEOUT);
@@ -120,6 +128,11 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
                 closeAfter(Reply.TOO_MANY_ERRORS);
             }
         }
+    }
+
+    /** Returns whether the client has closed its half of the connection, and all of its input has been consumed. */
+    boolean isInputExhausted() {
+        return inputEnded && !input.isReadable();
     }
 
     void closeAfter(Reply reply) {
@@ -172,6 +185,9 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
                 case Phase.READING_COMMAND, Phase.SKIPPING_LONG_LINE -> consumeLine();
                 case Phase.AWAITING_SHARD, Phase.CLOSED -> false;
             };
+        }
+        if (inputEnded && !progressed && state != Phase.AWAITING_SHARD && state != Phase.CLOSED) {
+            close();
         }
         if (!input.isReadable() || state == Phase.CLOSED) {
             input.release();

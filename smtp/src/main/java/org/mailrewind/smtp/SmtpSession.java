@@ -215,7 +215,8 @@ final class SmtpSession {
             }
             return;
         }
-        CompletableFuture<Delivery.Result> delivery = new Delivery(server, connection, name, current).run();
+        CompletableFuture<Delivery.Result> delivery =
+                new Delivery(server, connection, name, current, handler::isInputExhausted).run();
         // From here the delivery owns the spool, which must outlive the connection if that closes first.
         transaction = null;
         handler.await(delivery.whenComplete((_, _) -> current.close()), result -> {

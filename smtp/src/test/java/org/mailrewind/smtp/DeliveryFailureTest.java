@@ -1,6 +1,7 @@
 package org.mailrewind.smtp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.mailrewind.client.proto.MailboxRequest.OperationCase.CHECK_RECIPIENT;
 import static org.mailrewind.client.proto.MailboxRequest.OperationCase.COMPLETE_DELIVERY;
 import static org.mailrewind.client.proto.MailboxRequest.OperationCase.DELIVER;
@@ -8,15 +9,23 @@ import static org.mailrewind.client.proto.MailboxRequest.OperationCase.UPLOAD_CH
 import static org.mailrewind.smtp.SmtpDialect.LMTP;
 import static org.mailrewind.smtp.SmtpDialect.SMTP;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.CompleteDelivery;
+import org.mailrewind.client.proto.DeliverEmail;
+import org.mailrewind.client.proto.Delivered;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
 
 /** What the sender is told when shards fail. Each local part names the fault of its mailbox. */
 class DeliveryFailureTest extends SmtpFixture {
@@ -76,18 +85,92 @@ class DeliveryFailureTest extends SmtpFixture {
     }
 
     @Test
-    void onlyAnonymousEmailIsCompleted() throws Exception {
+    void onlyEmailWithoutReceivedFieldIsCompleted() throws Exception {
         SmtpTestClient client = openSession(SMTP);
         for (String email : List.of(EMAIL, "received: by relay\r\n", ANONYMOUS_EMAIL)) {
             startData(client, "bob").send(email, ".").expect("250");
         }
-        List<MailboxRequest> deliveries = shards.listRequests(DELIVER);
-        assertThat(deliveries)
-                .map(request -> request.getDeliver().getAnonymous())
-                .containsExactly(false, false, true);
+        List<DeliverEmail> deliveries = listDeliveries();
+        assertThat(deliveries).map(DeliverEmail::getAnonymous).containsExactly(false, false, true);
         assertThat(shards.listRequests(COMPLETE_DELIVERY))
-                .map(request -> request.getCompleteDelivery().getFingerprint())
-                .containsExactly(deliveries.getLast().getDeliver().getFingerprint());
+                .map(MailboxRequest::getCompleteDelivery)
+                .map(CompleteDelivery::getIdentifiedFingerprint, CompleteDelivery::getFingerprint)
+                .containsExactly(
+                        tuple(deliveries.getFirst().getFingerprint(), ByteString.EMPTY),
+                        tuple(ByteString.EMPTY, deliveries.getLast().getFingerprint()));
+    }
+
+    @Test
+    void emailThatAnotherTransactionClaimedIsStoredAgain() throws Exception {
+        shards.intercept(COMPLETE_DELIVERY, "claimed")
+                .complete(MailboxResponse.newBuilder()
+                        .setDelivered(Delivered.newBuilder().setDuplicate(true))
+                        .build());
+        startData(openSession(SMTP), "claimed").send(ANONYMOUS_EMAIL, ".").expect("250 2.0.0 Accepted");
+        assertThat(listDeliveries())
+                .map(delivery -> delivery.getFingerprint().isEmpty())
+                .containsExactly(false, true);
+    }
+
+    @Test
+    void stableFingerprintIgnoresOnlyPerAttemptHeaderFields() throws Exception {
+        SmtpTestClient client = openSession(SMTP);
+        for (String email : List.of(
+                "Received: a\r\nDate: b\r\n\r\ntext",
+                "Return-path: <x>\r\nENVELOPE-TO: y,\r\n z\r\nReceived: a\r\nDelivery-date: 1\r\nDate: b\r\n\r\ntext",
+                "Delivery-date: 2\r\nReceived: c\r\nDate: b\r\n\r\ntext",
+                "Delivery-date: 2\r\nReceived: a\r\nDate: c\r\n\r\ntext",
+                "Delivery-date: 2\r\nReceived: a\r\nDate: b\r\n\r\nDelivery-date: 3\r\ntext")) {
+            startData(client, "bob").send(email, ".").expect("250");
+        }
+        ByteString first = listDeliveries().getFirst().getFingerprint();
+        assertThat(listDeliveries().subList(1, 5))
+                .map(delivery -> delivery.getIdentity().getStableFingerprint().equals(first))
+                .containsExactly(true, false, false, false);
+    }
+
+    @Test
+    void deliveryNamesEveryTagOfItsMailbox() throws Exception {
+        startData(openSession(SMTP), "bob+a", "bob", "bob+b", "bob+a")
+                .send(EMAIL, ".")
+                .expect("250");
+        assertThat(listDeliveries())
+                .map(delivery -> List.copyOf(delivery.getIdentity().getTagsList()))
+                .containsExactly(List.of("+a", "", "+b"));
+    }
+
+    @ParameterizedTest
+    @EnumSource(SmtpDialect.class)
+    void clientThatPipelinesQuitAndClosesItsOutputGetsEveryReply(SmtpDialect dialect) throws Exception {
+        CompletableFuture<MailboxResponse> response = shards.intercept(DELIVER, "slow");
+        SmtpTestClient client = startData(openSession(dialect), "slow")
+                .send(ANONYMOUS_EMAIL, ".", "QUIT")
+                .closeOutput();
+        response.completeOnTimeout(
+                MailboxResponse.newBuilder()
+                        .setDelivered(Delivered.newBuilder().setEmailId(1))
+                        .build(),
+                200,
+                TimeUnit.MILLISECONDS);
+        client.expect("250", "221").expectClose();
+        assertThat(shards.listRequests(COMPLETE_DELIVERY)).hasSize(1);
+    }
+
+    @Test
+    void endOfInputClosesTheConnectionAfterTheLastCompleteCommand() throws Exception {
+        startData(openSession(SMTP), "bob")
+                .send(EMAIL, ".")
+                .closeOutput()
+                .expect("250")
+                .expectClose();
+        startData(openSession(SMTP), "bob").send(EMAIL).closeOutput().expectClose();
+        assertThat(listDeliveries()).hasSize(1);
+    }
+
+    private List<DeliverEmail> listDeliveries() {
+        return shards.listRequests(DELIVER).stream()
+                .map(MailboxRequest::getDeliver)
+                .toList();
     }
 
     @Test

@@ -38,6 +38,11 @@ final class SmtpTestClient implements AutoCloseable {
         return this;
     }
 
+    SmtpTestClient closeOutput() throws IOException {
+        socket.shutdownOutput();
+        return this;
+    }
+
     /** Reads one reply for each prefix. */
     SmtpTestClient expect(String... prefixes) throws IOException {
         for (String prefix : prefixes) {

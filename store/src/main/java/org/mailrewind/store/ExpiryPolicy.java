@@ -11,9 +11,6 @@ import org.mailrewind.store.kv.Family;
  * @param windowMs the configured retention window
  */
 record ExpiryPolicy(ShardReader shard, long windowMs) {
-    /** Senders retry for up to five days (RFC 5321 4.5.4.1). */
-    private static final long DUPLICATE_WINDOW_MS = Duration.ofDays(7).toMillis();
-
     private static final long UPLOAD_TIMEOUT_MS = Duration.ofHours(1).toMillis();
 
     /** Returns whether the mailbox is deleted at every point that an undo can rewind to. */
@@ -50,7 +47,7 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
                         yield usage.messageCount() == 0 && usage.releasePosition() <= horizon;
                     }
                     case Keys.FORWARD, Keys.FOLLOW_UP -> isOlderThan(value, windowMs);
-                    case Keys.DUPLICATE, Keys.DISCARD_MARK -> isOlderThan(value, DUPLICATE_WINDOW_MS);
+                    case Keys.DUPLICATE, Keys.DISCARD_MARK -> isOlderThan(value, DuplicateRecord.WINDOW_MS);
                     case Keys.UPLOAD ->
                         !EmailTable.Upload.decode(value).published() && isOlderThan(value, UPLOAD_TIMEOUT_MS);
                     case Keys.QUOTA_RESERVATIONS -> isOlderThan(value, QuotaReservations.TIMEOUT_MS);

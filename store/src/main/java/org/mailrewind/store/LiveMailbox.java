@@ -27,7 +27,6 @@ import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.store.StoredEmail.Usage;
 import org.mailrewind.store.kv.AdjacentRows;
-import org.mailrewind.store.kv.Encoder;
 
 /**
  * Changes one mailbox during one command. The model decides what a verb does to messages and folders; this class adds
@@ -80,12 +79,8 @@ public final class LiveMailbox extends StoredMailbox {
         emails.putChunk(uploadId, index, chunk, shard.getTimeMs());
     }
 
-    public void putDuplicate(ByteString fingerprint, EmailId emailId) {
-        byte[] value = new Encoder()
-                .putVarint(shard.getTimeMs())
-                .putVarint(emailId.value())
-                .build();
-        rows.put(STATE, getDuplicateKey(fingerprint), value);
+    public void putDuplicate(ByteString fingerprint, DuplicateRecord record) {
+        rows.put(STATE, getDuplicateKey(fingerprint), record.encode());
     }
 
     public void deleteDuplicate(ByteString fingerprint) {

@@ -187,11 +187,6 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return value == null ? 0 : new Decoder(value).readVarint();
     }
 
-    /** Returns whether a write has applied whose client may still wait for the reply. */
-    public boolean hasReply(long clientId, long sequence) {
-        return rows.get(META, ReplyTable.getReplyKey(clientId, sequence)) != null;
-    }
-
     /** Returns up to {@code limit} of the tasks that commands have left to the leader. */
     public List<PendingTask> listPendingTasks(int limit) {
         List<PendingTask> tasks = new ArrayList<>();

@@ -12,14 +12,10 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.MailboxDiff;
-import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Rows;
 
 /** Reads one mailbox, deleted or not, in a view or a transaction. One thread uses an instance. */
 public sealed class StoredMailbox permits LiveMailbox {
-    /** The record that makes a repeated delivery or import recognizable. */
-    public record Duplicate(long timeMs, EmailId emailId) {}
-
     private final ShardReader reader;
     final Rows rows;
     final MailboxId id;
@@ -127,13 +123,9 @@ public sealed class StoredMailbox permits LiveMailbox {
                 : rows.get(STATE, Keys.of(id, Keys.DISCARD_MARK, emailId.value())) != null;
     }
 
-    public @Nullable Duplicate findDuplicate(ByteString fingerprint) {
+    public @Nullable DuplicateRecord findDuplicate(ByteString fingerprint) {
         byte[] value = rows.get(STATE, getDuplicateKey(fingerprint));
-        if (value == null) {
-            return null;
-        }
-        Decoder in = new Decoder(value);
-        return new Duplicate(in.readVarint(), new EmailId(in.readVarint()));
+        return value == null ? null : DuplicateRecord.decode(value);
     }
 
     /** Reads the rows that an inline cutover with {@code diff} will read, for {@link ShardWriter#offerReadSet}. */

@@ -12,13 +12,21 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.eclipse.angus.mail.imap.IMAPFolder;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.systemtests.fixture.Emails;
+import org.mailrewind.systemtests.fixture.Exim;
 import org.mailrewind.systemtests.fixture.ExternalProgram;
 import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.PostfixInstance;
@@ -91,6 +99,42 @@ class MailDeliveryIT {
                     .startsWith("250");
         }
         assertThat(listSubjects(user, "INBOX")).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"smtp", "lmtp"})
+    void eximGetsItsReplyAfterClosingItsOutput(String protocol, @TempDir Path directory) throws Exception {
+        assumeTrue(System.getProperty("user.name").equals("root"), "only root can configure Exim");
+        String user = CLUSTER.createMailbox();
+        String log = Exim.deliverEmail(
+                directory, protocol, CLUSTER.getAddress(protocol, 0), user, "Subject: through Exim\n\ntext\n");
+        assertThat(log).contains("=> " + user, "Completed");
+        assertThat(listSubjects(user, "INBOX")).containsExactly("through Exim");
+    }
+
+    @Test
+    void concurrentTransactionsWithoutMessageIdEachStoreAnEmail() throws Exception {
+        List<String> users = CLUSTER.createMailboxes(3);
+        Callable<String> send = () -> sendEmail(0, users, "Subject: alert\r\n\r\n" + "disk full\r\n".repeat(30_000));
+        try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<String> reply : senders.invokeAll(Collections.nCopies(8, send))) {
+                assertThat(reply.get()).startsWith("250");
+            }
+        }
+        for (String user : users) {
+            assertThat(listSubjects(user, "INBOX")).hasSize(8);
+        }
+    }
+
+    @Test
+    void retryMayChangePerAttemptFieldsButNotTheTag() throws Exception {
+        String user = CLUSTER.createMailbox();
+        String email = Emails.build(user, "tagged");
+        sendEmail(0, List.of(addTag(user, "a"), addTag(user, "b")), "Delivery-date: 1\r\n" + email);
+        assertThat(sendEmail(1, List.of(addTag(user, "b")), "Delivery-date: 2\r\n" + email))
+                .startsWith("250 2.0.0 Already accepted");
+        assertThat(sendEmail(1, List.of(addTag(user, "c")), email)).startsWith("250 2.0.0 Accepted");
+        assertThat(listSubjects(user, "INBOX")).hasSize(2);
     }
 
     @Test

@@ -12,6 +12,7 @@ import org.mailrewind.client.proto.Delivered;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Placed;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Append;
@@ -19,20 +20,17 @@ import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.store.DuplicateRecord;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.LiveMailbox;
 import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredMailbox;
-import org.mailrewind.store.StoredMailbox.Duplicate;
 import org.mailrewind.store.StoredMessage;
 
 /** The writes that bring an email: uploads, deliveries and appends. */
 public final class EmailCommands {
-    /** A front-end waits 2 s for a delivery, and 2 s more for its completion. */
-    static final long OPEN_TRANSACTION_TIMEOUT_MS = 4_000;
-
     /** 1.5 GiB, which holds the notice of a cutover with millions of changes. */
     private static final int MAX_UPLOAD_CHUNK_COUNT = 8192;
 
@@ -44,13 +42,6 @@ public final class EmailCommands {
         this.log = log;
         this.shard = log.shard();
         this.mailbox = log.mailbox();
-    }
-
-    /** Returns whether an identical anonymous email is in a transaction that may yet be acknowledged. */
-    public static boolean isInProgress(StoredMailbox mailbox, DeliverEmail request, long timeMs) {
-        Duplicate first = request.getAnonymous() ? findDuplicate(mailbox, request.getFingerprint()) : null;
-        // The difference is negative after a correction of the shard's time.
-        return first != null && Math.abs(timeMs - first.timeMs()) < OPEN_TRANSACTION_TIMEOUT_MS;
     }
 
     static void putUploadChunk(LiveMailbox mailbox, long uploadId, int index, PackedBody chunk) {
@@ -66,52 +57,62 @@ public final class EmailCommands {
         if (command.getFilterVersion() != shard.getFilterVersion()) {
             return Retry.FILTER_SUPERSEDED;
         }
-        if (isInProgress(mailbox, request, shard.getTimeMs())) {
+        DuplicateDetector duplicates = new DuplicateDetector(log, request.getFingerprint(), request.getIdentity());
+        if (request.getAnonymous() && duplicates.mustWaitForCompletion()) {
             return Retry.DELIVERY_IN_PROGRESS;
         }
-        Duplicate first = findDuplicate(mailbox, request.getFingerprint());
-        EmailId emailId = first == null ? mailbox.getNextEmailId() : first.emailId();
+        EmailId first = duplicates.findRepeatedEmail();
+        EmailId emailId = first == null ? mailbox.getNextEmailId() : first;
         if (first != null && mailbox.getEmails().find(emailId) != null) {
             mailbox.retainEmail(emailId);
         } else {
             // Also for a repeat of an email that was reclaimed: replay must be able to filter every delivery.
             IncomingEmail.store(mailbox, emailId, request.getContent(), summary, shard.getTimeMs());
         }
-        if (!request.getFingerprint().isEmpty()) {
-            mailbox.putDuplicate(request.getFingerprint(), emailId);
-        }
+        duplicates.recordDelivery(emailId);
         Deliver.Builder deliver = Deliver.newBuilder()
                 .setEnvelope(request.getEnvelope())
                 .setSizeBytes(IncomingEmail.getSizeBytes(request.getContent(), summary))
                 .setVerdict(command.getVerdict())
                 .setFilterVersion(command.getFilterVersion())
                 .setRepeatOf(first == null ? 0 : emailId.value());
-        boolean duplicate = log.apply(Verb.newBuilder().setDeliver(deliver))
-                .getVerb()
-                .getDeliver()
-                .getDuplicate();
+        Deliver recorded =
+                log.apply(Verb.newBuilder().setDeliver(deliver)).getVerb().getDeliver();
+        boolean duplicate = recorded.getDuplicate();
         if (!duplicate) {
-            shard.countDelivery(command.getFilterVersion(), FilterEvaluator.getFirstFolder(command.getVerdict()));
+            shard.countDelivery(command.getFilterVersion(), getCountedFolder(recorded));
         }
         return MailboxResponse.newBuilder()
                 .setDelivered(Delivered.newBuilder().setEmailId(emailId.value()).setDuplicate(duplicate))
                 .build();
     }
 
-    /** The sender is about to get its 250, so the same bytes are from now on a new email. */
+    /** A missing target stands for INBOX. The first feature level counts the delivery under the target nevertheless. */
+    private String getCountedFolder(Deliver recorded) {
+        return shard.getFeatureLevel() == FeatureLevel.RELEASE_0_1 || recorded.getFoldersCount() == 0
+                ? FilterEvaluator.getFirstFolder(recorded.getVerdict())
+                : recorded.getFolders(0);
+    }
+
+    /** The sender is about to get its 250, after which the same bytes may be a new email. */
     MailboxResponse completeDelivery(CompleteDelivery request) {
-        Duplicate first = findDuplicate(mailbox, request.getFingerprint());
-        if (first != null && first.emailId().value() == request.getEmailId()) {
-            mailbox.deleteDuplicate(request.getFingerprint());
+        MailboxResponse.Builder response = MailboxResponse.newBuilder();
+        if (request.getFingerprint().isEmpty()) {
+            new DuplicateDetector(log, request.getIdentifiedFingerprint(), request.getIdentity())
+                    .recordCompletion(request.getEmailId());
+        } else if (!new DuplicateDetector(log, request.getFingerprint(), request.getIdentity())
+                .claimAnonymousEmail(request.getEmailId())) {
+            response.getDeliveredBuilder().setEmailId(request.getEmailId()).setDuplicate(true);
         }
-        return MailboxResponse.getDefaultInstance();
+        return response.build();
     }
 
     MailboxResponse append(MailboxCommand command) {
         AppendEmail request = command.getRequest().getAppend();
         Folder folder = Refusals.requireDestination(mailbox, request.getFolder());
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) folder.getUidValidity());
-        Duplicate imported = findDuplicate(mailbox, request.getImportOptions().getFingerprint());
+        DuplicateRecord imported =
+                findDuplicate(mailbox, request.getImportOptions().getFingerprint());
         if (imported == null) {
             placed.addUids(
                     (int) appendEmail(request, getSummary(command), folder).uid());
@@ -130,7 +131,9 @@ public final class EmailCommands {
         long internalDateMs = request.hasInternalDateMs() ? request.getInternalDateMs() : shard.getTimeMs();
         IncomingEmail.store(mailbox, emailId, request.getContent(), summary, internalDateMs);
         if (!request.getImportOptions().getFingerprint().isEmpty()) {
-            mailbox.putDuplicate(request.getImportOptions().getFingerprint(), emailId);
+            mailbox.putDuplicate(
+                    request.getImportOptions().getFingerprint(),
+                    new DuplicateRecord(shard.getTimeMs(), emailId, false, 0));
         }
         if (request.getImportOptions().getUid() != 0) {
             mailbox.importCounters(
@@ -151,7 +154,7 @@ public final class EmailCommands {
                 : List.of(new Selected(source, null, mailbox.toMessage(source).folder()));
     }
 
-    private static @Nullable Duplicate findDuplicate(StoredMailbox mailbox, ByteString fingerprint) {
+    private static @Nullable DuplicateRecord findDuplicate(StoredMailbox mailbox, ByteString fingerprint) {
         return fingerprint.isEmpty() ? null : mailbox.findDuplicate(fingerprint);
     }
 

@@ -4,6 +4,6 @@ package org.mailrewind.shard.machine;
 public enum Retry {
     /** Another filter became active after the leader had computed the verdict. */
     FILTER_SUPERSEDED,
-    /** An identical anonymous email is in an open transaction, whose outcome decides whether this one is a repeat. */
+    /** At the first feature level only: an identical anonymous email is in an open transaction. */
     DELIVERY_IN_PROGRESS
 }

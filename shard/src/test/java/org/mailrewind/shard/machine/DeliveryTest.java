@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.UidSet;
-import org.mailrewind.client.proto.CompleteDelivery;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FilterScript;
@@ -81,24 +80,6 @@ class DeliveryTest extends ShardFixture {
         assertThat(shard.write(deliver("a"), "INBOX").getDelivered().getDuplicate())
                 .isTrue();
         assertThat(shard.listMessages("INBOX")).extracting(Message::emailId).containsExactly(new EmailId(emailId));
-    }
-
-    @Test
-    void anonymousMailRepeatsOnlyAnAbandonedTransaction() {
-        MailboxRequest.Builder request = deliver("a");
-        request.getDeliverBuilder().setAnonymous(true);
-        long emailId = shard.write(request, "INBOX").getDelivered().getEmailId();
-        assertThat(shard.apply(TestShard.prepare(request, "INBOX"))).isEqualTo(Retry.DELIVERY_IN_PROGRESS);
-
-        shard.timeMs += EmailCommands.OPEN_TRANSACTION_TIMEOUT_MS;
-        assertThat(shard.write(request, "INBOX").getDelivered().getDuplicate()).isTrue();
-
-        shard.write(Requests.start()
-                .setCompleteDelivery(CompleteDelivery.newBuilder()
-                        .setFingerprint(request.getDeliver().getFingerprint())
-                        .setEmailId(emailId)));
-        assertThat(shard.write(request, "INBOX").getDelivered().getDuplicate()).isFalse();
-        assertThat(shard.listMessages("INBOX")).hasSize(2);
     }
 
     @Test
