@@ -1,6 +1,8 @@
 package org.mailrewind.admin.routes;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.client.proto.ChangeTotal;
@@ -60,7 +62,9 @@ final class UndoJson {
         json.set("mailboxes", Json.toArray(undo.getScope().getAddressesList()));
         json.set("domains", Json.toArray(undo.getScope().getDomainsList()));
         json.set("repair", describeRepair(undo.getRepair()));
-        json.set("skipped_mailboxes", Json.toArray(undo.getSkippedAddressesList()));
+        List<String> skipped = new ArrayList<>(undo.getSkippedAddressesList());
+        skipped.removeAll(undo.getSummary().getLateSkipAddressesList());
+        json.set("skipped_mailboxes", Json.toArray(skipped));
         addProgress(json, undo);
         return json.set("verification", undo.hasVerification() ? describeVerification(undo) : null);
     }

@@ -122,6 +122,7 @@ final class UndoTask implements ShardTask {
                     .setMailboxesDone(summary.getMailboxesDone() + progress.getMailboxesDone())
                     .setMailboxesTotal(summary.getMailboxesTotal() + progress.getMailboxesTotal())
                     .setVerbsTotal(summary.getVerbsTotal() + progress.getVerbsTotal());
+            summary.addAllLateSkipAddresses(progress.getLateSkipAddressesList());
             totals.add(progress.getTotals());
             progress.getErrorsList().stream()
                     .limit(MAX_ERROR_COUNT - summary.getErrorsCount())

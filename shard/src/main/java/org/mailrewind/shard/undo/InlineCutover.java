@@ -104,7 +104,7 @@ final class InlineCutover {
     private static CompletableFuture<CutoverOutcome> runAttempt(StepLeader leader, MailboxReplayer replayer) {
         StepContext step = leader.step;
         try (ShardView view = step.shard.openView()) {
-            StoredMailbox mailbox = step.findUncutMailbox(view, replayer.getId());
+            StoredMailbox mailbox = step.findUnskippedMailbox(view, replayer);
             if (mailbox == null) {
                 return CompletableFuture.completedFuture(CutoverOutcome.APPLIED);
             }

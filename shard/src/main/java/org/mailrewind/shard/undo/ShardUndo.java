@@ -11,6 +11,8 @@ import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.extension.ShardContext;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.extension.ShardTransaction;
@@ -20,6 +22,7 @@ import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
 
 /** One replica's undo engine. It applies undo commands and, while it leads, keeps a job running for the logged step. */
 final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
@@ -199,6 +202,13 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
                     .setVerbsTotal(view.getPosition() - state.getRepair().getRewindPosition())
                     .setTotals(results.getTotals())
                     .setNode(shard.getNodeAddress().toString());
+            for (String address : state.getSkippedAddressesList()) {
+                StoredMailbox mailbox = view.findMailbox(MailboxId.of(new Address(address)));
+                if (mailbox != null
+                        && mailbox.getLastUndo() == state.getRepair().getUndo()) {
+                    progress.addLateSkipAddresses(address);
+                }
+            }
             if (job != null && !state.getDone() && job.getSequence() == state.getSequence()) {
                 job.describe(progress);
             }

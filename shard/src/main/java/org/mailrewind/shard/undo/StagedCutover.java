@@ -63,7 +63,7 @@ final class StagedCutover {
     private CompletableFuture<CutoverOutcome> runRound(boolean publish) {
         StageBuilder current;
         try (ShardView view = step.shard.openView()) {
-            StoredMailbox mailbox = step.findUncutMailbox(view, replayer.getId());
+            StoredMailbox mailbox = step.findUnskippedMailbox(view, replayer);
             if (mailbox == null) {
                 return completedFuture(CutoverOutcome.APPLIED);
             }
@@ -91,7 +91,7 @@ final class StagedCutover {
         }
         List<StageCutover> commands;
         try (ShardView view = step.shard.openView()) {
-            StoredMailbox mailbox = step.findUncutMailbox(view, replayer.getId());
+            StoredMailbox mailbox = step.findUnskippedMailbox(view, replayer);
             if (mailbox == null) {
                 return completedFuture(CutoverOutcome.APPLIED);
             }

@@ -73,6 +73,16 @@ final class StepContext {
         return CutoverApplier.findUncutMailbox(view, id, plan.getUndo());
     }
 
+    /** Like {@link #findUncutMailbox}, for a cutover in progress, which the operator may have skipped meanwhile. */
+    @Nullable
+    StoredMailbox findUnskippedMailbox(ShardView view, MailboxReplayer replayer) {
+        return UndoRows.readState(view)
+                        .getSkippedAddressesList()
+                        .contains(replayer.getAddress().value())
+                ? null
+                : findUncutMailbox(view, replayer.getId());
+    }
+
     /** Leaves the mailbox on its old timeline until the operator retries or skips it. */
     void recordFailure(MailboxQueue.Entry entry, Throwable failure) {
         if (isStopped.getAsBoolean()) {

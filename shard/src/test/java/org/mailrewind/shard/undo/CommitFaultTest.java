@@ -94,6 +94,14 @@ class CommitFaultTest {
     }
 
     @Test
+    void mailboxThatIsSkippedAfterItsCutoverIsReportedAsCutOver() {
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+        directive.addSkippedAddresses(ADDRESS).addSkippedAddresses("unknown@example.org");
+        assertThat(runStep(UndoStep.UNDO_STEP_COMMIT).getLateSkipAddressesList())
+                .containsExactly(ADDRESS);
+    }
+
+    @Test
     void committedUndoCannotBeAborted() {
         runStep(UndoStep.UNDO_STEP_COMMIT);
 
