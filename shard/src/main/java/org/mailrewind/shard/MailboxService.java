@@ -41,7 +41,7 @@ final class MailboxService {
     CompletableFuture<MailboxResponse> handle(MailboxId id, MailboxRequest request) {
         pool.checkCapacity();
         return switch (request.getOperationCase()) {
-            case GET_ACCOUNT, CHECK_RECIPIENT, LIST_FOLDERS, OPEN_FOLDER, POLL, READ_EMAIL, FIND_MESSAGES ->
+            case GET_ACCOUNT, CHECK_RECIPIENT, LIST_FOLDERS, OPEN_FOLDER, POLL, READ_EMAIL, FIND_MESSAGES, MEASURE_MESSAGES ->
                 read(id, request);
             case WATCH -> watch(id, request);
             case FETCH_MESSAGES -> fetch(id, request);

@@ -38,7 +38,7 @@ public final class LiveMailbox extends StoredMailbox {
     private final Map<MessageId, @Nullable StoredMessage> cachedMessages = new HashMap<>();
 
     private final Map<Long, FolderChange> verbChanges = new LinkedHashMap<>();
-    private final Placer placer = new Placer();
+    private final Placer placer;
     private @Nullable Stage stage;
     private Set<MessageId> forwardedIds = Set.of();
     private long position;
@@ -50,6 +50,7 @@ public final class LiveMailbox extends StoredMailbox {
     LiveMailbox(ShardWriter shard, MailboxId id, MailboxHead head) {
         super(shard, shard.rows, id, head);
         this.shard = shard;
+        this.placer = new Placer();
     }
 
     /** Returns the id that an email created by the next verb has. */
@@ -303,6 +304,10 @@ public final class LiveMailbox extends StoredMailbox {
     }
 
     private final class Placer extends MessagePlacer {
+        Placer() {
+            super(shard);
+        }
+
         @Override
         long getFolderId(String name) {
             return folders.get(name).id;

@@ -1,11 +1,18 @@
 package org.mailrewind.store;
 
+import org.mailrewind.model.FeatureLevel;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
 
 /** Gives a changed message its UID and MODSEQ. Live verbs and staged cutovers differ only in where those come from. */
 abstract class MessagePlacer {
+    private final ShardReader shard;
+
+    MessagePlacer(ShardReader shard) {
+        this.shard = shard;
+    }
+
     abstract long getFolderId(String name);
 
     abstract long allocateUid(long folderId);
@@ -43,9 +50,14 @@ abstract class MessagePlacer {
         return message.withLocation(folderId, uid, getModseq(folderId), forwardedSinceUndo);
     }
 
+    /** A session can name any message by its sequence number. Release 0.1.0 forwards only the UIDs that it has shown. */
+    private boolean needsRedirect(StoredMessage message) {
+        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2) || message.isKnownToClients();
+    }
+
     /** Returns the moved message's {@code forwardedSinceUndo}. */
     private long retireUid(StoredMessage message) {
-        if (getCutoverUndo() == 0 || !message.isKnownToClients()) {
+        if (getCutoverUndo() == 0 || !needsRedirect(message)) {
             return isForwarded(message) ? message.forwardedSinceUndo() : 0;
         }
         forwardUid(message);

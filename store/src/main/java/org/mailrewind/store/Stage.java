@@ -48,10 +48,11 @@ public final class Stage {
     private final MessageTable stagedMessages;
     private final EmailTable stagedEmails;
     private final StagedChunks chunks;
-    private final Placer placer = new Placer();
+    private final Placer placer;
 
     Stage(ShardWriter shard, LiveMailbox live) {
         this.shard = shard;
+        this.placer = new Placer();
         this.live = live;
         rows = shard.rows;
         id = live.id;
@@ -368,6 +369,10 @@ public final class Stage {
     }
 
     private final class Placer extends MessagePlacer {
+        Placer() {
+            super(shard);
+        }
+
         @Override
         long getFolderId(String name) {
             Folder folder = live.folders.find(name);

@@ -39,8 +39,10 @@ record ExpungeCommand(@Nullable MessageSet messages) implements Command {
         if (messages == null) {
             expungeFolder(session);
         } else {
-            Selection selection = messages.resolveForWrite(session);
+            WriteSet writeSet = messages.resolveForWrite(session);
+            Selection selection = writeSet.selectForDeletion();
             expungeSelection(session, selection);
+            writeSet.endMoves(selection);
             session.getSelectedFolder().getUidsMarkedDeleted().removeAll(UidSet.fromProto(selection.getUids()));
         }
         return "Done";
@@ -79,6 +81,7 @@ record ExpungeCommand(@Nullable MessageSet messages) implements Command {
             // A deleted folder has nothing to expunge, and CLOSE must still leave it.
             session.getMailbox().poll();
         }
+        session.getPendingMoves().removeOverlapping(selection.getFolderId(), folder.getUidsMarkedDeleted().toUidSet());
         folder.getUidsMarkedDeleted().clear();
     }
 

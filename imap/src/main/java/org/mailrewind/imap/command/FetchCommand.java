@@ -1,5 +1,9 @@
 package org.mailrewind.imap.command;
 
+import org.mailrewind.client.proto.ContentScope;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +41,7 @@ final class FetchCommand implements Command {
     private final UidBitmap uidsToMarkSeen = new UidBitmap();
 
     private boolean firstPage = true;
+    private long sentBodyCount;
 
     private FetchCommand(MessageSet messages) {
         this.messages = messages;
@@ -81,28 +86,29 @@ final class FetchCommand implements Command {
             // The client tracks messages by UID alone, as VANISHED has no sequence numbers.
             items.add(Attribute.UID);
         }
-        if (vanished) {
-            folder.reportVanishedSince(
-                    changedSince.orElseThrow(), uids.union(messages.set().resolve(UidSet.MAX_UID)));
+        UidSet spannedUids = messages.byUid() ? uids.union(messages.set().resolve(UidSet.MAX_UID)) : UidSet.ALL;
+        if (items.contains(Attribute.UID)) {
+            folder.getView().markListed(spannedUids);
         }
-        boolean showsBody = items.stream().anyMatch(FetchItem::showsBody);
+        if (vanished) {
+            folder.reportVanishedSince(changedSince.orElseThrow(), spannedUids);
+        }
         FetchMessages.Builder request = FetchMessages.newBuilder()
-                .setShow(showsBody ? ShownLevel.SHOWN_LEVEL_BODY : ShownLevel.SHOWN_LEVEL_METADATA)
-                .setContent(items.stream()
-                        .map(FetchItem::getScope)
-                        .max(Comparator.naturalOrder())
-                        .orElseThrow())
+                .setShow(showsBody() ? ShownLevel.SHOWN_LEVEL_BODY : ShownLevel.SHOWN_LEVEL_METADATA)
+                .setContent(getScope())
                 .addAllHeaderFieldNames(listFieldNames())
                 .setChangedSince(changedSince.orElse(0));
-        boolean listsFolder = items.contains(Attribute.UID)
-                && (changedSince.isEmpty() || vanished)
-                && folder.getView().isCoveredBy(uids);
         folder.fetchPages(request, uids, (page, lastPage) -> sendPage(session, page, lastPage));
         markSeen(session, uidsToMarkSeen.toUidSet());
-        if (listsFolder) {
-            folder.markListed();
-        }
         return messages.describeCompletion(session, uids);
+    }
+
+    private ContentScope getScope() {
+        return items.stream().map(FetchItem::getScope).max(Comparator.naturalOrder()).orElseThrow();
+    }
+
+    private boolean showsBody() {
+        return items.stream().anyMatch(FetchItem::showsBody);
     }
 
     /** Returns the header fields that suffice for all items, or none if an item needs more. */
@@ -119,34 +125,48 @@ final class FetchCommand implements Command {
     }
 
     /**
-     * A fetch of one page stores \Seen first, so that its responses carry the flag. A longer one stores it at the end:
-     * a write per page could name a single message, which the undo rules take for a user opening it.
+     * A fetch of one page stores \Seen first, so that its responses carry the flag, provided that nothing can keep it
+     * from sending them afterwards. A longer one stores it at the end: a write per page could name a single message,
+     * which the undo rules take for a user opening it.
      */
     private void sendPage(Session session, List<MessageInfo> page, boolean lastPage) {
         SelectedFolder folder = session.getSelectedFolder();
+        boolean showsBody = showsBody();
         boolean setsSeen = !folder.isReadOnly() && items.stream().anyMatch(FetchItem::setsSeen);
-        boolean seenStored = setsSeen && firstPage && lastPage && items.stream().noneMatch(FetchItem::decodes);
+        boolean seenStored = setsSeen
+                && firstPage
+                && lastPage
+                && items.stream().noneMatch(FetchItem::decodes)
+                && page.stream().allMatch(this::hasRequiredContent);
         firstPage = false;
         if (messages.byUid()) {
             folder.announceNewMessages();
         }
+        Predicate<MessageInfo> isVisible = message -> folder.isVisible(SelectedFolder.getUid(message));
+        List<MessageInfo> results = page.stream().filter(isVisible).collect(Collectors.toCollection(ArrayList::new));
         if (seenStored) {
-            markSeen(
-                    session,
-                    UidSet.of(page.stream()
-                            .mapToLong(SelectedFolder::getUid)
-                            .filter(folder::isVisible)
-                            .toArray()));
+            markSeen(session, UidSet.of(results.stream().mapToLong(SelectedFolder::getUid).toArray()));
+            // A message that has left the folder since the read may have got \Seen, so it is still sent. It goes first,
+            // because the others may now carry the flags of the timeline after a cutover.
+            results.sort(Comparator.comparing(isVisible::test));
         }
-        for (MessageInfo message : page) {
+        for (MessageInfo message : results) {
             long uid = SelectedFolder.getUid(message);
-            if (folder.isVisible(uid)) {
-                sendMessage(session, message, seenStored);
-                if (setsSeen && !seenStored) {
-                    uidsToMarkSeen.add(uid);
-                }
+            sendMessage(session, message, seenStored);
+            if (showsBody) {
+                folder.recordBodyFetch(uid, sentBodyCount++ == 0);
+            }
+            if (setsSeen && !seenStored) {
+                uidsToMarkSeen.add(uid);
             }
         }
+    }
+
+    /** Whether the items of {@code message} can be written without a further read from the shard. */
+    private boolean hasRequiredContent(MessageInfo message) {
+        int requiredBytes =
+                getScope() == ContentScope.CONTENT_SCOPE_WHOLE ? message.getSizeBytes() : message.getHeaderSizeBytes();
+        return message.hasHeaderFields() || message.getContent().size() >= requiredBytes;
     }
 
     private void sendMessage(Session session, MessageInfo fetched, boolean seenStored) {
@@ -190,7 +210,7 @@ final class FetchCommand implements Command {
     }
 
     /** Also names the messages that have \Seen already, because they may not have it on another timeline. */
-    private static void markSeen(Session session, UidSet uids) {
+    private void markSeen(Session session, UidSet uids) {
         if (uids.isEmpty()) {
             return;
         }
@@ -200,7 +220,8 @@ final class FetchCommand implements Command {
                 .build();
         StoreFlags.Builder request = StoreFlags.newBuilder()
                 .setOperation(FlagOperation.FLAG_OPERATION_ADD)
-                .setFlags(Flags.of(Flags.SEEN));
+                .setFlags(Flags.of(Flags.SEEN))
+.setBodyFetched(showsBody() && uids.size() == 1);
         session.getMailbox()
                 .writePages(
                         selection,

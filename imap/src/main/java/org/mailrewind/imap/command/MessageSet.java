@@ -1,7 +1,6 @@
 package org.mailrewind.imap.command;
 
 import org.mailrewind.client.UidSet;
-import org.mailrewind.client.proto.Selection;
 import org.mailrewind.imap.session.FolderView;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
@@ -19,7 +18,7 @@ record MessageSet(SequenceSet set, boolean byUid) {
         return getCheckedView(session).resolveForRead(set, byUid);
     }
 
-    Selection resolveForWrite(Session session) {
+    WriteSet resolveForWrite(Session session) {
         FolderView view = getCheckedView(session);
         if (byUid
                 && !set.hasStar()
@@ -28,7 +27,7 @@ record MessageSet(SequenceSet set, boolean byUid) {
             session.getMailbox().readBeforeWrite(session.getMailbox()::poll);
             session.getSelectedFolder().announceNewMessages();
         }
-        return view.resolveForWrite(set, byUid);
+        return new WriteSet(view, session.getPendingMoves(), this);
     }
 
     String describeCompletion(Session session, UidSet uids) {

@@ -86,9 +86,7 @@ record SearchCommand(
         if (options.contains(ReturnOption.SAVE)) {
             view.saveResult(returned);
         }
-        if (byUid && returnsAll && search.listsFolder()) {
-            session.getSelectedFolder().markListed();
-        }
+        view.markListed(UidSet.ALL);
         long modseq = usesModseq ? search.getHighestModseq(returned) : 0;
         UidSet numbers = byUid ? matches : view.convertToSequenceNumbers(matches);
         if (options.isEmpty() && !session.isEnabled(Extension.IMAP4REV2)) {

@@ -53,7 +53,15 @@ record StoreCommand(MessageSet messages, StoreFlags request, boolean silent) imp
     public String execute(Session session) {
         SelectedFolder folder = session.getSelectedFolder();
         folder.checkWritable();
-        Selection selection = messages.resolveForWrite(session);
+        WriteSet writeSet = messages.resolveForWrite(session);
+        boolean replaces = request.getOperation() == FlagOperation.FLAG_OPERATION_REPLACE;
+        boolean listsDeleted = Flags.hasAny(request.getFlags(), Flags.DELETED);
+        boolean changesDeleted = replaces || listsDeleted;
+        Selection selection = changesDeleted ? writeSet.selectForDeletion() : writeSet.selectWithUnlistedRanges();
+        UidSet uids = UidSet.fromProto(selection.getUids());
+        StoreFlags.Builder store = request.toBuilder()
+                .setBodyFetched(folder.hasJustFetchedBody(uids))
+                .setKeepNoticeKeyword(replaces);
         if (request.hasUnchangedSince()) {
             session.enable(Extension.CONDSTORE);
         }
@@ -63,17 +71,20 @@ record StoreCommand(MessageSet messages, StoreFlags request, boolean silent) imp
                 .writePages(
                         selection,
                         page -> MailboxRequest.newBuilder()
-                                .setStoreFlags(request.toBuilder().setSelection(page)),
+                                .setStoreFlags(store.setSelection(page)),
                         response -> {
                             modifiedUids.addAll(
                                     UidSet.fromProto(response.getStoredFlags().getModified()));
                             scheduleResponses(session, response.getStoredFlags(), knownModseq);
                         });
         folder.announceNamedKeywords(request.getFlags());
-        UidSet uids = UidSet.fromProto(selection.getUids());
-        if (request.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE
-                && Flags.hasAny(request.getFlags(), Flags.DELETED)) {
+        if (listsDeleted && request.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE) {
             folder.getUidsMarkedDeleted().addAll(uids);
+            writeSet.recordMoveStep(selection);
+        } else if (changesDeleted) {
+            // Also the retired UIDs that a range no longer names: EXPUNGE must not remove what the user undeleted.
+            folder.getUidsMarkedDeleted().removeAll(uids.union(writeSet.getWrittenUids()));
+            writeSet.endMoves(selection);
         }
         if (modifiedUids.isEmpty()) {
             return messages.describeCompletion(session, uids);

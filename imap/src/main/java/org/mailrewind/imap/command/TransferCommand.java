@@ -1,12 +1,10 @@
 package org.mailrewind.imap.command;
 
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.UidSet;
-import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Placed;
 import org.mailrewind.client.proto.Selection;
@@ -30,16 +28,24 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         return new TransferCommand(messages, reader.readFolderName(), move);
     }
 
+    /** A client that copies by sequence number may delete the same numbers next, so they must not change. */
+    @Override
+    public boolean allowsExpunges() {
+        return move || messages.byUid();
+    }
+
     @Override
     public String execute(Session session) {
         if (move) {
             session.getSelectedFolder().checkWritable();
         }
-        Selection selection = messages.resolveForWrite(session);
+        WriteSet writeSet = messages.resolveForWrite(session);
+        Selection selection = move ? writeSet.selectNamed() : writeSet.selectForCopy();
+        UidSet uids = UidSet.fromProto(selection.getUids());
         TransferMessages.Builder transfer = TransferMessages.newBuilder().setDestination(destination);
-        if (!move && mayNeedSeveralPages(selection)) {
+        if (!move && uids.size() > MailboxClient.PAGE_MESSAGE_COUNT) {
             session.getMailbox()
-                    .readBeforeWrite(() -> addReservation(transfer, session, UidSet.fromProto(selection.getUids())));
+                    .readBeforeWrite(() -> addReservation(transfer, session, uids));
         }
         Placed.Builder placed = Placed.newBuilder();
         session.getMailbox()
@@ -47,6 +53,11 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
                         selection,
                         page -> createRequest(transfer.setSelection(page)),
                         response -> placed.mergeFrom(response.getPlaced()));
+        if (move) {
+            writeSet.endMoves(selection);
+        } else {
+            writeSet.recordMoveStep(selection);
+        }
         if (placed.getUidsCount() == 0) {
             return "None of the messages exist";
         }
@@ -60,27 +71,14 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         return "Done";
     }
 
-    private static boolean mayNeedSeveralPages(Selection selection) {
-        return UidSet.fromProto(selection.getUids())
-                        .union(UidSet.fromProto(selection.getUnlistedRanges()))
-                        .size()
-                > MailboxClient.PAGE_MESSAGE_COUNT;
-    }
-
     /** Makes the first page reserve the quota for copies of all {@code uids}, if the mailbox has a quota. */
     private static void addReservation(TransferMessages.Builder transfer, Session session, UidSet uids) {
         if (session.getMailbox().readAccount().getQuotaBytes() == 0) {
             return;
         }
-        LongSummaryStatistics sizes = new LongSummaryStatistics();
-        session.getSelectedFolder()
-                .fetchPages(
-                        FetchMessages.newBuilder(),
-                        uids,
-                        (page, _) -> page.forEach(message -> sizes.accept(message.getSizeBytes())));
         transfer.getReservationBuilder()
                 .setId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
-                .setTotalBytes(sizes.getSum());
+                .setTotalBytes(session.getSelectedFolder().measureMessages(uids));
     }
 
     private MailboxRequest.Builder createRequest(TransferMessages.Builder transfer) {

@@ -36,7 +36,6 @@ public final class FolderSearch {
     private final FindMessages.Builder flagKeys = FindMessages.newBuilder();
     private final List<SearchKey> metadataKeys = new ArrayList<>();
     private final List<SearchKey> contentKeys = new ArrayList<>();
-    private final boolean listsFolder;
     private UidSet candidates;
 
     private record Pass(FetchMessages request, Predicate<EmailReader> test) {}
@@ -50,7 +49,6 @@ public final class FolderSearch {
         FolderView view = folder.getView();
         candidates = includeNewMessages ? UidSet.ALL : UidSet.ofRange(1, view.getUidNext() - 1);
         keys.forEach(this::addKey);
-        listsFolder = contentKeys.isEmpty() && view.isCoveredBy(candidates);
         if (!metadataKeys.isEmpty() || (tracksModseqs && contentKeys.isEmpty())) {
             addPass(new SearchKey.And(metadataKeys));
         }
@@ -117,11 +115,6 @@ public final class FolderSearch {
             folder.fetchPages(FetchMessages.newBuilder().setShow(ShownLevel.SHOWN_LEVEL_METADATA), uids, (_, _) -> {});
             unshownUids.removeAll(uids);
         }
-    }
-
-    /** Whether the result gives the client the folder's UID list, as in {@code ALL} or {@code UNDELETED}. */
-    public boolean listsFolder() {
-        return listsFolder && candidates.size() >= folder.getUndeletedCount();
     }
 
     /** Returns the highest MODSEQ among {@code matches}, or zero if there are none. */

@@ -2,7 +2,6 @@ package org.mailrewind.imap.session;
 
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.OpenedFolder;
-import org.mailrewind.client.proto.Selection;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.SequenceSet;
 
@@ -14,11 +13,14 @@ public final class FolderView {
     private final long folderId;
     private final UidBitmap uids = new UidBitmap();
     private final UidBitmap recentUids = new UidBitmap();
+    /** Keeps expunged UIDs, so that {@code $} is the same set in each command of a move. */
     private final UidBitmap savedResult = new UidBitmap();
+    /** The UIDs whose expunge has been reported. */
+    private final UidBitmap expungedUids = new UidBitmap();
     /** Messages with this UID or a higher one have not been announced. */
     private long uidNext;
-    /** The folder's MODSEQ when the client last learned all of its UIDs, or zero. */
-    private long listedModseq;
+    /** One range, or none, that covers every UID whose absence a read may have shown to the client. */
+    private UidSet listedRange = UidSet.EMPTY;
 
     FolderView(OpenedFolder folder) {
         folderId = folder.getStatus().getId();
@@ -78,16 +80,12 @@ public final class FolderView {
         savedResult.addAll(result);
     }
 
-    /** Returns whether {@code candidates} span the whole view, so that their results list the folder. */
-    public boolean isCoveredBy(UidSet candidates) {
-        return uids.isEmpty()
-                || UidSet.ofRange(uids.getUid(1), uids.getLast())
-                        .subtract(candidates)
-                        .isEmpty();
-    }
-
-    public void setListedModseq(long modseq) {
-        listedModseq = modseq;
+    /** Records that a response may tell the client which of {@code candidates} exist. */
+    public void markListed(UidSet candidates) {
+        UidSet listed = listedRange.union(candidates);
+        if (!listed.isEmpty()) {
+            listedRange = UidSet.ofRange(listed.getFirst(0), listed.getLast(listed.getRangeCount() - 1));
+        }
     }
 
     /** Throws BAD if {@code set} has a sequence number that no message has (RFC 9051 section 9, seq-number). */
@@ -111,30 +109,32 @@ public final class FolderView {
         return result;
     }
 
-    /**
-     * Returns the messages that a write names. A gap of the view may hold a UID that a cutover forwards, so a range
-     * names only the UIDs that the view holds, and the shard decides whether it is a stale client's compressed list.
-     */
-    public Selection resolveForWrite(SequenceSet set, boolean byUid) {
-        UidSet named = uids.intersect(resolve(set, byUid));
-        UidSet.Builder unlistedRanges = new UidSet.Builder();
-        if (byUid) {
-            named = named.union(set.singles());
-            UidSet ranges = set.ranges();
-            for (int i = 0; i < ranges.getRangeCount(); i++) {
-                long first = ranges.getFirst(i);
-                long last = ranges.getLast(i);
-                if (uids.getRank(last) - uids.getRank(first - 1) <= last - first) {
-                    unlistedRanges.addRange(first, last);
-                }
+    /** Returns the single UIDs of {@code set}, and those of its other UIDs that the view holds. */
+    public UidSet resolveForWrite(SequenceSet set, boolean byUid) {
+        UidSet heldUids = uids.intersect(resolve(set, byUid));
+        return byUid ? heldUids.union(set.singles()) : heldUids;
+    }
+
+    /** Returns the UIDs that {@code set} spans. For a UID set or {@code $}, no change of the view affects them. */
+    public UidSet resolveAsWritten(SequenceSet set, boolean byUid) {
+        UidSet result = byUid ? set.resolve(UidSet.MAX_UID) : convertToUids(set.resolve(getMessageCount()));
+        return set.hasSavedResult() ? result.union(savedResult.toUidSet()) : result;
+    }
+
+    /** Returns those of {@code ranges} that have UIDs outside the view, none of which the client can know to be gone. */
+    public UidSet findUnlistedRanges(UidSet ranges) {
+        UidSet absentUids = ranges.subtract(uids.intersect(ranges));
+        UidSet knownAbsentUids = absentUids.intersect(listedRange).union(expungedUids.intersect(absentUids));
+        UidSet.Builder result = new UidSet.Builder();
+        for (int i = 0; i < ranges.getRangeCount(); i++) {
+            long first = ranges.getFirst(i);
+            long last = ranges.getLast(i);
+            if (!absentUids.between(first, last).isEmpty()
+                    && knownAbsentUids.between(first, last).isEmpty()) {
+                result.addRange(first, last);
             }
         }
-        return Selection.newBuilder()
-                .setFolderId(folderId)
-                .setUids(named.toProto())
-                .setUnlistedRanges(unlistedRanges.build().toProto())
-                .setListedModseq(listedModseq)
-                .build();
+        return result.build();
     }
 
     void addAll(UidSet added) {
@@ -149,12 +149,12 @@ public final class FolderView {
     void removeAll(UidSet removed) {
         uids.removeAll(removed);
         recentUids.removeAll(removed);
-        savedResult.removeAll(removed);
+        expungedUids.addAll(removed);
     }
 
     private UidSet resolve(SequenceSet set, boolean byUid) {
         UidSet result = byUid ? set.resolve(uids.getLast()) : convertToUids(set.resolve(getMessageCount()));
-        return set.hasSavedResult() ? result.union(savedResult.toUidSet()) : result;
+        return set.hasSavedResult() ? result.union(uids.intersect(savedResult.toUidSet())) : result;
     }
 
     private UidSet convertToUids(UidSet sequenceNumbers) {

@@ -1,5 +1,9 @@
 package org.mailrewind.imap.session;
 
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.model.FeatureLevel;
+import org.jspecify.annotations.Nullable;
+import java.util.LongSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -48,6 +52,8 @@ public final class SelectedFolder {
     private final UidBitmap uidsMarkedDeleted = new UidBitmap();
     /** The client has been told every change up to this MODSEQ. */
     private long reportedModseq;
+    /** The latest FETCH that returned a body, unless it returned several. */
+    private @Nullable BodyFetch lastBodyFetch;
 
     SelectedFolder(Session session, OpenedFolder folder, boolean readOnly) {
         this.session = session;
@@ -90,9 +96,14 @@ public final class SelectedFolder {
         return pending.getCursor().getModseq();
     }
 
-    /** Records that the client has learned every UID of the folder, so its ranges are no longer a stale client's. */
-    public void markListed() {
-        view.setListedModseq(getReceivedModseq());
+    /** Records that a FETCH has returned the body of {@code uid}, and whether it had returned no other before. */
+    public void recordBodyFetch(long uid, boolean firstOfCommand) {
+        lastBodyFetch = firstOfCommand ? new BodyFetch(uid, System.nanoTime()) : null;
+    }
+
+    /** Whether {@code uids} is one message, whose body alone this session has just fetched. */
+    public boolean hasJustFetchedBody(UidSet uids) {
+        return lastBodyFetch != null && lastBodyFetch.matchesWrite(uids, System.nanoTime());
     }
 
     /** Whether {@code uids} include a message whose EXPUNGE response is held back. */
@@ -107,12 +118,6 @@ public final class SelectedFolder {
     /** Whether the message's flags have changed since the client was told them. */
     public boolean hasPendingFlags(MessageInfo message) {
         return pending.findChanged(getUid(message)) != null;
-    }
-
-    /** Returns the number of messages without \Deleted at the last synchronization. */
-    public long getUndeletedCount() {
-        return (long) pending.getStatus().getMessageCount()
-                - pending.getStatus().getDeletedCount();
     }
 
     /** Whether the client may be sent data of this message: it has a sequence number, and still exists. */
@@ -156,9 +161,8 @@ public final class SelectedFolder {
     }
 
     public void writeFlagList() {
-        String flags = FlagSyntax.formatAll(keywords);
-        writer.writeLine("* FLAGS (" + flags + ")");
-        writer.writeLine("* OK [PERMANENTFLAGS (" + (readOnly ? "" : flags + " \\*") + ")] Flags");
+        writer.writeLine("* FLAGS (" + FlagSyntax.formatAll(keywords) + ")");
+        writer.writeLine("* OK [PERMANENTFLAGS (" + (readOnly ? "" : FlagSyntax.formatWritable(keywords)) + ")] Flags");
     }
 
     public void writeMessageCounts() {
@@ -266,6 +270,28 @@ public final class SelectedFolder {
                     consumer.accept(response.getFoundMessages());
                     return rest;
                 });
+    }
+
+    /** Returns the total size of the messages that a write to {@code uids} names, forwarded ones included. */
+    public long measureMessages(UidSet uids) {
+        LongSummaryStatistics sizes = new LongSummaryStatistics();
+        if (session.getServices().client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            Selection.Builder selection = Selection.newBuilder().setFolderId(view.getFolderId());
+            readPages(
+                    uids,
+                    batch -> MailboxRequest.newBuilder().setMeasureMessages(selection.setUids(batch)),
+                    (response, rest) -> {
+                        sizes.accept(response.getSizeBytes());
+                        return rest;
+                    });
+        } else {
+            // A leader of release 0.1.0 reports only the messages that are still in the folder.
+            fetchPages(
+                    FetchMessages.newBuilder(),
+                    uids,
+                    (page, _) -> page.forEach(message -> sizes.accept(message.getSizeBytes())));
+        }
+        return sizes.getSum();
     }
 
     /** {@code pageHandler} receives a response and the UIDs after it, and returns those that are still to be read. */

@@ -31,6 +31,7 @@ public final class Session {
     private final ResponseWriter writer;
     private final Set<Extension> extensions = EnumSet.noneOf(Extension.class);
     private final IdleWatcher idleWatcher = new IdleWatcher(this);
+    private final PendingMoves pendingMoves = new PendingMoves();
     private @Nullable Login login;
     private @Nullable MailboxAccess mailbox;
     private @Nullable SelectedFolder selectedFolder;
@@ -56,6 +57,10 @@ public final class Session {
 
     public IdleWatcher getIdleWatcher() {
         return idleWatcher;
+    }
+
+    public PendingMoves getPendingMoves() {
+        return pendingMoves;
     }
 
     public String getCapabilities() {

@@ -20,6 +20,11 @@ public final class FlagSyntax {
         return Stream.concat(Flags.SYSTEM_NAMES.stream(), keywords.stream()).collect(Collectors.joining(" "));
     }
 
+    /** Returns the value of PERMANENTFLAGS for a folder with {@code keywords}. */
+    public static String formatWritable(Collection<String> keywords) {
+        return formatAll(keywords.stream().filter(name -> !isSetByServer(name)).toList()) + " \\*";
+    }
+
     /** Returns the parenthesized list of a message's flags. */
     public static String formatList(FlagSet flags, boolean recent) {
         StringJoiner list = new StringJoiner(" ", "(", ")");
@@ -37,13 +42,17 @@ public final class FlagSyntax {
                 names.add(readFlag(reader));
             } while (reader.accept(' '));
         }
-        // Synchronization tools copy \Recent from their source server. It cannot be stored, and is ignored.
-        names.removeIf(RECENT::equalsIgnoreCase);
+        // Synchronization tools copy these flags from their source, so they are ignored and not refused.
+        names.removeIf(FlagSyntax::isSetByServer);
         try {
             return Flags.parse(names);
         } catch (IllegalArgumentException e) {
             throw ImapException.bad("Invalid flags: " + e.getMessage());
         }
+    }
+
+    private static boolean isSetByServer(String name) {
+        return name.equalsIgnoreCase(RECENT) || name.equalsIgnoreCase(Flags.UNDO_NOTICE_KEYWORD);
     }
 
     private static String readFlag(CommandReader reader) {

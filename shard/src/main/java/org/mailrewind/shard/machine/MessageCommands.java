@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.model.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,7 @@ import org.mailrewind.store.StoredMessage;
 /** The writes that name existing messages. A page that names none logs no verb: it has no effect on any timeline. */
 final class MessageCommands {
     private static final int MAX_RESERVATION_COUNT = 100;
+    private static final FlagSet NOTICE_FLAGS = Flags.parse(List.of(Flags.UNDO_NOTICE_KEYWORD));
 
     private final VerbLog log;
     private final LiveMailbox mailbox;
@@ -79,7 +81,7 @@ final class MessageCommands {
                     .setOperation(request.getOperation())
                     .setFlags(request.getFlags())
                     .setSplit(split);
-            log.apply(Verb.newBuilder().setSetFlags(setFlags), named);
+            applySetFlags(request, setFlags, named);
         }
         for (Selected selected : named) {
             StoredMessage message = findAfterVerb(selected);
@@ -89,6 +91,24 @@ final class MessageCommands {
             }
         }
         return startResponse(page).setStoredFlags(result).build();
+    }
+
+    /** A write that keeps $UndoNotice logs a separate verb for the messages that have it, which lists the keyword. */
+    private void applySetFlags(StoreFlags request, SetFlags.Builder setFlags, List<Selected> named) {
+        List<Selected> remaining = named;
+        if (log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            if (request.getKeepNoticeKeyword() && named.stream().anyMatch(Selected::isNotice)) {
+                setFlags.setSplit(setFlags.getSplit() || named.size() > 1);
+                SetFlags.Builder withKeyword = setFlags.clone().setFlags(Flags.add(request.getFlags(), NOTICE_FLAGS));
+                log.apply(Verb.newBuilder().setSetFlags(withKeyword), named.stream().filter(Selected::isNotice).toList());
+                remaining = named.stream()
+                        .filter(selected -> !selected.isNotice() && findAfterVerb(selected) != null)
+                        .toList();
+            }
+        }
+        if (!remaining.isEmpty()) {
+            log.apply(Verb.newBuilder().setSetFlags(setFlags), remaining);
+        }
     }
 
     private static long getModseq(Selected selected) {
@@ -128,9 +148,7 @@ final class MessageCommands {
 
     /** A COPY must not stop halfway (RFC 9051 6.4.7), so its first page reserves the quota for the later ones. */
     private void chargeQuota(TransferMessages request, Page page) {
-        long pageBytes = page.messages().stream()
-                .mapToLong(selected -> selected.message().sizeBytes())
-                .sum();
+        long pageBytes = page.getSizeBytes();
         QuotaReservations reservations = new QuotaReservations(log.shard(), mailbox.getId());
         QuotaReservation reservation = request.getReservation();
         long ownBytes = reservations.getBytes(reservation.getId());

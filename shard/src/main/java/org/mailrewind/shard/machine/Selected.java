@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.model.Flags;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.Forward;
 import org.mailrewind.store.StoredMessage;
@@ -14,5 +15,9 @@ record Selected(StoredMessage message, @Nullable Forward forward, String observe
     /** Returns the UID that the client used. */
     long getUid() {
         return forward != null ? forward.uid() : message.uid();
+    }
+
+    boolean isNotice() {
+        return Flags.hasKeyword(message.flags(), Flags.UNDO_NOTICE_KEYWORD);
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.client.proto.MailboxResponse;
 import static org.mailrewind.client.MailboxClient.PAGE_MESSAGE_COUNT;
 
 import java.util.ArrayList;
@@ -23,13 +24,17 @@ import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.UidIndex;
 
 /** Resolves the UIDs of one request, retired ones included, to one page of messages. */
-final class Selector {
+public final class Selector {
 
     /** Bounds the search for a gap in an unlisted range. A longer range without a gap so far is a compressed list. */
     private static final int MAX_CHECKED_FORWARD_COUNT = 4 * PAGE_MESSAGE_COUNT;
 
     /** @param resumeUid the first UID that the page does not cover, or zero */
-    record Page(List<Selected> messages, long resumeUid) {}
+    record Page(List<Selected> messages, long resumeUid) {
+        long getSizeBytes() {
+            return messages.stream().mapToLong(selected -> selected.message().sizeBytes()).sum();
+        }
+    }
 
     private final StoredMailbox mailbox;
     private final long folderId;
@@ -41,6 +46,12 @@ final class Selector {
         this.mailbox = mailbox;
         this.folderId = folderId;
         this.folder = mailbox.getFolders().find(folderId);
+    }
+
+    /** Answers {@code measure_messages}. */
+    public static void measurePage(StoredMailbox mailbox, Selection selection, MailboxResponse.Builder response) {
+        Page page = select(mailbox, selection, 0);
+        response.setSizeBytes(page.getSizeBytes()).setResumeUid((int) page.resumeUid());
     }
 
     /** Selects messages by their own UIDs only. */

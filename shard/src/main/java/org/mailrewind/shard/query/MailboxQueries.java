@@ -1,5 +1,6 @@
 package org.mailrewind.shard.query;
 
+import org.mailrewind.shard.machine.Selector;
 import com.google.protobuf.ByteString;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -45,6 +46,7 @@ public final class MailboxQueries {
                         openFolder(mailbox.getFolders(), request.getOpenFolder().getName()));
             case READ_EMAIL -> response.setEmailBytes(readEmail(mailbox, request.getReadEmail()));
             case FIND_MESSAGES -> FlagSearch.run(mailbox, request.getFindMessages(), response);
+            case MEASURE_MESSAGES -> Selector.measurePage(mailbox, request.getMeasureMessages(), response);
             case POLL, WATCH -> {}
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a known read");
         }

@@ -60,10 +60,7 @@ final class CutoverChecks {
         }
         knownToClients.contents().messages().forEach((key, from) -> {
             Placement to = after.contents().messages().get(key);
-            boolean isSeen = mailbox.model.mayHaveBecomeUnseen(key)
-                    ? knownToClients.seenMessages().contains(key)
-                    : mailbox.model.isSeen(key);
-            if (to != null && !to.folder().equals(from.folder()) && isSeen) {
+            if (to != null && !to.folder().equals(from.folder())) {
                 mailbox.forwards.add(knownToClients.uids().get(key), new Forward(key, from.folder(), repair.undo()));
             }
         });
