@@ -1,10 +1,10 @@
 package org.mailrewind.imap;
 
+import org.mailrewind.imap.syntax.CommandSource;
 import io.netty.channel.Channel;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,6 @@ final class InputQueue {
     private final Channel channel;
     private final Queue<ByteBuffer> chunks = new ArrayDeque<>(2);
     private int queuedBytes;
-    private volatile boolean lineAbandoned;
     private @Nullable String endReason;
 
     InputQueue(Channel channel) {
@@ -51,7 +50,7 @@ final class InputQueue {
 
     /** Whether the client has sent bytes that no command consumed, so that more are likely on their way. */
     synchronized boolean hasUnconsumedBytes() {
-        return !chunks.isEmpty() || lineAbandoned;
+        return !chunks.isEmpty();
     }
 
     /** Whether a read would make progress or fail, rather than block. */
@@ -59,20 +58,15 @@ final class InputQueue {
         return !chunks.isEmpty() || endReason != null;
     }
 
-    /** Accepts a bare LF as the terminator, as typed into a terminal. */
+    /** See {@link CommandSource#readLine}. */
     byte[] readLine(int maxBytes) {
         ByteArrayOutputStream line = new ByteArrayOutputStream();
         ByteBuffer piece;
         do {
-            piece = take(Integer.MAX_VALUE, true);
+            piece = take(maxBytes - line.size(), true);
             line.write(piece.array(), piece.arrayOffset(), piece.limit());
-            if (line.size() > maxBytes + 2) {
-                lineAbandoned = true;
-                throw ImapException.bye("[TOOBIG] Command is too long: its line may have " + maxBytes + " bytes");
-            }
-        } while (piece.get(piece.limit() - 1) != '\n');
-        byte[] bytes = line.toByteArray();
-        return Arrays.copyOf(bytes, bytes.length - (bytes.length >= 2 && bytes[bytes.length - 2] == '\r' ? 2 : 1));
+        } while (piece.get(piece.limit() - 1) != '\n' && line.size() < maxBytes);
+        return line.toByteArray();
     }
 
     void readBytes(long sizeBytes, Consumer<ByteBuffer> consumer) {

@@ -1,5 +1,7 @@
 package org.mailrewind.imap;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,13 +103,48 @@ class ConnectionTest {
         }
     }
 
+    /** The literals hold a command, which must not run. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ID (%s)",
+                "ID (%s {10}",
+                "ID (%s {10+}\r\nx LOGOUT\r\n)",
+                "ID ({1+}\r\nx %s)",
+                "ID (%1$s {1+}\r\nx %1$s {10+}\r\nx LOGOUT\r\n)"
+            })
+    void oversizedLineGetsTaggedBadAndKeepsTheConnection(String template) throws IOException {
+        try (TestClient anonymous = SERVER.connect();
+                TestClient authenticated = SERVER.logIn(address)) {
+            for (TestClient client : List.of(anonymous, authenticated)) {
+                assertThat(client.exchange(template.formatted("x".repeat(3_000_000))))
+                        .singleElement()
+                        .asString()
+                        .startsWith("t BAD [TOOBIG]");
+                assertThat(client.run("NOOP")).containsExactly("t OK Done");
+            }
+        }
+    }
+
     @Test
-    void overlongLineClosesOnlyItsConnection() throws IOException {
-        try (TestClient other = SERVER.logIn(address);
-                TestClient client = SERVER.connect()) {
-            client.sendLine("t LOGIN " + "x".repeat(1_000_000));
-            assertThat(client.readLine()).startsWith("* BYE [TOOBIG]");
-            other.run("NOOP");
+    void literalIsSkippedWhereverTheLimitCutsItsAnnouncement() throws IOException {
+        try (TestClient client = SERVER.connect()) {
+            for (int length = 65_520; length < 65_540; length++) {
+                assertThat(client.exchange("ID (" + "x".repeat(length) + " {10+}\r\nx LOGOUT\r\n)"))
+                        .containsExactly("t BAD [TOOBIG] Command is longer than 65536 bytes");
+            }
+            client.run("ID (a " + "x".repeat(65_536 - "t ID (a )".length()) + ")");
+        }
+    }
+
+    @Test
+    void oversizedContinuationGetsTaggedBad() throws IOException {
+        String line = "x".repeat(100_000);
+        try (TestClient client = SERVER.connect()) {
+            assertThat(client.exchange("AUTHENTICATE PLAIN\r\n" + line).getLast()).startsWith("t BAD [TOOBIG]");
+            client.run("LOGIN " + address + " " + TestServer.PASSWORD);
+            assertThat(client.exchange("IDLE\r\n" + line)).endsWith("t BAD Expected DONE");
+            assertThat(client.run("NOOP")).containsExactly("t OK Done");
         }
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import org.mailrewind.imap.command.CommandType;
 import org.mailrewind.imap.syntax.CommandReader;
@@ -50,12 +49,12 @@ public final class ImapFuzzTarget {
         @Override
         public byte[] readLine(int maxBytes) {
             int length = Unpooled.wrappedBuffer(bytes).bytesBefore((byte) '\n');
-            if (length < 0 || length > maxBytes) {
+            if (length < 0) {
                 throw ImapException.bye("no complete line");
             }
-            byte[] line = new byte[length + 1];
+            byte[] line = new byte[Math.min(length + 1, maxBytes)];
             bytes.get(line);
-            return Arrays.copyOf(line, length > 0 && line[length - 1] == '\r' ? length - 1 : length);
+            return line;
         }
 
         @Override

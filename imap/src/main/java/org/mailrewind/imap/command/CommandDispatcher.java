@@ -1,7 +1,5 @@
 package org.mailrewind.imap.command;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.Map;
@@ -115,6 +113,11 @@ public final class CommandDispatcher {
             folder.writeHighestModseq();
         }
         session.getWriter().writeStatus(reader.getTag(), failure.getStatus().name(), failure.getText());
+        discardRest(session, reader);
+    }
+
+    /** Sends the completion first, because the client may never send the rest of its command. */
+    private static void discardRest(Session session, CommandReader reader) {
         session.getWriter().flush();
         // Twice the limit, so that an email that is somewhat too large costs the client no connection.
         long maxDiscardBytes = session.isAuthenticated()
@@ -126,13 +129,14 @@ public final class CommandDispatcher {
     }
 
     private static void finishIdle(Session session) {
-        String line = new String(session.getTransport().readLine(MAX_DONE_LINE_BYTES), US_ASCII);
+        CommandReader reader = new CommandReader(session.getTransport(), MAX_DONE_LINE_BYTES, false);
         String tag = session.getIdleWatcher().stop();
-        if (line.strip().equalsIgnoreCase("DONE")) {
+        if (reader.readWholeLine().strip().equalsIgnoreCase("DONE")) {
             session.getWriter().writeOk(tag, "Done");
         } else {
             session.getWriter().writeStatus(tag, "BAD", "Expected DONE");
         }
+        discardRest(session, reader);
     }
 
     /**

@@ -23,6 +23,11 @@ public final class CommandReader {
     private static final String ATOM_SPECIALS = "(){%*\"\\]";
     private static final int MAX_TAG_CHARS = 256;
     private static final int MAX_NUMBER_DIGITS = 19;
+    private static final int CRLF_BYTES = 2;
+    /** The rest of a refused command is read in pieces of this size. */
+    private static final int DISCARD_BUFFER_BYTES = 4096;
+    /** Holds the longest announcement of a literal, with its line terminator. */
+    private static final int LINE_SUFFIX_BYTES = 32;
 
     /** The announcement of a literal whose bytes have not been read. */
     public record Literal(long sizeBytes, boolean synchronizing) {}
@@ -32,6 +37,9 @@ public final class CommandReader {
     private final int maxCommandBytes;
     private int usedBytes;
     private byte[] line = new byte[0];
+    /** Whether {@code line} ended with its terminator, and not at a size limit. */
+    private boolean lineComplete;
+
     private int position;
     private String tag = "*";
 
@@ -45,7 +53,7 @@ public final class CommandReader {
         this.source = source;
         this.maxCommandBytes = maxCommandBytes;
         this.utf8Names = utf8Names;
-        readNextLine();
+        loadNextLine();
     }
 
     /** Reads the tag and the space after it. */
@@ -55,6 +63,7 @@ public final class CommandReader {
             throw ImapException.bad("Tag is longer than " + MAX_TAG_CHARS + " characters");
         }
         tag = text;
+        checkCommandSize();
         expect(' ');
     }
 
@@ -197,17 +206,24 @@ public final class CommandReader {
     /** Reads the client's answer to a continuation request that is not for a literal. */
     public String readContinuationLine() {
         readNextLine();
+        return readWholeLine();
+    }
+
+    /** Consumes the current line, and returns it. */
+    public String readWholeLine() {
         position = line.length;
         return new String(line, US_ASCII);
     }
 
     /**
-     * Skips the non-synchronizing literals of a refused command, so that their bytes are never taken for commands.
+     * Skips the remaining lines and non-synchronizing literals of a refused command, in constant memory, so that their
+     * bytes are never taken for commands.
      *
-     * @return false if they exceed {@code maxLiteralBytes}, in which case the connection must close (RFC 7888)
+     * @return false if the literals exceed {@code maxLiteralBytes}, in which case the connection must close (RFC 7888)
      */
     public boolean discardRest(long maxLiteralBytes) {
         long remainingBytes = maxLiteralBytes;
+        skipToLineEnd();
         while (line.length >= 4 && line[line.length - 1] == '}' && line[line.length - 2] == '+') {
             int start = line.length - 2;
             while (start > 0 && isDigit(line[start - 1])) {
@@ -224,7 +240,9 @@ public final class CommandReader {
                 return false;
             }
             remainingBytes -= sizeBytes;
-            streamLiteral(new Literal(sizeBytes, false), _ -> {});
+            source.readBytes(sizeBytes, _ -> {});
+            setLine(source.readLine(DISCARD_BUFFER_BYTES));
+            skipToLineEnd();
         }
         return true;
     }
@@ -242,9 +260,47 @@ public final class CommandReader {
     }
 
     private void readNextLine() {
-        line = source.readLine(maxCommandBytes - usedBytes);
+        loadNextLine();
+        checkCommandSize();
+    }
+
+    /** A line that is cut at the limit raises {@code usedBytes} above {@code maxCommandBytes}. */
+    private void loadNextLine() {
+        setLine(source.readLine(maxCommandBytes - usedBytes + CRLF_BYTES));
         usedBytes += line.length;
+    }
+
+    /** Accepts a bare LF as the terminator, as typed into a terminal. */
+    private void setLine(byte[] bytes) {
+        int length = bytes.length;
+        lineComplete = bytes[length - 1] == '\n';
+        if (lineComplete) {
+            length -= length >= CRLF_BYTES && bytes[length - CRLF_BYTES] == '\r' ? CRLF_BYTES : 1;
+        }
+        line = Arrays.copyOf(bytes, length);
         position = 0;
+    }
+
+    /** Leaves the end of the current line in {@code line}, where it may announce a literal. */
+    private void skipToLineEnd() {
+        while (!lineComplete) {
+            int suffixLength = Math.min(line.length, LINE_SUFFIX_BYTES);
+            byte[] piece = source.readLine(DISCARD_BUFFER_BYTES);
+            setLine(ByteBuffer.allocate(suffixLength + piece.length)
+                    .put(line, line.length - suffixLength, suffixLength)
+                    .put(piece)
+                    .array());
+        }
+    }
+
+    private void checkCommandSize() {
+        if (usedBytes > maxCommandBytes) {
+            throw createTooBigError();
+        }
+    }
+
+    private ImapException createTooBigError() {
+        return ImapException.bad("[TOOBIG] Command is longer than " + maxCommandBytes + " bytes");
     }
 
     private byte[] readStringOrAtom(IntPredicate atomChars) {
@@ -271,7 +327,7 @@ public final class CommandReader {
     private byte[] readLiteral() {
         Literal literal = readLiteralPrefix();
         if (literal.sizeBytes() > maxCommandBytes - usedBytes) {
-            throw ImapException.bad("[TOOBIG] Command is longer than " + maxCommandBytes + " bytes");
+            throw createTooBigError();
         }
         ByteBuffer bytes = ByteBuffer.allocate((int) literal.sizeBytes());
         usedBytes += bytes.capacity();

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /** The blocking byte stream that commands are read from. Its methods throw a BYE once the stream has ended. */
 public interface CommandSource {
-    /** Returns the next line without its terminator. Throws a BYE if the line is longer than {@code maxBytes}. */
+    /** Returns the bytes up to and including the next LF, or the next {@code maxBytes} bytes if they have no LF. */
     byte[] readLine(int maxBytes);
 
     /** Passes the next {@code sizeBytes} bytes to {@code consumer}, in pieces. */
