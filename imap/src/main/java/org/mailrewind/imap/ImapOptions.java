@@ -10,22 +10,13 @@ import java.time.Duration;
  * @param maxAppendBytes the largest email that APPEND accepts, advertised as APPENDLIMIT
  * @param loginTimeout how long after connecting a client must have logged in
  * @param inactivityTimeout how long a logged-in client may neither send nor read; RFC 9051 requires 30 minutes
- * @param passwordCheckInterval how long after a password change an open session may still run commands and be
- *     told of changes
  */
 public record ImapOptions(
         Path spoolDirectory,
         int maxAppendBytes,
         Duration loginTimeout,
-        Duration inactivityTimeout,
-        Duration passwordCheckInterval) {
+        Duration inactivityTimeout) {
     public static final int DEFAULT_MAX_APPEND_BYTES = 50 * 1024 * 1024;
-
-    public static final Duration DEFAULT_PASSWORD_CHECK_INTERVAL = Duration.ofMinutes(1);
-
-    public ImapOptions(Path spoolDirectory, int maxAppendBytes, Duration loginTimeout, Duration inactivityTimeout) {
-        this(spoolDirectory, maxAppendBytes, loginTimeout, inactivityTimeout, DEFAULT_PASSWORD_CHECK_INTERVAL);
-    }
 
     public ImapOptions {
         if (maxAppendBytes <= 0 || !loginTimeout.isPositive() || !inactivityTimeout.isPositive()) {

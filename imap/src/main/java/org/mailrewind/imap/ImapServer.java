@@ -20,8 +20,7 @@ public final class ImapServer implements Protocol {
                 client,
                 loginVerifier,
                 options.spoolDirectory(),
-                options.maxAppendBytes(),
-                options.passwordCheckInterval());
+                options.maxAppendBytes());
         this.dispatcher = new CommandDispatcher(registry);
     }
 

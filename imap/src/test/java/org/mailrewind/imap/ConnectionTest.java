@@ -1,5 +1,6 @@
 package org.mailrewind.imap;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -31,6 +32,7 @@ class ConnectionTest {
     private static final TestServer SERVER = new TestServer();
 
     private static final ListenerOptions LOOPBACK = ListenerOptions.onLoopback("imap", 0);
+    private static final String REVOKED_RESPONSE = "* BYE The password has changed or the mailbox has been deleted; log in again";
 
     private final String address = SERVER.createMailbox();
 
@@ -186,46 +188,53 @@ class ConnectionTest {
         }
     }
 
-    @Test
-    void passwordChangeEndsOpenSession() throws IOException {
-        ImapOptions options = new ImapOptions(
-                SERVER.getOptions().spoolDirectory(), 1000, Duration.ofHours(1), Duration.ofHours(1), Duration.ZERO);
-        try (Listener listener = SERVER.bind(LOOPBACK, options);
-                TestClient client = new TestClient(listener.getLocalAddress())) {
-            client.run("LOGIN " + address + " " + TestServer.PASSWORD);
-            client.run("NOOP");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "NOOP",
+                "CAPABILITY",
+                "UNSELECT",
+                "FETCH 1 BODY.PEEK[]",
+                "SEARCH ALL",
+                "LIST \"\" *",
+                "GETQUOTAROOT INBOX",
+                "MOVE 1 Trash",
+                "APPEND INBOX {1+}\r\nx",
+                "IDLE"
+            })
+    void passwordChangeEndsSessionAtItsNextCommand(String command) throws IOException {
+        try (TestClient client = SERVER.logIn(address);
+                TestClient owner = SERVER.connect()) {
+            client.appendMessages("INBOX", 1);
+            client.run("SELECT INBOX");
             SERVER.setPassword(address, "changed");
-            // A check that times out ends the session at a later command.
-            String response;
-            int commandCount = 0;
-            do {
-                client.sendLine("t NOOP");
-                response = client.readLine();
-            } while (response.startsWith("t OK") && ++commandCount < 100);
-            assertThat(response).startsWith("* BYE The password has changed");
+
+            client.sendLine("t " + command);
+            assertThat(client.readRemaining().lines())
+                    .filteredOn(line -> !line.startsWith("* CAPABILITY") && !line.startsWith("+"))
+                    .containsExactly(REVOKED_RESPONSE);
+            assertThat(owner.exchange("LOGIN " + address + " " + TestServer.PASSWORD).getLast())
+                    .startsWith("t NO [AUTHENTICATIONFAILED]");
+            owner.run("LOGIN " + address + " changed");
+            assertThat(owner.run("SELECT INBOX")).contains("* 1 EXISTS");
         }
     }
 
-    @Test
-    void passwordChangeEndsIdlingSessionAtTheNextChange() throws IOException {
-        ImapOptions options = new ImapOptions(
-                SERVER.getOptions().spoolDirectory(), 1000, Duration.ofHours(1), Duration.ofHours(1), Duration.ZERO);
-        try (Listener listener = SERVER.bind(LOOPBACK, options);
-                TestClient idler = new TestClient(listener.getLocalAddress());
-                TestClient writer = SERVER.logIn(address)) {
-            idler.run("LOGIN " + address + " " + TestServer.PASSWORD);
-            idler.run("EXAMINE INBOX");
-            idler.sendLine("t IDLE");
-            assertThat(idler.readLine()).startsWith("+");
-            SERVER.setPassword(address, "changed");
-            // A check that times out ends the session at a later change.
-            String response;
-            int changeCount = 0;
-            do {
-                writer.append("INBOX", "x".getBytes(UTF_8));
-                response = idler.readLine();
-            } while (!response.startsWith("* BYE") && ++changeCount < 100);
-            assertThat(response).startsWith("* BYE The password has changed");
+    @ParameterizedTest
+    @CsvSource({"SELECT INBOX, false", "SELECT INBOX, true", "NOOP, false", "NOOP, true"})
+    void passwordChangeOrDeletionEndsIdlingSession(String firstCommand, boolean deletesMailbox) throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            client.run(firstCommand);
+            // The Watch of the first IDLE is outstanding when the second begins.
+            client.run("IDLE\r\nDONE");
+            client.sendLine("t IDLE");
+            assertThat(client.readLine()).startsWith("+");
+            if (deletesMailbox) {
+                SERVER.deleteMailbox(address);
+            } else {
+                SERVER.setPassword(address, "changed");
+            }
+            assertThat(client.readRemaining().lines()).containsExactly(REVOKED_RESPONSE);
         }
     }
 

@@ -125,22 +125,17 @@ class ShardContractTest {
     }
 
     @Test
-    void selectionSeparatesViewFromGaps() throws IOException {
+    void selectionNamesSingleUidsAndWhatTheViewHoldsOfARange() throws IOException {
         client.run("UID MOVE 2 Trash");
         SERVER.takeRequests();
         client.run("UID COPY 1:3,9 Archive");
         Selection selection = SERVER.takeRequests().getFirst().getCopy().getSelection();
         assertThat(UidSet.fromProto(selection.getUids())).hasToString("1,3,9");
-        assertThat(UidSet.fromProto(selection.getUnlistedRanges())).hasToString("1:3");
-        assertThat(selection.getListedModseq()).isZero();
+        assertThat(selection.getUnlistedRanges().getBoundsList()).isEmpty();
 
-        client.run("UID SEARCH ALL");
-        SERVER.takeRequests();
         client.run("UID COPY 1:* Archive");
         selection = SERVER.takeRequests().getFirst().getCopy().getSelection();
         assertThat(UidSet.fromProto(selection.getUids())).hasToString("1,3:4");
-        assertThat(selection.getUnlistedRanges().getBoundsList()).isEmpty();
-        assertThat(selection.getListedModseq()).isPositive();
     }
 
     @ParameterizedTest

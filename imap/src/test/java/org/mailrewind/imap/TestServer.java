@@ -1,5 +1,6 @@
 package org.mailrewind.imap;
 
+import org.mailrewind.client.proto.DeleteMailboxRequest;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -100,6 +101,11 @@ final class TestServer implements AutoCloseable {
                 .setUpdateAccount(UpdateAccount.newBuilder()
                         .setAddress(address)
                         .setPasswordHash(PasswordHashes.hashPassword(password))));
+    }
+
+    void deleteMailbox(String address) {
+        control(ControlRequest.newBuilder()
+                .setDeleteMailbox(DeleteMailboxRequest.newBuilder().setAddress(address).setOperationId(NAME_COUNTER.incrementAndGet())));
     }
 
     void setQuota(String address, long quotaBytes) {

@@ -76,7 +76,7 @@ final class MailboxService {
         // Registered before the state is read, so that no change falls between the two.
         CompletableFuture<Boolean> changed =
                 replica.getWatches().add(id, watch.getFolderId(), Integer.toUnsignedLong(watch.getTimeoutMs()));
-        readAfter(completedFuture(null), view -> hasChanged(view, id, watch))
+        readAfter(completedFuture(null), view -> hasChanged(view, id, request))
                 .whenComplete((alreadyChanged, failure) -> {
                     if (failure != null) {
                         changed.completeExceptionally(failure);
@@ -88,17 +88,22 @@ final class MailboxService {
                 _ -> request.hasSync() ? read(id, request) : completedFuture(MailboxResponse.getDefaultInstance()));
     }
 
-    private static boolean hasChanged(ShardView view, MailboxId id, Watch watch) {
+    private static boolean hasChanged(ShardView view, MailboxId id, MailboxRequest request) {
         StoredMailbox mailbox = view.findMailbox(id);
-        Folder folder = mailbox == null || mailbox.isDeleted()
-                ? null
-                : mailbox.getFolders().find(watch.getFolderId());
+        if (mailbox == null || mailbox.isDeleted() || Refusals.isLoginRevoked(mailbox, request)) {
+            return true;
+        }
+        Watch watch = request.getWatch();
+        if (watch.getFolderId() == 0) {
+            return false;
+        }
+        Folder folder = mailbox.getFolders().find(watch.getFolderId());
         return folder == null || folder.getHighestModseq() > watch.getModseq();
     }
 
     private CompletableFuture<MailboxResponse> fetch(MailboxId id, MailboxRequest request) {
         return readAfter(replica.getGroup().confirmLeadership(), view -> {
-                    StoredMailbox mailbox = Refusals.requireMailbox(view.findMailbox(id), request.getAddress());
+                    StoredMailbox mailbox = Refusals.requireMailbox(view.findMailbox(id), request);
                     FetchPage page = FetchPage.select(mailbox, request.getFetchMessages());
                     return page.getUnshownUids().isEmpty()
                             ? completedFuture(answerFetch(mailbox, page, request))
@@ -122,7 +127,7 @@ final class MailboxService {
                                 ? result
                                 : replica.read(view -> {
                                     StoredMailbox mailbox =
-                                            Refusals.requireMailbox(view.findMailbox(id), request.getAddress());
+                                            Refusals.requireMailbox(view.findMailbox(id), request);
                                     return answerFetch(mailbox, page.reread(mailbox), request);
                                 }),
                         pool);

@@ -205,6 +205,13 @@ public final class LiveMailbox extends StoredMailbox {
         flush();
     }
 
+    /** Starts a new login epoch, and wakes the idling sessions so that they notice it. */
+    public void revokeLogins() {
+        head.revokeLogins(shard.getFeatureLevel());
+        flush();
+        shard.listener.onFolderChanged(id, ChangeListener.ALL_FOLDERS);
+    }
+
     /** Ends \Recent for the UIDs below {@code uid}. */
     public void claimRecent(Folder folder, long uid) {
         long firstRecentUid = Math.min(uid, folder.uidNext);

@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
@@ -31,6 +32,8 @@ final class MailboxHead {
     long deletionPosition;
     /** The mailbox's deletion can no longer be undone, and its rows are being or have been deleted. */
     boolean reclaimed;
+    /** How often the sessions of this address have been revoked. It is stored only if nonzero, as release 0.1.0 lacks it. */
+    long revocationCount;
 
     static MailboxHead decode(byte[] value) {
         Decoder in = new Decoder(value);
@@ -51,11 +54,12 @@ final class MailboxHead {
         head.deleted = in.readBoolean();
         head.deletionPosition = in.readVarint();
         head.reclaimed = in.readBoolean();
+        head.revocationCount = in.hasRemaining() ? in.readVarint() : 0;
         return head;
     }
 
     byte[] encode() {
-        return new Encoder(64)
+        Encoder out = new Encoder(64)
                 .putVarint(version)
                 .putVarint(verbCount)
                 .putVarint(usedBytes)
@@ -71,8 +75,15 @@ final class MailboxHead {
                 .putByte(stageState)
                 .putBoolean(deleted)
                 .putVarint(deletionPosition)
-                .putBoolean(reclaimed)
-                .build();
+                .putBoolean(reclaimed);
+        return (revocationCount == 0 ? out : out.putVarint(revocationCount)).build();
+    }
+
+    /** Ends the sessions that have logged in so far. Below RELEASE_0_2, front-ends compare the password hash instead. */
+    void revokeLogins(FeatureLevel level) {
+        if (level.isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            revocationCount++;
+        }
     }
 
     /** Returns a UIDVALIDITY above every earlier one of this mailbox (RFC 9051 2.3.1.1). */

@@ -167,6 +167,8 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         if (predecessor != null) {
             head.nextFolderId = predecessor.nextFolderId;
             head.lastUidValidity = predecessor.lastUidValidity;
+            head.revocationCount = predecessor.revocationCount;
+            head.revokeLogins(getFeatureLevel());
         }
         head.quotaBytes = quotaBytes;
         head.folderCount = FolderNames.PERMANENT.size();

@@ -67,6 +67,11 @@ public sealed class StoredMailbox permits LiveMailbox {
         return head.usedBytes;
     }
 
+    /** Returns a positive number that rises when the password changes or the address gets a new mailbox. */
+    public long getLoginEpoch() {
+        return head.revocationCount + 1;
+    }
+
     /** Returns zero if there is no limit. */
     public long getQuotaBytes() {
         return head.quotaBytes;

@@ -1,5 +1,6 @@
 package org.mailrewind.imap.command;
 
+import org.mailrewind.imap.session.Login;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.Map;
@@ -67,8 +68,18 @@ public final class CommandDispatcher {
             CommandType type = CommandType.read(reader);
             name = type.name();
             type.checkState(session);
-            session.checkLogin();
-            completeCommand(session, reader, type.parseArguments(reader));
+            boolean checksLogin = session.isAuthenticated() && type != CommandType.LOGOUT;
+            if (checksLogin) {
+                session.getMailbox().checkLoginBeforeCommand();
+            }
+            Command command = type.parseArguments(reader);
+            String text = command.execute(session);
+            if (checksLogin) {
+                session.getMailbox().checkLoginAfterCommand();
+            }
+            if (text != null) {
+                completeCommand(session, reader, command, text);
+            }
         } catch (RuntimeException e) {
             ImapException failure = classifyFailure(session, e);
             status = failure.getStatus().name();
@@ -81,11 +92,7 @@ public final class CommandDispatcher {
                 .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
     }
 
-    private static void completeCommand(Session session, CommandReader reader, Command command) {
-        String text = command.execute(session);
-        if (text == null) {
-            return;
-        }
+    private static void completeCommand(Session session, CommandReader reader, Command command, String text) {
         SelectedFolder folder = session.findSelectedFolder();
         // Changes left from an earlier command are reported only together with those since.
         if (folder != null && command.reportsChanges() && session.getMailbox().hasSynchronizedFolder()) {
@@ -174,7 +181,7 @@ public final class CommandDispatcher {
             default -> "UNAVAILABLE";
         };
         return code == null
-                ? ImapException.bye("The mailbox has been deleted")
+                ? Login.createRevokedError()
                 : ImapException.no("[" + code + "] " + refusal.getMessage());
     }
 }

@@ -85,16 +85,16 @@ final class LoginCommands {
             throw createLoginFailure();
         }
         Session.Services services = session.getServices();
-        String passwordHash = MailboxAccess.awaitResult(Login.readPasswordHash(services.client(), address));
+        Login credentials = Login.readCurrent(services.client(), address);
         LoginVerifier.Result result = MailboxAccess.awaitResult(services.loginVerifier()
                 .verifyLogin(
                         address,
                         password,
-                        passwordHash.isEmpty() ? null : passwordHash,
+                        credentials.findPasswordHash(),
                         session.getTransport().getClientAddress()));
         return switch (result) {
             case ACCEPTED -> {
-                session.authenticate(address, passwordHash);
+                session.authenticate(credentials);
                 yield "[CAPABILITY " + session.getCapabilities() + "] Logged in";
             }
             case REJECTED -> throw createLoginFailure();

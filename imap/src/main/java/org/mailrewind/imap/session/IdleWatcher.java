@@ -50,7 +50,7 @@ public final class IdleWatcher {
         return commandTag;
     }
 
-    /** Polls if the session is idling and its Watch has completed. Throws a BYE if the password has changed. */
+    /** Polls if the session is idling and its Watch has completed. Throws if the login has been revoked. */
     public void handleWakeUp() {
         if (!isIdling() || (watch != null && !watch.isDone())) {
             return;
@@ -58,7 +58,7 @@ public final class IdleWatcher {
         if (watch != null && System.nanoTime() - watchStartNanos >= WATCH_TIMEOUT.toNanos()) {
             session.getWriter().writeLine("* OK Still idling");
         }
-        session.checkLogin();
+        session.getMailbox().checkLoginBeforeCommand();
         reportChanges();
     }
 
@@ -72,9 +72,6 @@ public final class IdleWatcher {
 
     private void reportChanges() {
         SelectedFolder folder = session.findSelectedFolder();
-        if (folder == null) {
-            return;
-        }
         try {
             session.getMailbox().poll();
         } catch (RefusedException | UnavailableException e) {
@@ -84,26 +81,32 @@ public final class IdleWatcher {
             }
             LOG.debug("Cannot poll during IDLE: {}", e.getMessage());
             // A Watch waits for a leader at no cost, and completes at once if the poll has missed a change.
-            if (e instanceof UnavailableException && folder.getPending().isEmpty()) {
-                watchFolder(folder, drawRetryDelay());
+            if (e instanceof UnavailableException && (folder == null || folder.getPending().isEmpty())) {
+                startWatch(folder, drawRetryDelay());
             } else {
                 retryLater();
             }
             return;
         }
-        folder.reportChanges(true);
-        if (folder.needsHighestModseq()) {
-            folder.writeHighestModseq();
+        if (folder != null) {
+            folder.reportChanges(true);
+            if (folder.needsHighestModseq()) {
+                folder.writeHighestModseq();
+            }
         }
-        if (!folder.getPending().isEmpty()) {
+        if (folder == null || folder.getPending().isEmpty()) {
+            startWatch(folder, Duration.ZERO);
+        } else {
             retryLater();
-        } else if (!folder.getPending().isFolderDeleted()) {
-            watchFolder(folder, Duration.ZERO);
         }
     }
 
-    private void watchFolder(SelectedFolder folder, Duration wakeUpDelay) {
-        long folderId = folder.getView().getFolderId();
+    /** Without a folder, or with a deleted one, the Watch waits only for the revocation of the login. */
+    private void startWatch(@Nullable SelectedFolder folder, Duration wakeUpDelay) {
+        long folderId = folder == null || folder.getPending().isFolderDeleted() ? 0 : folder.getView().getFolderId();
+        if (folderId == 0 && !session.getMailbox().canWatchLogin()) {
+            return;
+        }
         if (watch != null && !watch.isDone() && watchedFolderId == folderId) {
             return;
         }
@@ -113,7 +116,7 @@ public final class IdleWatcher {
         watch = session.getMailbox()
                 .watch(Watch.newBuilder()
                         .setFolderId(folderId)
-                        .setModseq(folder.getReceivedModseq())
+                        .setModseq(folder == null ? 0 : folder.getReceivedModseq())
                         .setTimeoutMs((int) WATCH_TIMEOUT.toMillis())
                         .build());
         Transport transport = session.getTransport();

@@ -1,5 +1,7 @@
 package org.mailrewind.imap.session;
 
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.MailboxResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -13,60 +15,90 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.imap.syntax.ImapException;
 
 /**
- * The password hash that a session logged in with. The session ends when its mailbox no longer has that hash, so a
- * password change locks out an intruder, and a reused address never shows its new owner's mail to an old session.
+ * The credentials that a session logged in with. The session ends when they are no longer its mailbox's, so a password
+ * change locks out an intruder, and a reused address never shows its new owner's mail to an old session. The shard
+ * enforces that on every request, by the login epoch.
  */
 public final class Login {
-    /** Bounds the delay that an unreachable shard adds to a command. A later answer applies to the next command. */
-    private static final Duration CHECK_TIMEOUT = Duration.ofMillis(200);
+    /** Bounds the delay that an unreachable shard adds to a command, which may then wait for that shard itself. */
+    private static final Duration UNENFORCED_CHECK_TIMEOUT = Duration.ofMillis(200);
 
-    private final Session.Services services;
+    private final MailboxClient client;
     private final String address;
     private final String passwordHash;
-    private long checkNanos = System.nanoTime();
+    /** Zero until the shard has reached the feature level RELEASE_0_2. */
+    private volatile long epoch;
+
     private volatile boolean revoked;
 
-    Login(Session.Services services, String address, String passwordHash) {
-        this.services = services;
+    private Login(MailboxClient client, String address, Account account) {
+        this.client = client;
         this.address = address;
-        this.passwordHash = passwordHash;
+        this.passwordHash = account.getPasswordHash();
+        this.epoch = account.getLoginEpoch();
     }
 
-    /** Completes with an empty string for an unknown address, a deleted mailbox and an alias. */
-    public static CompletableFuture<String> readPasswordHash(MailboxClient client, String address) {
+    /** Reads the present credentials of {@code address} from its shard. */
+    public static Login readCurrent(MailboxClient client, String address) {
+        return new Login(client, address, MailboxAccess.awaitResult(readAccount(client, address)));
+    }
+
+    public static ImapException createRevokedError() {
+        return ImapException.bye("The password has changed or the mailbox has been deleted; log in again");
+    }
+
+    /** Returns null for an unknown address, a deleted mailbox, an alias and a mailbox without a password. */
+    public @Nullable String findPasswordHash() {
+        return passwordHash.isEmpty() ? null : passwordHash;
+    }
+
+    String getAddress() {
+        return address;
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    /** Call it before a command. While the shard enforces no epoch, it throws a BYE if the hash has changed. */
+    void checkUnlessEnforced() {
+        if (epoch == 0) {
+            checkNotRevoked(UNENFORCED_CHECK_TIMEOUT);
+        }
+    }
+
+    /** Throws a BYE if the credentials have changed. An answer after {@code timeout} applies to the next check. */
+    void checkNotRevoked(Duration timeout) {
+        readAccount(client, address)
+                .thenAccept(account -> {
+                    if (!account.getPasswordHash().equals(passwordHash)) {
+                        revoked = true;
+                    } else if (epoch == 0 && !revoked) {
+                        epoch = account.getLoginEpoch();
+                    }
+                })
+                .exceptionally(_ -> null)
+                .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        if (revoked) {
+            throw createRevokedError();
+        }
+    }
+
+    /** Completes with an empty account for an unknown address, a deleted mailbox and an alias. */
+    private static CompletableFuture<Account> readAccount(MailboxClient client, String address) {
         MailboxRequest request = MailboxRequest.newBuilder()
                 .setAddress(address)
                 .setGetAccount(GetAccount.getDefaultInstance())
                 .build();
         return client.call(request)
-                .thenApply(response -> {
-                    Account account = response.getAccount();
-                    return account.getAddress().equals(address) && !account.getDeleted()
-                            ? account.getPasswordHash()
-                            : "";
-                })
+                .thenApply(MailboxResponse::getAccount)
+                .thenApply(account -> account.getAddress().equals(address) && !account.getDeleted()
+                        ? account
+                        : Account.getDefaultInstance())
                 .exceptionallyCompose(failure -> isNoSuchMailbox(failure)
-                        ? CompletableFuture.completedFuture("")
+                        ? CompletableFuture.completedFuture(Account.getDefaultInstance())
                         : CompletableFuture.failedFuture(failure));
-    }
-
-    /** Throws a BYE if the hash has changed. Asks the shard at most once per {@code passwordCheckInterval}. */
-    void checkNotRevoked() {
-        if (System.nanoTime() - checkNanos >= services.passwordCheckInterval().toNanos()) {
-            checkNanos = System.nanoTime();
-            readPasswordHash(services.client(), address)
-                    .thenAccept(currentHash -> {
-                        if (!currentHash.equals(passwordHash)) {
-                            revoked = true;
-                        }
-                    })
-                    .exceptionally(_ -> null)
-                    .completeOnTimeout(null, CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
-        }
-        if (revoked) {
-            throw ImapException.bye("The password has changed or the mailbox has been deleted; log in again");
-        }
     }
 
     private static boolean isNoSuchMailbox(Throwable failure) {

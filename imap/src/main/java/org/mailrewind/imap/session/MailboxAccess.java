@@ -1,5 +1,6 @@
 package org.mailrewind.imap.session;
 
+import org.mailrewind.client.ShardClient;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -42,15 +43,16 @@ public final class MailboxAccess {
 
     private final Session session;
     private final MailboxClient client;
-    private final String address;
+    private final Login login;
     private final String clientAddress;
     private boolean mayHaveWritten;
     private boolean synchronizedFolder;
+    private boolean sentRequest;
 
-    MailboxAccess(Session session, MailboxClient client, String address, String clientAddress) {
+    MailboxAccess(Session session, MailboxClient client, Login login, String clientAddress) {
         this.session = session;
         this.client = client;
-        this.address = address;
+        this.login = login;
         this.clientAddress = clientAddress;
     }
 
@@ -66,6 +68,24 @@ public final class MailboxAccess {
     public void beginCommand() {
         mayHaveWritten = false;
         synchronizedFolder = false;
+        sentRequest = false;
+    }
+
+    /** Throws a BYE if the login has been revoked and the shard would not refuse the command's requests for that. */
+    public void checkLoginBeforeCommand() {
+        login.checkUnlessEnforced();
+    }
+
+    /** Throws a BYE if the login has been revoked and the command has sent no request that the shard could refuse. */
+    public void checkLoginAfterCommand() {
+        if (!sentRequest && login.getEpoch() != 0) {
+            login.checkNotRevoked(ShardClient.MAILBOX_TIMEOUT);
+        }
+    }
+
+    /** Whether the shard accepts a Watch without a folder. */
+    boolean canWatchLogin() {
+        return login.getEpoch() != 0;
     }
 
     /** Whether the current command sent a write that was not refused. If so, it must not end with NO or BAD. */
@@ -175,7 +195,7 @@ public final class MailboxAccess {
     /** Stages an email for APPEND. Nothing becomes visible, but a timeout is that of a write. */
     public EmailContent uploadEmail(ByteBuffer email) {
         try {
-            return awaitResult(EmailUploader.upload(client, address, email));
+            return awaitResult(EmailUploader.upload(client, login.getAddress(), email));
         } catch (UnavailableException e) {
             mayHaveWritten = true;
             throw e;
@@ -183,8 +203,7 @@ public final class MailboxAccess {
     }
 
     CompletableFuture<MailboxResponse> watch(Watch watch) {
-        return client.call(
-                MailboxRequest.newBuilder().setAddress(address).setWatch(watch).build());
+        return startCall(MailboxRequest.newBuilder().setWatch(watch));
     }
 
     FolderChanges readChanges(FolderSync cursor) {
@@ -244,7 +263,8 @@ public final class MailboxAccess {
     }
 
     CompletableFuture<MailboxResponse> startCall(MailboxRequest.Builder request) {
+        sentRequest = true;
         return client.call(
-                request.setAddress(address).setClientAddress(clientAddress).build());
+                request.setAddress(login.getAddress()).setLoginEpoch(login.getEpoch()).setClientAddress(clientAddress).build());
     }
 }

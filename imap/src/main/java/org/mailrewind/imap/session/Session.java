@@ -1,7 +1,6 @@
 package org.mailrewind.imap.session;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
@@ -23,8 +22,7 @@ public final class Session {
             MailboxClient client,
             LoginVerifier loginVerifier,
             Path spoolDirectory,
-            int maxAppendBytes,
-            Duration passwordCheckInterval) {}
+            int maxAppendBytes) {}
 
     private final Services services;
     private final Transport transport;
@@ -32,7 +30,6 @@ public final class Session {
     private final Set<Extension> extensions = EnumSet.noneOf(Extension.class);
     private final IdleWatcher idleWatcher = new IdleWatcher(this);
     private final PendingMoves pendingMoves = new PendingMoves();
-    private @Nullable Login login;
     private @Nullable MailboxAccess mailbox;
     private @Nullable SelectedFolder selectedFolder;
     private boolean closing;
@@ -78,17 +75,8 @@ public final class Session {
     }
 
     /** Binds the session to the mailbox whose password has been verified. */
-    public void authenticate(String address, String passwordHash) {
-        login = new Login(services, address, passwordHash);
-        mailbox = new MailboxAccess(
-                this, services.client(), address, transport.getClientAddress().getHostAddress());
-    }
-
-    /** Throws a BYE if the session is authenticated with a password that is no longer valid. */
-    public void checkLogin() {
-        if (login != null) {
-            login.checkNotRevoked();
-        }
+    public void authenticate(Login login) {
+        mailbox = new MailboxAccess(this, services.client(), login, transport.getClientAddress().getHostAddress());
     }
 
     public MailboxAccess getMailbox() {

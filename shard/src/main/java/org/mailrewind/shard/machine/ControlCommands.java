@@ -94,6 +94,9 @@ final class ControlCommands {
         if (account != null && request.hasPasswordHash()) {
             shard.putAccount(
                     new StoredAccount(id, account.address(), request.getPasswordHash(), "", account.batchId()));
+            if (!request.getPasswordHash().equals(account.passwordHash())) {
+                mailbox.revokeLogins();
+            }
         }
         if (request.hasQuotaBytes()) {
             mailbox.setQuotaBytes(request.getQuotaBytes());

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.client.proto.MailboxRequest;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
@@ -17,6 +18,21 @@ public final class Refusals {
             throw createNoSuchMailbox(address);
         }
         return mailbox;
+    }
+
+    /** Returns a mailbox that the session that sent {@code request} may still use. */
+    public static <M extends StoredMailbox> M requireMailbox(@Nullable M mailbox, MailboxRequest request) {
+        M existing = requireMailbox(mailbox, request.getAddress());
+        if (isLoginRevoked(existing, request)) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX,
+                    "the password of " + request.getAddress() + " has changed since the session logged in");
+        }
+        return existing;
+    }
+
+    public static boolean isLoginRevoked(StoredMailbox mailbox, MailboxRequest request) {
+        return request.getLoginEpoch() != 0 && request.getLoginEpoch() != mailbox.getLoginEpoch();
     }
 
     public static RefusedException createNoSuchMailbox(String address) {

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.query;
 
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.machine.Selector;
 import com.google.protobuf.ByteString;
 import org.mailrewind.client.RefusedException;
@@ -38,7 +39,7 @@ public final class MailboxQueries {
         if (request.hasGetAccount() || request.hasCheckRecipient()) {
             return response.setAccount(getAccount(shard, id, request)).build();
         }
-        StoredMailbox mailbox = Refusals.requireMailbox(shard.findMailbox(id), request.getAddress());
+        StoredMailbox mailbox = Refusals.requireMailbox(shard.findMailbox(id), request);
         switch (request.getOperationCase()) {
             case LIST_FOLDERS -> response.setFolderList(listFolders(mailbox.getFolders(), request.getListFolders()));
             case OPEN_FOLDER ->
@@ -65,13 +66,16 @@ public final class MailboxQueries {
         if (account.isAlias()) {
             return Account.newBuilder().setAddress(account.aliasOf()).build();
         }
-        StoredMailbox mailbox = Refusals.requireMailbox(shard.findMailbox(id), request.getAddress());
+        StoredMailbox mailbox = Refusals.requireMailbox(shard.findMailbox(id), request);
         Account.Builder result = describe(account, mailbox);
         if (request.hasCheckRecipient()) {
             // A sender that declares no size is refused once the mailbox is full.
             Refusals.checkQuota(mailbox, Math.max(1, request.getCheckRecipient().getSizeBytes()), 0);
         } else {
             result.setPasswordHash(account.passwordHash());
+            if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+                result.setLoginEpoch(mailbox.getLoginEpoch());
+            }
         }
         return result.build();
     }
