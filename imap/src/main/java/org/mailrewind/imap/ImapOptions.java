@@ -11,11 +11,7 @@ import java.time.Duration;
  * @param loginTimeout how long after connecting a client must have logged in
  * @param inactivityTimeout how long a logged-in client may neither send nor read; RFC 9051 requires 30 minutes
  */
-public record ImapOptions(
-        Path spoolDirectory,
-        int maxAppendBytes,
-        Duration loginTimeout,
-        Duration inactivityTimeout) {
+public record ImapOptions(Path spoolDirectory, int maxAppendBytes, Duration loginTimeout, Duration inactivityTimeout) {
     public static final int DEFAULT_MAX_APPEND_BYTES = 50 * 1024 * 1024;
 
     public ImapOptions {

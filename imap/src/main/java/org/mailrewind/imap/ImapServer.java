@@ -16,11 +16,7 @@ public final class ImapServer implements Protocol {
 
     public ImapServer(MailboxClient client, LoginVerifier loginVerifier, ImapOptions options, MeterRegistry registry) {
         this.options = options;
-        this.services = new Session.Services(
-                client,
-                loginVerifier,
-                options.spoolDirectory(),
-                options.maxAppendBytes());
+        this.services = new Session.Services(client, loginVerifier, options.spoolDirectory(), options.maxAppendBytes());
         this.dispatcher = new CommandDispatcher(registry);
     }
 

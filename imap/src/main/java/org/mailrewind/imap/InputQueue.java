@@ -1,6 +1,5 @@
 package org.mailrewind.imap;
 
-import org.mailrewind.imap.syntax.CommandSource;
 import io.netty.channel.Channel;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.imap.syntax.CommandSource;
 import org.mailrewind.imap.syntax.ImapException;
 
 /** Hands the bytes that an event loop receives to the session's thread, which blocks for them. */

@@ -1,8 +1,5 @@
 package org.mailrewind.imap;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +16,9 @@ import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.security.CertificateAuthority;
 import org.mailrewind.security.Identity;
 import org.mailrewind.security.IpNetwork;
@@ -32,7 +32,8 @@ class ConnectionTest {
     private static final TestServer SERVER = new TestServer();
 
     private static final ListenerOptions LOOPBACK = ListenerOptions.onLoopback("imap", 0);
-    private static final String REVOKED_RESPONSE = "* BYE The password has changed or the mailbox has been deleted; log in again";
+    private static final String REVOKED_RESPONSE =
+            "* BYE The password has changed or the mailbox has been deleted; log in again";
 
     private final String address = SERVER.createMailbox();
 
@@ -143,7 +144,8 @@ class ConnectionTest {
     void oversizedContinuationGetsTaggedBad() throws IOException {
         String line = "x".repeat(100_000);
         try (TestClient client = SERVER.connect()) {
-            assertThat(client.exchange("AUTHENTICATE PLAIN\r\n" + line).getLast()).startsWith("t BAD [TOOBIG]");
+            assertThat(client.exchange("AUTHENTICATE PLAIN\r\n" + line).getLast())
+                    .startsWith("t BAD [TOOBIG]");
             client.run("LOGIN " + address + " " + TestServer.PASSWORD);
             assertThat(client.exchange("IDLE\r\n" + line)).endsWith("t BAD Expected DONE");
             assertThat(client.run("NOOP")).containsExactly("t OK Done");
@@ -213,7 +215,8 @@ class ConnectionTest {
             assertThat(client.readRemaining().lines())
                     .filteredOn(line -> !line.startsWith("* CAPABILITY") && !line.startsWith("+"))
                     .containsExactly(REVOKED_RESPONSE);
-            assertThat(owner.exchange("LOGIN " + address + " " + TestServer.PASSWORD).getLast())
+            assertThat(owner.exchange("LOGIN " + address + " " + TestServer.PASSWORD)
+                            .getLast())
                     .startsWith("t NO [AUTHENTICATIONFAILED]");
             owner.run("LOGIN " + address + " changed");
             assertThat(owner.run("SELECT INBOX")).contains("* 1 EXISTS");

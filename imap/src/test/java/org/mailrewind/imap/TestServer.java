@@ -1,6 +1,5 @@
 package org.mailrewind.imap;
 
-import org.mailrewind.client.proto.DeleteMailboxRequest;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -20,6 +19,7 @@ import java.util.stream.Collectors;
 import org.assertj.core.util.Files;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.DeleteMailboxRequest;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
@@ -105,7 +105,9 @@ final class TestServer implements AutoCloseable {
 
     void deleteMailbox(String address) {
         control(ControlRequest.newBuilder()
-                .setDeleteMailbox(DeleteMailboxRequest.newBuilder().setAddress(address).setOperationId(NAME_COUNTER.incrementAndGet())));
+                .setDeleteMailbox(DeleteMailboxRequest.newBuilder()
+                        .setAddress(address)
+                        .setOperationId(NAME_COUNTER.incrementAndGet())));
     }
 
     void setQuota(String address, long quotaBytes) {

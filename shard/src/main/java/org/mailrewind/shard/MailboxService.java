@@ -41,8 +41,14 @@ final class MailboxService {
     CompletableFuture<MailboxResponse> handle(MailboxId id, MailboxRequest request) {
         pool.checkCapacity();
         return switch (request.getOperationCase()) {
-            case GET_ACCOUNT, CHECK_RECIPIENT, LIST_FOLDERS, OPEN_FOLDER, POLL, READ_EMAIL, FIND_MESSAGES, MEASURE_MESSAGES ->
-                read(id, request);
+            case GET_ACCOUNT,
+                    CHECK_RECIPIENT,
+                    LIST_FOLDERS,
+                    OPEN_FOLDER,
+                    POLL,
+                    READ_EMAIL,
+                    FIND_MESSAGES,
+                    MEASURE_MESSAGES -> read(id, request);
             case WATCH -> watch(id, request);
             case FETCH_MESSAGES -> fetch(id, request);
             case DELIVER, APPEND, UPLOAD_CHUNK -> addChanges(id, request, emailIntake.submit(id, request));
@@ -126,8 +132,7 @@ final class MailboxService {
                         result -> result.hasFailure()
                                 ? result
                                 : replica.read(view -> {
-                                    StoredMailbox mailbox =
-                                            Refusals.requireMailbox(view.findMailbox(id), request);
+                                    StoredMailbox mailbox = Refusals.requireMailbox(view.findMailbox(id), request);
                                     return answerFetch(mailbox, page.reread(mailbox), request);
                                 }),
                         pool);

@@ -1,7 +1,7 @@
 package org.mailrewind.store;
 
-import org.mailrewind.model.FeatureLevel;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
 

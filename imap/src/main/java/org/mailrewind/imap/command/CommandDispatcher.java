@@ -1,6 +1,5 @@
 package org.mailrewind.imap.command;
 
-import org.mailrewind.imap.session.Login;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UnavailableException;
+import org.mailrewind.imap.session.Login;
 import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
@@ -180,8 +180,6 @@ public final class CommandDispatcher {
             case FAILURE_CODE_LIMIT_EXCEEDED -> "LIMIT";
             default -> "UNAVAILABLE";
         };
-        return code == null
-                ? Login.createRevokedError()
-                : ImapException.no("[" + code + "] " + refusal.getMessage());
+        return code == null ? Login.createRevokedError() : ImapException.no("[" + code + "] " + refusal.getMessage());
     }
 }

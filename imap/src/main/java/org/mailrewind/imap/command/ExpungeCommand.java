@@ -81,7 +81,9 @@ record ExpungeCommand(@Nullable MessageSet messages) implements Command {
             // A deleted folder has nothing to expunge, and CLOSE must still leave it.
             session.getMailbox().poll();
         }
-        session.getPendingMoves().removeOverlapping(selection.getFolderId(), folder.getUidsMarkedDeleted().toUidSet());
+        session.getPendingMoves()
+                .removeOverlapping(
+                        selection.getFolderId(), folder.getUidsMarkedDeleted().toUidSet());
         folder.getUidsMarkedDeleted().clear();
     }
 

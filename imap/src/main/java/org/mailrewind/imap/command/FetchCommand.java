@@ -1,15 +1,15 @@
 package org.mailrewind.imap.command;
 
-import org.mailrewind.client.proto.ContentScope;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MessageInfo;
@@ -104,7 +104,10 @@ final class FetchCommand implements Command {
     }
 
     private ContentScope getScope() {
-        return items.stream().map(FetchItem::getScope).max(Comparator.naturalOrder()).orElseThrow();
+        return items.stream()
+                .map(FetchItem::getScope)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
     private boolean showsBody() {
@@ -145,7 +148,9 @@ final class FetchCommand implements Command {
         Predicate<MessageInfo> isVisible = message -> folder.isVisible(SelectedFolder.getUid(message));
         List<MessageInfo> results = page.stream().filter(isVisible).collect(Collectors.toCollection(ArrayList::new));
         if (seenStored) {
-            markSeen(session, UidSet.of(results.stream().mapToLong(SelectedFolder::getUid).toArray()));
+            markSeen(
+                    session,
+                    UidSet.of(results.stream().mapToLong(SelectedFolder::getUid).toArray()));
             // A message that has left the folder since the read may have got \Seen, so it is still sent. It goes first,
             // because the others may now carry the flags of the timeline after a cutover.
             results.sort(Comparator.comparing(isVisible::test));
@@ -221,7 +226,7 @@ final class FetchCommand implements Command {
         StoreFlags.Builder request = StoreFlags.newBuilder()
                 .setOperation(FlagOperation.FLAG_OPERATION_ADD)
                 .setFlags(Flags.of(Flags.SEEN))
-.setBodyFetched(showsBody() && uids.size() == 1);
+                .setBodyFetched(showsBody() && uids.size() == 1);
         session.getMailbox()
                 .writePages(
                         selection,

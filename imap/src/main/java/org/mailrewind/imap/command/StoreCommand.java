@@ -70,8 +70,7 @@ record StoreCommand(MessageSet messages, StoreFlags request, boolean silent) imp
         session.getMailbox()
                 .writePages(
                         selection,
-                        page -> MailboxRequest.newBuilder()
-                                .setStoreFlags(store.setSelection(page)),
+                        page -> MailboxRequest.newBuilder().setStoreFlags(store.setSelection(page)),
                         response -> {
                             modifiedUids.addAll(
                                     UidSet.fromProto(response.getStoredFlags().getModified()));

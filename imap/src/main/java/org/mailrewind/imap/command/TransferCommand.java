@@ -44,8 +44,7 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         UidSet uids = UidSet.fromProto(selection.getUids());
         TransferMessages.Builder transfer = TransferMessages.newBuilder().setDestination(destination);
         if (!move && uids.size() > MailboxClient.PAGE_MESSAGE_COUNT) {
-            session.getMailbox()
-                    .readBeforeWrite(() -> addReservation(transfer, session, uids));
+            session.getMailbox().readBeforeWrite(() -> addReservation(transfer, session, uids));
         }
         Placed.Builder placed = Placed.newBuilder();
         session.getMailbox()

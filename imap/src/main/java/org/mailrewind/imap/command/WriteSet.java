@@ -40,14 +40,16 @@ final class WriteSet {
 
     /** For a change of flags other than \Deleted, which may also follow a range that the client built offline. */
     Selection selectWithUnlistedRanges() {
-        UidSet ranges = messages.byUid() ? view.findUnlistedRanges(messages.set().ranges()) : UidSet.EMPTY;
+        UidSet ranges =
+                messages.byUid() ? view.findUnlistedRanges(messages.set().ranges()) : UidSet.EMPTY;
         return createSelection(namedUids).setUnlistedRanges(ranges.toProto()).build();
     }
 
     /** For COPY, which also names the UIDs that the view has lost since a pending move of this set named them. */
     Selection selectForCopy() {
         UidSet movedUids = findMovedUids();
-        return createSelection(movedUids == null ? namedUids : namedUids.union(movedUids)).build();
+        return createSelection(movedUids == null ? namedUids : namedUids.union(movedUids))
+                .build();
     }
 
     /** For EXPUNGE and changes of \Deleted. During a move, they name exactly the retired UIDs that it named. */

@@ -81,7 +81,8 @@ public final class IdleWatcher {
             }
             LOG.debug("Cannot poll during IDLE: {}", e.getMessage());
             // A Watch waits for a leader at no cost, and completes at once if the poll has missed a change.
-            if (e instanceof UnavailableException && (folder == null || folder.getPending().isEmpty())) {
+            if (e instanceof UnavailableException
+                    && (folder == null || folder.getPending().isEmpty())) {
                 startWatch(folder, drawRetryDelay());
             } else {
                 retryLater();
@@ -103,7 +104,9 @@ public final class IdleWatcher {
 
     /** Without a folder, or with a deleted one, the Watch waits only for the revocation of the login. */
     private void startWatch(@Nullable SelectedFolder folder, Duration wakeUpDelay) {
-        long folderId = folder == null || folder.getPending().isFolderDeleted() ? 0 : folder.getView().getFolderId();
+        long folderId = folder == null || folder.getPending().isFolderDeleted()
+                ? 0
+                : folder.getView().getFolderId();
         if (folderId == 0 && !session.getMailbox().canWatchLogin()) {
             return;
         }

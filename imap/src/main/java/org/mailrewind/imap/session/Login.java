@@ -1,17 +1,17 @@
 package org.mailrewind.imap.session;
 
-import org.jspecify.annotations.Nullable;
-import org.mailrewind.client.proto.MailboxResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.GetAccount;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.imap.syntax.ImapException;
 
 /**

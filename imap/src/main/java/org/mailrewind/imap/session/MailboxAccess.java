@@ -1,6 +1,5 @@
 package org.mailrewind.imap.session;
 
-import org.mailrewind.client.ShardClient;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +9,7 @@ import java.util.function.Function;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.Account;
@@ -264,7 +264,9 @@ public final class MailboxAccess {
 
     CompletableFuture<MailboxResponse> startCall(MailboxRequest.Builder request) {
         sentRequest = true;
-        return client.call(
-                request.setAddress(login.getAddress()).setLoginEpoch(login.getEpoch()).setClientAddress(clientAddress).build());
+        return client.call(request.setAddress(login.getAddress())
+                .setLoginEpoch(login.getEpoch())
+                .setClientAddress(clientAddress)
+                .build());
     }
 }

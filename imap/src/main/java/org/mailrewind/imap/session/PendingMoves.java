@@ -45,6 +45,7 @@ public final class PendingMoves {
         namedUidsByKey
                 .entrySet()
                 .removeIf(move -> move.getKey().folderId() == folderId
-                        && (move.getValue().isEmpty() || !move.getValue().intersect(uids).isEmpty()));
+                        && (move.getValue().isEmpty()
+                                || !move.getValue().intersect(uids).isEmpty()));
     }
 }

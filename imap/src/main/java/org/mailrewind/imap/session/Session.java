@@ -19,10 +19,7 @@ public final class Session {
 
     /** What all sessions of a server share. */
     public record Services(
-            MailboxClient client,
-            LoginVerifier loginVerifier,
-            Path spoolDirectory,
-            int maxAppendBytes) {}
+            MailboxClient client, LoginVerifier loginVerifier, Path spoolDirectory, int maxAppendBytes) {}
 
     private final Services services;
     private final Transport transport;
@@ -76,7 +73,8 @@ public final class Session {
 
     /** Binds the session to the mailbox whose password has been verified. */
     public void authenticate(Login login) {
-        mailbox = new MailboxAccess(this, services.client(), login, transport.getClientAddress().getHostAddress());
+        mailbox = new MailboxAccess(
+                this, services.client(), login, transport.getClientAddress().getHostAddress());
     }
 
     public MailboxAccess getMailbox() {

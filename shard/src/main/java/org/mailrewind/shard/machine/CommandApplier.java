@@ -137,8 +137,8 @@ final class CommandApplier {
 
     private Object applyWrite(MailboxCommand command) {
         MailboxRequest request = command.getRequest();
-        LiveMailbox mailbox = Refusals.requireMailbox(
-                shard.findLiveMailbox(new MailboxId(command.getMailboxId())), request);
+        LiveMailbox mailbox =
+                Refusals.requireMailbox(shard.findLiveMailbox(new MailboxId(command.getMailboxId())), request);
         VerbLog log = new VerbLog(shard, mailbox, ClientAddresses.encode(request.getClientAddress()), 0);
         MessageCommands messages = new MessageCommands(log, Integer.toUnsignedLong(command.getTruncationUid()));
         return switch (request.getOperationCase()) {

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.model.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +13,7 @@ import org.mailrewind.client.proto.QuotaReservation;
 import org.mailrewind.client.proto.StoreFlags;
 import org.mailrewind.client.proto.StoredFlags;
 import org.mailrewind.client.proto.TransferMessages;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Copy;
@@ -97,10 +97,13 @@ final class MessageCommands {
     private void applySetFlags(StoreFlags request, SetFlags.Builder setFlags, List<Selected> named) {
         List<Selected> remaining = named;
         if (log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            setFlags.setBodyFetched(request.getBodyFetched() && named.size() == 1 && !setFlags.getSplit());
             if (request.getKeepNoticeKeyword() && named.stream().anyMatch(Selected::isNotice)) {
                 setFlags.setSplit(setFlags.getSplit() || named.size() > 1);
                 SetFlags.Builder withKeyword = setFlags.clone().setFlags(Flags.add(request.getFlags(), NOTICE_FLAGS));
-                log.apply(Verb.newBuilder().setSetFlags(withKeyword), named.stream().filter(Selected::isNotice).toList());
+                log.apply(
+                        Verb.newBuilder().setSetFlags(withKeyword),
+                        named.stream().filter(Selected::isNotice).toList());
                 remaining = named.stream()
                         .filter(selected -> !selected.isNotice() && findAfterVerb(selected) != null)
                         .toList();

@@ -1,9 +1,9 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.client.proto.MailboxRequest;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.StoredMailbox;

@@ -1,7 +1,7 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.model.Flags;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Flags;
 import org.mailrewind.store.Forward;
 import org.mailrewind.store.StoredMessage;
 

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.client.proto.MailboxResponse;
 import static org.mailrewind.client.MailboxClient.PAGE_MESSAGE_COUNT;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.UidRanges;
 import org.mailrewind.model.Flags;
@@ -32,7 +32,9 @@ public final class Selector {
     /** @param resumeUid the first UID that the page does not cover, or zero */
     record Page(List<Selected> messages, long resumeUid) {
         long getSizeBytes() {
-            return messages.stream().mapToLong(selected -> selected.message().sizeBytes()).sum();
+            return messages.stream()
+                    .mapToLong(selected -> selected.message().sizeBytes())
+                    .sum();
         }
     }
 

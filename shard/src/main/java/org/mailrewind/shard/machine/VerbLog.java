@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.NamedMessage;
@@ -31,6 +32,7 @@ record VerbLog(ShardWriter shard, LiveMailbox mailbox, ByteString clientAddress,
                 forwardedIds.add(selected.message().id());
                 named = named.toBuilder()
                         .setObservedFolder(selected.observedFolder())
+                        .setForwarded(shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2))
                         .build();
             }
             verb.addMessages(named);

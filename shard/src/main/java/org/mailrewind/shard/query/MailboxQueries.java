@@ -1,7 +1,5 @@
 package org.mailrewind.shard.query;
 
-import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.shard.machine.Selector;
 import com.google.protobuf.ByteString;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -15,10 +13,12 @@ import org.mailrewind.client.proto.OpenedFolder;
 import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.machine.Refusals;
 import org.mailrewind.shard.machine.Responses;
+import org.mailrewind.shard.machine.Selector;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.FolderTable;
 import org.mailrewind.store.ShardReader;
