@@ -25,7 +25,7 @@ cluster:
 admin:
   listen: 0.0.0.0:7102
   tokens:
-    - {name: monitoring, token_file: monitoring.token, read_only: true}
+    - {name: monitoring, token_file: monitoring.token, metrics_only: true}
 
 # The certificate that mail clients see. Renewed files are picked up without a restart.
 tls:

@@ -29,7 +29,7 @@ admin:
   listen: 0.0.0.0:7101
   tokens:
     - {name: operator, token_file: operator.token}
-    - {name: monitoring, token_file: monitoring.token, read_only: true}
+    - {name: monitoring, token_file: monitoring.token, metrics_only: true}
 
 # The certificate of the admin port.
 tls:

@@ -2,7 +2,7 @@ rule_files: [alerts.yaml]
 scrape_configs:
   - job_name: mailrewind
     scheme: https
-    # A read-only token of every node's admin.tokens.
+    # A metrics-only token of every node's admin.tokens.
     authorization: {credentials_file: monitoring.token}
     tls_config: {ca_file: ca.crt}
     static_configs:

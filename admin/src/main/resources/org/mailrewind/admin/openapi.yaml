@@ -4,7 +4,8 @@ info:
   version: "1"
   description: |
     Every storage node serves this API and gives the same answers. Times are RFC 3339 in UTC. A read-only token may
-    call every GET except those marked "admin token", POST /api/v1/filters/check and POST /api/v1/filters/test.
+    call every GET except those marked "admin token", POST /api/v1/filters/check and POST /api/v1/filters/test. A
+    metrics-only token may call only GET /metrics.
 
     Send a random `Idempotency-Key` with each mutating request. After a 503 or a lost connection, repeat the request
     with the same key on any node: it takes effect once.

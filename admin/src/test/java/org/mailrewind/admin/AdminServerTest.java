@@ -61,6 +61,7 @@ import org.mailrewind.security.ListenerOptions;
 class AdminServerTest {
     private static final String ADMIN = "admin-secret";
     private static final String READER = "reader-secret";
+    private static final String SCRAPER = "scraper-secret";
     private static final List<String> PUBLIC_ROUTES =
             List.of("GET /healthz", "GET /readyz", "GET /api/v1/openapi.yaml");
     private static final Deque<AutoCloseable> RESOURCES = new ArrayDeque<>();
@@ -93,7 +94,7 @@ class AdminServerTest {
                 registry));
         agent.start();
         server = new AdminServer(
-                List.of(new AdminToken("alice", ADMIN, false), new AdminToken("monitor", READER, true)),
+                List.of(new AdminToken("alice", ADMIN, AdminToken.Role.ADMIN), new AdminToken("support", READER, AdminToken.Role.READ), new AdminToken("monitoring", SCRAPER, AdminToken.Role.METRICS)),
                 agent,
                 shards,
                 () -> "up 1\n");
@@ -136,6 +137,7 @@ class AdminServerTest {
             String request = route.replaceAll("\\{\\w+}", "x");
             assertThat(send(request, "", "").statusCode()).as(route).isEqualTo(401);
             assertThat(send(request, ADMIN + "x", "").statusCode()).as(route).isEqualTo(401);
+            assertThat(send(request, SCRAPER, "").statusCode()).as(route).isEqualTo(route.equals("GET /metrics") ? 200 : 403);
             boolean readsMail = route.matches(".*/(messages|emails.*)");
             if (readsMail || !(route.startsWith("GET") || route.matches(".*/filters/(check|test)"))) {
                 assertThat(send(request, READER, "").statusCode()).as(route).isEqualTo(403);

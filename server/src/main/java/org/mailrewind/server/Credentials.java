@@ -25,7 +25,7 @@ record Credentials(
     static Credentials load(NodeConfiguration configuration) throws IOException {
         List<AdminToken> tokens = new ArrayList<>();
         for (AdminSettings.Token token : configuration.admin().tokens()) {
-            tokens.add(new AdminToken(token.name(), SecretFiles.readToken(token.tokenFile()), token.readOnly()));
+            tokens.add(new AdminToken(token.name(), SecretFiles.readToken(token.tokenFile()), token.getRole()));
         }
         CertificateFiles listener = configuration.tls();
         MutualTlsFiles mutual = configuration.cluster().tls();

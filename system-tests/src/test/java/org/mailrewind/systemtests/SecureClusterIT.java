@@ -119,7 +119,7 @@ class SecureClusterIT {
         String address = CLUSTER.createMailbox();
         CLUSTER.deliver(address, "counted");
         CLUSTER.login(address).close();
-        String token = Files.readString(DIRECTORY.resolve("read-only.token")).strip();
+        String token = Files.readString(DIRECTORY.resolve("monitoring.token")).strip();
         StringBuilder published = new StringBuilder();
         try (HttpClient http = HttpClient.newBuilder()
                 .sslContext(ClientTls.createContext(DIRECTORY.resolve("tls/ca.crt")))

@@ -34,6 +34,7 @@ public final class Router {
     /** Who may call a route. */
     public enum Access {
         PUBLIC,
+        METRICS,
         READ,
         ADMIN
     }
@@ -84,7 +85,7 @@ public final class Router {
         addRoute(method, API_PREFIX + path, access, request -> Response.ofJson(200, handler.handle(request)));
     }
 
-    /** Adds a GET endpoint that every token may call. */
+    /** Adds a GET endpoint that a read-only token may call. */
     public void addQuery(String path, Handler<JsonNode> handler) {
         addEndpoint("GET", path, Access.READ, handler);
     }
@@ -115,7 +116,7 @@ public final class Router {
                 Map<String, List<String>> queryParameters = uri.parameters();
                 return new Admission(
                         switch (route.access()) {
-                            case PUBLIC -> 0;
+                            case PUBLIC, METRICS -> 0;
                             case READ -> MAX_READER_BODY_BYTES;
                             case ADMIN -> MAX_ADMIN_BODY_BYTES;
                         },
@@ -163,6 +164,11 @@ public final class Router {
             throw new ApiException(
                     ApiException.Code.UNAUTHENTICATED,
                     "the admin token is missing or wrong; send `Authorization: Bearer TOKEN`");
+        }
+        if (access.compareTo(Access.METRICS) > 0 && token.orElseThrow().role() == AdminToken.Role.METRICS) {
+            throw new ApiException(
+                    ApiException.Code.FORBIDDEN,
+                    "token '" + token.orElseThrow().name() + "' is metrics-only; it can read nothing but /metrics");
         }
         if (access == Access.ADMIN && token.orElseThrow().readOnly()) {
             throw new ApiException(

@@ -35,7 +35,7 @@ public record NodeRoutes(BooleanSupplier ready, Supplier<String> scrapeMetrics) 
         router.addRoute(
                 "GET",
                 "/metrics",
-                Router.Access.READ,
+                Router.Access.METRICS,
                 _ -> new Response(
                         200, "text/plain; version=0.0.4; charset=utf-8", ByteString.copyFromUtf8(scrapeMetrics.get())));
     }

@@ -1,5 +1,6 @@
 package org.mailrewind.server.config;
 
+import org.mailrewind.admin.AdminToken;
 import java.nio.file.Path;
 import java.util.List;
 import org.mailrewind.rpc.NodeAddress;
@@ -24,6 +25,16 @@ public record AdminSettings(
             @Setting("A file with a secret of at least 16 characters.")
             Path tokenFile,
 
-            @Setting(value = "Whether the token can only read.", defaultValue = "false")
-            boolean readOnly) {}
+            @Setting(value = "Whether the token can only read. It still sees every user's addresses, subjects and folder names.", defaultValue = "false")
+            boolean readOnly,
+
+            @Setting(value = "Whether the token can read only `/metrics`, whatever `read_only` says. Give Prometheus such a token.", defaultValue = "false")
+            boolean metricsOnly) {
+        public AdminToken.Role getRole() {
+            if (metricsOnly) {
+                return AdminToken.Role.METRICS;
+            }
+            return readOnly ? AdminToken.Role.READ : AdminToken.Role.ADMIN;
+        }
+    }
 }
