@@ -94,7 +94,10 @@ class AdminServerTest {
                 registry));
         agent.start();
         server = new AdminServer(
-                List.of(new AdminToken("alice", ADMIN, AdminToken.Role.ADMIN), new AdminToken("support", READER, AdminToken.Role.READ), new AdminToken("monitoring", SCRAPER, AdminToken.Role.METRICS)),
+                List.of(
+                        new AdminToken("alice", ADMIN, AdminToken.Role.ADMIN),
+                        new AdminToken("support", READER, AdminToken.Role.READ),
+                        new AdminToken("monitoring", SCRAPER, AdminToken.Role.METRICS)),
                 agent,
                 shards,
                 () -> "up 1\n");
@@ -137,7 +140,9 @@ class AdminServerTest {
             String request = route.replaceAll("\\{\\w+}", "x");
             assertThat(send(request, "", "").statusCode()).as(route).isEqualTo(401);
             assertThat(send(request, ADMIN + "x", "").statusCode()).as(route).isEqualTo(401);
-            assertThat(send(request, SCRAPER, "").statusCode()).as(route).isEqualTo(route.equals("GET /metrics") ? 200 : 403);
+            assertThat(send(request, SCRAPER, "").statusCode())
+                    .as(route)
+                    .isEqualTo(route.equals("GET /metrics") ? 200 : 403);
             boolean readsMail = route.matches(".*/(messages|emails.*)");
             if (readsMail || !(route.startsWith("GET") || route.matches(".*/filters/(check|test)"))) {
                 assertThat(send(request, READER, "").statusCode()).as(route).isEqualTo(403);

@@ -22,7 +22,9 @@ import org.mailrewind.client.proto.DeliveryCount;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.GetDeliveryCounts;
 import org.mailrewind.client.proto.TestFilter;
+import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.VerdictChange;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Filter;
@@ -30,6 +32,7 @@ import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.States;
+import org.mailrewind.model.FeatureLevel;
 
 /** Filter versions, their activation, and trial runs. */
 public record FilterRoutes(Backend backend) {
@@ -97,7 +100,7 @@ public record FilterRoutes(Backend backend) {
     }
 
     private JsonNode testFilter(Request request) {
-        Fields fields = request.readFields("source", "since");
+        Fields fields = request.readFields("source", "since", "until", "to", "mailboxes", "domains");
         String source = fields.getText("source");
         // The counts tell whether a body holds a given text, so repeated tests would reveal the body.
         if (Arguments.compileFilter(source).readsBody()
@@ -106,9 +109,21 @@ public record FilterRoutes(Backend backend) {
                     ApiException.Code.FORBIDDEN,
                     "token '" + request.getActor() + "' is read-only; a script that tests bodies needs an admin token");
         }
+        long nowMs = System.currentTimeMillis();
         TestFilter.Builder test = TestFilter.newBuilder()
                 .setSource(source)
-                .setSince(Arguments.parsePoint("since", fields.getText("since"), System.currentTimeMillis()));
+                .setSince(Arguments.parsePoint("since", fields.getText("since"), nowMs))
+                .setScope(UndoRoutes.parseScope(backend, fields));
+        fields.findText("until").ifPresent(text -> test.setUntil(Arguments.parsePoint("until", text, nowMs)));
+        fields.findText("to").ifPresent(text -> test.setRewindPoint(Arguments.parsePoint("to", text, nowMs)));
+        boolean limited =
+                test.hasUntil() || test.hasRewindPoint() || !test.getScope().equals(UndoScope.getDefaultInstance());
+        // A shard of release 0.1.0 would ignore the limits.
+        if (limited && !Topologies.getFeatureLevel(backend.getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            throw new ApiException(
+                    ApiException.Code.CONFLICT,
+                    "until, to, mailboxes and domains need release 0.2.0 on every node; finish the upgrade first");
+        }
         UndoTotalsBuilder totals = new UndoTotalsBuilder();
         long[] changedCount = {0};
         backend.scanEveryShard(ControlRequest.newBuilder().setTestFilter(test), page -> {

@@ -3,10 +3,7 @@ package org.mailrewind.admin.routes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
 import org.mailrewind.admin.http.Json;
@@ -22,8 +19,7 @@ import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Subject;
-import org.mailrewind.coordinator.proto.Undo;
-import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.coordinator.state.CommittedUndos;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.model.FolderNames;
 
@@ -92,23 +88,12 @@ public record OperationRoutes(Backend backend) {
 
     private ArrayNode describeOperations(Query.Builder query) throws InterruptedException {
         List<Operation> operations = backend.query(query).getOperationsList();
-        Map<Long, List<String>> cancellingUndos = new HashMap<>();
-        for (Undo undo :
-                backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS)).getUndosList()) {
-            if (undo.getState() == UndoState.UNDO_STATE_COMMITTED) {
-                undo.getRepair()
-                        .getCancelledOperationsList()
-                        .forEach(id -> cancellingUndos
-                                .computeIfAbsent(id, _ -> new ArrayList<>())
-                                .add(Names.formatUndo(undo.getId())));
-            }
-        }
-        return Json.toArray(
-                operations,
-                operation -> describeOperation(operation, cancellingUndos.getOrDefault(operation.getId(), List.of())));
+        CommittedUndos undos = new CommittedUndos(
+                backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS)).getUndosList());
+        return Json.toArray(operations, operation -> describeOperation(operation, undos.listCancellingIds(operation)));
     }
 
-    private static ObjectNode describeOperation(Operation operation, List<String> cancellingUndos) {
+    private static ObjectNode describeOperation(Operation operation, List<Long> cancellingUndos) {
         PurgeRequest purge = operation.getPurge();
         boolean hasAgeLimit = operation.hasPurge() && purge.getReceivedBeforeMs() != Long.MAX_VALUE;
         return describeOrigin(operation.getOrigin())
@@ -126,7 +111,7 @@ public record OperationRoutes(Backend backend) {
                 .put("messages_removed", operation.getMessagesRemoved())
                 .put("error", Json.toNullIfEmpty(operation.getError()))
                 .put("rewind_point", Names.formatTime(operation.getRewindTimeMs()))
-                .set("cancelled_by", Json.toArray(cancellingUndos));
+                .set("cancelled_by", Json.toArray(cancellingUndos, Names::formatUndo));
     }
 
     private JsonNode listSnapshots() throws InterruptedException {

@@ -29,6 +29,7 @@ import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoGoal;
 import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.coordinator.state.CommittedUndos;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.States;
 
@@ -114,14 +115,17 @@ public record UndoRoutes(Backend backend) {
                 .setGoal(goal)
                 .setRewindPoint(Arguments.parsePoint("--to", fields.getText("to"), nowMs))
                 .setRepair(parseRepair(fields, nowMs))
-                .setScope(UndoScope.newBuilder()
-                        .addAllAddresses(parseList(
-                                fields,
-                                "mailboxes",
-                                text -> MailboxRoutes.checkMailbox(backend, Arguments.parseAddress(text))))
-                        .addAllDomains(parseList(fields, "domains", Arguments::parseDomain)));
+                .setScope(parseScope(backend, fields));
         checkRetained(open.getRewindPoint());
         return backend.submit(request, Command.newBuilder().setOpenUndo(open));
+    }
+
+    static UndoScope parseScope(Backend backend, Fields fields) {
+        return UndoScope.newBuilder()
+                .addAllAddresses(parseList(
+                        fields, "mailboxes", text -> MailboxRoutes.checkMailbox(backend, Arguments.parseAddress(text))))
+                .addAllDomains(parseList(fields, "domains", Arguments::parseDomain))
+                .build();
     }
 
     /** Refuses a point behind the retention horizon before an undo is opened for it. */
@@ -193,7 +197,16 @@ public record UndoRoutes(Backend backend) {
     private JsonNode listUndos() throws InterruptedException {
         CoordinatorState state = backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS));
         UndoJson json = new UndoJson(backend.getTopology(), state.getTimeMs());
-        return Json.createObject("undos", Json.toArray(state.getUndosList(), json::describeStatus));
+        CommittedUndos committed = new CommittedUndos(state.getUndosList());
+        return Json.createObject(
+                "undos",
+                Json.toArray(
+                        state.getUndosList(),
+                        undo -> json.describeStatus(undo)
+                                .put("in_force", committed.isInForce(undo))
+                                .set(
+                                        "reverted_by",
+                                        Json.toArray(committed.listRevertingIds(undo), Names::formatUndo))));
     }
 
     private JsonNode describeUndo(long id, int waitMs) throws InterruptedException {
@@ -235,7 +248,13 @@ public record UndoRoutes(Backend backend) {
     }
 
     private Undo getUndo(Request request) throws InterruptedException {
-        Undo undo = States.findLatestUndo(queryUndo(getUndoId(request), 0))
+        long id = getUndoId(request);
+        if (id == 0) {
+            id = States.findLatestUnabortedUndo(backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS)))
+                    .map(Undo::getId)
+                    .orElse(0L);
+        }
+        Undo undo = States.findLatestUndo(queryUndo(id, 0))
                 .orElseThrow(() -> ApiException.notFound("there is no undo; start one with `undo rewind`"));
         if (undo.getState() == UndoState.UNDO_STATE_ABORTED) {
             throw new ApiException(

@@ -23,6 +23,8 @@ import picocli.CommandLine.Option;
 final class UndoCommands extends BaseCommand {
     private static final int POLL_WAIT_MS = 250;
     private static final String ID_DESCRIPTION = "An undo from `undo list`. Default: the latest.";
+    private static final String UNABORTED_ID_DESCRIPTION =
+            "An undo from `undo list`. Default: the latest that was not aborted.";
     private static final String SKIP_DESCRIPTION = "Leave this failed mailbox on its old timeline. Repeatable.";
 
     static final class RewindOptions {
@@ -160,7 +162,7 @@ final class UndoCommands extends BaseCommand {
             @Option(names = "--mailbox", paramLabel = "ADDRESS", description = "List the changes of one mailbox.")
                     @Nullable
                     String mailbox,
-            @Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
+            @Option(names = "--id", paramLabel = "ID", description = UNABORTED_ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
         printResult(
                 getClient().get(Resource.of("undo", "report").with("id", id).with("mailbox", mailbox)),
@@ -171,7 +173,7 @@ final class UndoCommands extends BaseCommand {
     void inspectMailbox(
             @Option(names = "--mailbox", required = true, paramLabel = "ADDRESS", description = "The mailbox.")
                     String mailbox,
-            @Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
+            @Option(names = "--id", paramLabel = "ID", description = UNABORTED_ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
         printResult(
                 getClient().get(Resource.of("undo", "inspect").with("id", id).with("mailbox", mailbox)),
@@ -208,9 +210,12 @@ final class UndoCommands extends BaseCommand {
         printResult(getClient().post(Resource.of("undo", "resume"), Json.createObject()), UndoText::formatStatus);
     }
 
-    @Command(name = "verify", description = "Replay the latest committed undo again, and fail if any mailbox differs.")
-    int verifyUndo() throws IOException, InterruptedException {
-        JsonNode undo = runPhase("verify", Json.createObject());
+    @Command(name = "verify", description = "Replay a committed undo again, and fail if any mailbox differs.")
+    int verifyUndo(
+            @Option(names = "--id", paramLabel = "ID", description = UNABORTED_ID_DESCRIPTION) @Nullable String id)
+            throws IOException, InterruptedException {
+        JsonNode undo =
+                watchUndo(getClient().post(Resource.of("undo", "verify").with("id", id), Json.createObject()), true);
         printResult(undo, UndoText::formatStatus);
         if (undo.path("verification").path("state").asText().equals("passed")) {
             return ExitCode.OK;
@@ -243,7 +248,8 @@ final class UndoCommands extends BaseCommand {
                         "to",
                         "verbs_replayed",
                         "mailboxes_changed",
-                        "compensations"));
+                        "compensations",
+                        "reverted_by"));
     }
 
     private static ObjectNode createPhaseBody(@Nullable List<String> skipped) {

@@ -39,7 +39,8 @@ import org.mailrewind.server.config.NodeConfiguration.Role;
  */
 public record ClusterDirectory(Path path) {
     private static final long MIB = 1 << 20;
-    private static final List<String> SECRET_FILES = List.of("admin.token", "read-only.token", "monitoring.token", "cluster.secret");
+    private static final List<String> SECRET_FILES =
+            List.of("admin.token", "read-only.token", "monitoring.token", "cluster.secret");
 
     public boolean containsCluster() {
         return Files.exists(getLauncherFile());
@@ -214,7 +215,10 @@ public record ClusterDirectory(Path path) {
                 .put("name", "read-only")
                 .put("token_file", "../read-only.token")
                 .put("read_only", true);
-        tokens.addObject().put("name", "monitoring").put("token_file", "../monitoring.token").put("metrics_only", true);
+        tokens.addObject()
+                .put("name", "monitoring")
+                .put("token_file", "../monitoring.token")
+                .put("metrics_only", true);
         ObjectNode storage = template.putObject("storage").put("memory", "512MiB");
         if (options.retention != null) {
             storage.put("retention", options.retention.toSeconds() + "s");

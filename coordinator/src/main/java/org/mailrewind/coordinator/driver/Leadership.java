@@ -115,7 +115,7 @@ final class Leadership {
             monitor.onHeartbeat(report);
             response.setFromLeader(true)
                     .setClockMs(environment.scheduler().getTimeMs())
-                    .setUndoRunning(States.findLatestUndo(state)
+                    .setUndoRunning(States.findPendingUndo(state)
                             .filter(UndoDirectives::isRunning)
                             .isPresent());
         }

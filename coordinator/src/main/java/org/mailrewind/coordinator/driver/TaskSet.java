@@ -43,8 +43,7 @@ final class TaskSet {
             return;
         }
         Set<Key> requiredKeys = new HashSet<>();
-        States.findLatestUndo(state)
-                .filter(Undo::getStepPending)
+        States.findPendingUndo(state)
                 .ifPresent(undo ->
                         require(requiredKeys, new Key.OfDirective(undo.getSequence()), () -> createUndoTask(undo)));
         if (state.getFiltersCount() > 0 && state.getFiltersList().getLast().getCompletedMs() == 0) {

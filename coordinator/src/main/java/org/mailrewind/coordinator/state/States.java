@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.state;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -37,6 +38,18 @@ public final class States {
         return findLatestUndo(state)
                 .filter(undo -> undo.getState() == UndoState.UNDO_STATE_COMMITTING)
                 .isPresent();
+    }
+
+    /** Returns the open undo, or else the latest committed one. */
+    public static Optional<Undo> findLatestUnabortedUndo(CoordinatorStateOrBuilder state) {
+        return findFirst(state.getUndosList().reversed(), undo -> undo.getState() != UndoState.UNDO_STATE_ABORTED);
+    }
+
+    /** Returns the undo whose directive the shards must finish next. A verification waits for an earlier abort. */
+    public static Optional<Undo> findPendingUndo(CoordinatorStateOrBuilder state) {
+        return state.getUndosList().stream()
+                .filter(Undo::getStepPending)
+                .min(Comparator.comparingLong(Undo::getSequence));
     }
 
     public static Optional<Filter> findFilter(CoordinatorStateOrBuilder state, long version) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoScope;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.ChangeUndo;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Filter;
@@ -18,8 +19,9 @@ import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoGoal;
 import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.model.FeatureLevel;
 
-/** Changes the latest undo. {@link UndoTransitions} decides the states; this class carries out their effects. */
+/** Opens and changes undos. {@link UndoTransitions} decides the states; this class carries out their effects. */
 final class UndoCommands {
     static final int MAX_UNDO_COUNT = 1_000;
     static final int MAX_SKIPPED_ADDRESS_COUNT = 1_000;
@@ -44,15 +46,15 @@ final class UndoCommands {
                     + UndoTransitions.describeNextStep(previous));
         }
         new RepairValidator(state, request.getRewindPoint(), clockSkewMs).validate(request.getRepair());
-        if (previous.getStepPending()) {
-            // The new undo's directives replace an unfinished abort or verification on every shard.
-            store(previous.toBuilder().setStepPending(false).clearVerification());
+        // The new undo's directives replace an unfinished abort or verification on every shard.
+        for (Undo pending :
+                state.getUndosList().stream().filter(Undo::getStepPending).toList()) {
+            store(pending.toBuilder().setStepPending(false).clearVerification());
         }
         Undo.Builder undo = Undo.newBuilder()
                 .setId(States.getNextNumber(state, previous.getId()))
                 .setOrigin(origin)
                 .setGoal(request.getGoal())
-                .setSequence(previous.getSequence())
                 .setRewindPoint(request.getRewindPoint())
                 .setScope(request.getScope())
                 .setRepair(request.getRepair())
@@ -68,22 +70,38 @@ final class UndoCommands {
     }
 
     long change(ChangeUndo request) {
-        Undo latest = States.findLatestUndo(state)
-                .orElseThrow(
-                        () -> Refusals.createConflict("there is no undo; start one with `undo rewind` or `undo run`"));
-        if (request.getUndo() != 0 && request.getUndo() != latest.getId()) {
-            throw Refusals.createConflict("only the latest undo, " + Names.formatUndo(latest.getId())
-                    + ", can be changed, not " + Names.formatUndo(request.getUndo()));
-        }
+        Undo target = getTarget(request);
         if (request.getAction() == UndoAction.UNDO_ACTION_COMMIT) {
-            checkReviewed(latest, request.getRepairRevision());
+            checkReviewed(target, request.getRepairRevision());
         }
-        Undo.Builder undo = latest.toBuilder();
+        Undo.Builder undo = target.toBuilder();
         addSkippedAddresses(undo, request.getSkippedAddressesList());
         applyAction(undo, request.getAction(), request.getRepair());
         advanceToGoal(undo);
         store(undo);
         return undo.getId();
+    }
+
+    /** Returns the latest undo. Only a verification can address an earlier one, and only while no undo is open. */
+    private Undo getTarget(ChangeUndo request) {
+        Undo latest = States.findLatestUndo(state)
+                .orElseThrow(
+                        () -> Refusals.createConflict("there is no undo; start one with `undo rewind` or `undo run`"));
+        if (request.getAction() == UndoAction.UNDO_ACTION_VERIFY
+                && !UndoTransitions.isOpen(latest.getState())
+                && Topologies.getFeatureLevel(state.getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            Optional<Undo> requested = request.getUndo() == 0
+                    ? States.findLatestUnabortedUndo(state)
+                    : States.findUndo(state, request.getUndo());
+            if (requested.isPresent()) {
+                return requested.get();
+            }
+        }
+        if (request.getUndo() != 0 && request.getUndo() != latest.getId()) {
+            throw Refusals.createConflict("only the latest undo, " + Names.formatUndo(latest.getId())
+                    + ", can be changed, not " + Names.formatUndo(request.getUndo()));
+        }
+        return latest;
     }
 
     /** Refuses to commit a repair that another operator may have set since the sender's review. */
@@ -118,8 +136,8 @@ final class UndoCommands {
     }
 
     void endStep(StepResult result) {
-        Optional<Undo> current = States.findLatestUndo(state)
-                .filter(undo -> undo.getStepPending() && undo.getSequence() == result.getSequence());
+        Optional<Undo> current =
+                States.findPendingUndo(state).filter(undo -> undo.getSequence() == result.getSequence());
         if (current.isEmpty()) {
             return;
         }
@@ -256,13 +274,19 @@ final class UndoCommands {
     }
 
     private void renewDirective(Undo.Builder undo) {
+        long lastSequence =
+                state.getUndosList().stream().mapToLong(Undo::getSequence).reduce(undo.getSequence(), Math::max);
         // Using the time keeps sequences increasing even if a forced recovery has dropped the end of this log.
-        undo.setSequence(Math.max(undo.getSequence() + 1, origin.getTimeMs()))
+        undo.setSequence(Math.max(lastSequence + 1, origin.getTimeMs()))
                 .setStepPending(true)
                 .clearError();
     }
 
-    private void store(Undo.Builder latest) {
-        state.setUndos(state.getUndosCount() - 1, latest);
+    private void store(Undo.Builder undo) {
+        int index = state.getUndosCount() - 1;
+        while (state.getUndos(index).getId() != undo.getId()) {
+            index--;
+        }
+        state.setUndos(index, undo);
     }
 }

@@ -43,6 +43,7 @@ import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoGoal;
 import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.model.FeatureLevel;
 
 class CommandsTest {
     private static final Point START = Point.newBuilder().setTimeMs(1_000).build();
@@ -228,6 +229,33 @@ class CommandsTest {
         submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
         assertThat(createDirective().getSequence()).isGreaterThan(verification.getSequence());
         assertThat(state.getUndos(0).getStepPending()).isFalse();
+    }
+
+    @Test
+    void committedUndoIsVerifiedAfterALaterAbortHasFinished() {
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
+        submit(createChange(UNDO_ACTION_ABORT));
+        assertThat(getRefusal(createChange(UNDO_ACTION_VERIFY)))
+                .as("at the level of release 0.1.0")
+                .contains("u2 is aborted");
+
+        state = state.toBuilder()
+                .setTopology(state.getTopology().toBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_2.getNumber()))
+                .build();
+        assertThat(submit(createChange(UNDO_ACTION_VERIFY))).isEqualTo(1);
+        assertThat(States.findPendingUndo(state)).contains(getUndo());
+        endStep();
+        Undo verified = States.findPendingUndo(state).orElseThrow();
+        assertThat(verified.getId()).isEqualTo(1);
+        assertThat(UndoDirectives.getStep(verified)).isEqualTo(UndoStep.UNDO_STEP_VERIFY);
+        assertThat(verified.getSequence()).isGreaterThan(getUndo().getSequence());
+
+        timeMs = START.getTimeMs();
+        submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
+        assertThat(States.findPendingUndo(state)).contains(getUndo());
+        assertThat(getUndo().getSequence()).isGreaterThan(verified.getSequence());
+        assertThat(getRefusal(createChange(UNDO_ACTION_VERIFY))).contains("u3 is rewound");
     }
 
     @Test

@@ -1,8 +1,8 @@
 package org.mailrewind.server.config;
 
-import org.mailrewind.admin.AdminToken;
 import java.nio.file.Path;
 import java.util.List;
+import org.mailrewind.admin.AdminToken;
 import org.mailrewind.rpc.NodeAddress;
 
 /** The {@code admin} section. */
@@ -25,10 +25,16 @@ public record AdminSettings(
             @Setting("A file with a secret of at least 16 characters.")
             Path tokenFile,
 
-            @Setting(value = "Whether the token can only read. It still sees every user's addresses, subjects and folder names.", defaultValue = "false")
+            @Setting(
+                    value =
+                            "Whether the token can only read. It still sees every user's addresses, subjects and folder names.",
+                    defaultValue = "false")
             boolean readOnly,
 
-            @Setting(value = "Whether the token can read only `/metrics`, whatever `read_only` says. Give Prometheus such a token.", defaultValue = "false")
+            @Setting(
+                    value =
+                            "Whether the token can read only `/metrics`, whatever `read_only` says. Give Prometheus such a token.",
+                    defaultValue = "false")
             boolean metricsOnly) {
         public AdminToken.Role getRole() {
             if (metricsOnly) {

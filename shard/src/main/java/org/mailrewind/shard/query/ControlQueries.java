@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -133,16 +134,22 @@ public final class ControlQueries {
 
     private static ControlResponse testFilter(ShardReader shard, TestFilter request, ByteString page) {
         SieveScript script = FilterEvaluator.compile(request.getSource());
-        long since = request.hasSince() ? Points.resolve(shard, request.getSince()) : shard.getHorizonPosition();
+        long since = Math.max(
+                request.hasSince() ? Points.resolve(shard, request.getSince()) : shard.getHorizonPosition(),
+                request.hasRewindPoint() ? Points.resolve(shard, request.getRewindPoint()) : 0);
+        long until = request.hasUntil() ? Points.resolve(shard, request.getUntil()) : Long.MAX_VALUE;
         Map<VerdictKey, Long> counts = new LinkedHashMap<>();
         MailboxScan scan = new MailboxScan(shard);
-        ByteString nextPage = scan.run("", page, (_, mailbox, offset) -> {
+        ByteString nextPage = scan.run("", page, (account, mailbox, offset) -> {
             long position = Math.max(offset, since);
+            if (position >= until || !UndoScopes.contains(request.getScope(), account.address())) {
+                return PageToken.MAILBOX_END;
+            }
             EmailReader bodies = mailbox.getEmails().createReader();
             try (HeaderCursor headers = mailbox.getEmails().openHeaders(position)) {
                 return scan.visitHistory(mailbox, position, record -> {
                     Deliver deliver = record.getVerb().getDeliver();
-                    if (record.getVerb().hasDeliver() && !deliver.getDuplicate()) {
+                    if (record.getVerb().hasDeliver() && !deliver.getDuplicate() && record.getPosition() <= until) {
                         EmailId id = Verbs.getEmailId(record.getPosition(), deliver);
                         ByteBuffer header = headers.read(id);
                         Verdict verdict = FilterEvaluator.evaluate(

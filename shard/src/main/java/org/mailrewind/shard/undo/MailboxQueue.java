@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.model.Address;
@@ -56,12 +57,6 @@ final class MailboxQueue {
         });
         entries.sort(Comparator.comparingLong(entry -> -Math.max(entry.verbCount(), LONG_HISTORY_VERB_COUNT)));
         return new MailboxQueue(entries);
-    }
-
-    static boolean isInScope(UndoScope scope, String address) {
-        return (scope.getAddressesCount() == 0 && scope.getDomainsCount() == 0)
-                || scope.getAddressesList().contains(address)
-                || scope.getDomainsList().contains(address.substring(address.indexOf('@') + 1));
     }
 
     /** Adopts a new directive, and queues the failed mailboxes again. */
@@ -149,7 +144,9 @@ final class MailboxQueue {
         }
         List<StoredAccount> page = reader.listAccounts(null, ACCOUNT_PAGE_SIZE);
         while (!page.isEmpty()) {
-            page.stream().filter(account -> isInScope(scope, account.address())).forEach(visitor);
+            page.stream()
+                    .filter(account -> UndoScopes.contains(scope, account.address()))
+                    .forEach(visitor);
             page = reader.listAccounts(page.getLast().id(), ACCOUNT_PAGE_SIZE);
         }
     }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.TimelineFolder;
@@ -86,7 +87,7 @@ final class UndoInspector {
         if (cutover != null) {
             diff = cutover.getVerb().getCutover().getDiff();
         } else if (isOpen
-                && MailboxQueue.isInScope(repair.getScope(), request.getAddress())
+                && UndoScopes.contains(repair.getScope(), request.getAddress())
                 && !state.getSkippedAddressesList().contains(request.getAddress())) {
             MailboxReplayer replayer =
                     new MailboxReplayer(ShardPlan.create(view, state), new Address(request.getAddress()), mailbox);

@@ -1,0 +1,14 @@
+package org.mailrewind.client;
+
+import org.mailrewind.client.proto.UndoScope;
+
+/** The meaning of an {@link UndoScope}. */
+public final class UndoScopes {
+    private UndoScopes() {}
+
+    public static boolean contains(UndoScope scope, String address) {
+        return (scope.getAddressesCount() == 0 && scope.getDomainsCount() == 0)
+                || scope.getAddressesList().contains(address)
+                || scope.getDomainsList().contains(address.substring(address.indexOf('@') + 1));
+    }
+}

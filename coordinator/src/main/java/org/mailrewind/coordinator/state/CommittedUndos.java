@@ -1,0 +1,74 @@
+package org.mailrewind.coordinator.state;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.mailrewind.client.UndoScopes;
+import org.mailrewind.client.proto.UndoScope;
+import org.mailrewind.coordinator.proto.Operation;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoState;
+
+/**
+ * Tells which committed repairs are in force. A repair is in force for a mailbox in its scope, unless a repair that is
+ * in force for that mailbox reverts it.
+ */
+public final class CommittedUndos {
+    private final List<Undo> undos;
+    private final List<Undo> revertingUndosLatestFirst;
+
+    /** @param allUndos the undos in any state, oldest first */
+    public CommittedUndos(List<Undo> allUndos) {
+        undos = allUndos.stream()
+                .filter(undo -> undo.getState() == UndoState.UNDO_STATE_COMMITTED)
+                .toList();
+        revertingUndosLatestFirst = undos.reversed().stream()
+                .filter(undo -> undo.getRepair().getRevertedUndosCount() > 0)
+                .toList();
+    }
+
+    /** Returns whether the repair of {@code undo} is in force for any mailbox. */
+    public boolean isInForce(Undo undo) {
+        return undo.getState() == UndoState.UNDO_STATE_COMMITTED
+                && Stream.concat(Stream.of(undo), revertingUndosLatestFirst.stream())
+                        .flatMap(scoped -> listSampleAddresses(scoped.getScope()))
+                        .anyMatch(address -> isInForce(undo, address));
+    }
+
+    private boolean isInForce(Undo undo, String address) {
+        Set<Long> revertedIds = new HashSet<>();
+        for (Undo reverting : revertingUndosLatestFirst) {
+            if (!revertedIds.contains(reverting.getId()) && UndoScopes.contains(reverting.getScope(), address)) {
+                revertedIds.addAll(reverting.getRepair().getRevertedUndosList());
+            }
+        }
+        return UndoScopes.contains(undo.getScope(), address) && !revertedIds.contains(undo.getId());
+    }
+
+    /** Returns the ids of the undos in force that revert {@code reverted}, for all of its mailboxes or for some. */
+    public List<Long> listRevertingIds(Undo reverted) {
+        return revertingUndosLatestFirst.reversed().stream()
+                .filter(undo -> undo.getRepair().getRevertedUndosList().contains(reverted.getId()) && isInForce(undo))
+                .map(Undo::getId)
+                .toList();
+    }
+
+    /** Returns the ids of the undos whose cancellation of {@code operation} is in force. */
+    public List<Long> listCancellingIds(Operation operation) {
+        String address = operation.hasPurge()
+                ? operation.getPurge().getAddress()
+                : operation.getDeleteMailbox().getAddress();
+        return undos.stream()
+                .filter(undo -> undo.getRepair().getCancelledOperationsList().contains(operation.getId()))
+                .filter(undo -> address.isEmpty() ? isInForce(undo) : isInForce(undo, address))
+                .map(Undo::getId)
+                .toList();
+    }
+
+    /** {@code @domain} represents a domain's addresses that no scope lists, and {@code @} all other addresses. */
+    private static Stream<String> listSampleAddresses(UndoScope scope) {
+        Stream<String> domains = Stream.concat(scope.getDomainsList().stream(), Stream.of(""));
+        return Stream.concat(scope.getAddressesList().stream(), domains.map(domain -> "@" + domain));
+    }
+}
