@@ -20,6 +20,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -38,6 +39,7 @@ import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.ShardMethods;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.coordinator.node.ClusterClock;
 import org.mailrewind.coordinator.node.InitialNode;
 import org.mailrewind.coordinator.node.ShardReplicas;
 import org.mailrewind.coordinator.node.StorageAgent;
@@ -85,6 +87,7 @@ class AdminServerTest {
         StorageAgent agent = register(StorageAgent.open(
                 new StorageAgentOptions(
                         directory, List.of(new InitialNode("storage1", node, "")), 2, Duration.ofMinutes(10)),
+                new ClusterClock(rpcServer, rpc, InstantSource.system(), System::nanoTime),
                 NodeDescription.newBuilder().setName("storage1").build(),
                 raft,
                 rpcServer,

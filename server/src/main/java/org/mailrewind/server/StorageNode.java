@@ -1,11 +1,13 @@
 package org.mailrewind.server;
 
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.mailrewind.admin.AdminServer;
 import org.mailrewind.client.ShardClient;
+import org.mailrewind.coordinator.node.ClusterClock;
 import org.mailrewind.coordinator.node.InitialNode;
 import org.mailrewind.coordinator.node.ShardReplicas;
 import org.mailrewind.coordinator.node.StorageAgent;
@@ -41,9 +43,13 @@ final class StorageNode {
         ShardClient shardClient = context.register(new ShardClient(transport.getClient(), context.registry));
         RaftNode raft = context.register(
                 JRaftNode.open(createRaftSettings(configuration), rpcServer, transport.getClient(), context.registry));
+        ClusterClock clock =
+                new ClusterClock(rpcServer, transport.getClient(), InstantSource.system(), System::nanoTime);
         UndoService undo = context.register(new UndoService(UndoOptions.defaults(), context.registry));
         ShardHost shards = context.register(new ShardHost(
-                createShardOptions(configuration).withClusterFeatureLevel(shardClient::getFeatureLevel),
+                createShardOptions(configuration)
+                        .withClock(clock)
+                        .withClusterFeatureLevel(shardClient::getFeatureLevel),
                 raft,
                 rpcServer,
                 transport.getClient(),
@@ -57,6 +63,7 @@ final class StorageNode {
                 .forEach(node -> description.setZone(node.zone()));
         StorageAgent agent = context.register(StorageAgent.open(
                 agentOptions,
+                clock,
                 description.build(),
                 raft,
                 rpcServer,

@@ -66,19 +66,29 @@ final class RetentionSchedule {
         }
         long elapsedMs = (long) (CATCH_UP_FACTOR * (double) (nowMs - lastAdvanceMs));
         lastAdvanceMs = nowMs;
-        return Command.newBuilder().setAdvanceHorizon(planAdvance(shard).setElapsedMs(elapsedMs));
+        return Command.newBuilder().setAdvanceHorizon(planAdvance(shard, elapsedMs));
     }
 
-    private AdvanceHorizon.Builder planAdvance(ShardReader shard) {
-        AdvanceHorizon.Builder advance = AdvanceHorizon.newBuilder();
+    private AdvanceHorizon.Builder planAdvance(ShardReader shard, long elapsedMs) {
+        AdvanceHorizon.Builder advance = AdvanceHorizon.newBuilder().setElapsedMs(elapsedMs);
         if (shard.getRetainedBytes() <= budgetBytes) {
             boolean stillShortened = shard.getRetentionClockMs() - shard.getHorizonMs() < windowMs;
             return advance.setWindowMs(windowMs).setOverBudget(shard.isOverBudget() && stillShortened);
         }
-        // Assumes that the bytes are spread evenly over the retained time, and aims a tenth below the budget.
-        double retainedMs = (double) (shard.getRetentionClockMs() - shard.getOldestVerbTimeMs());
-        long affordableMs = (long) (0.9 * retainedMs * (double) budgetBytes / (double) shard.getRetainedBytes());
-        return advance.setWindowMs(Math.clamp(affordableMs, Math.min(MIN_WINDOW_MS, windowMs), windowMs))
+        long minWindowMs = Math.min(MIN_WINDOW_MS, windowMs);
+        long horizonMs = findAffordableHorizonMs(shard);
+        // The horizon cannot pass the retention clock, which lags after an outage, so that catches up as far as needed.
+        long advanceMs = Math.max(elapsedMs, horizonMs + minWindowMs - shard.getRetentionClockMs());
+        long clockMs = Math.min(shard.getTimeMs(), shard.getRetentionClockMs() + advanceMs);
+        return advance.setElapsedMs(advanceMs)
+                .setWindowMs(Math.clamp(clockMs - horizonMs, minWindowMs, windowMs))
                 .setOverBudget(true);
+    }
+
+    /** Assumes that the bytes are spread evenly over the retained verbs, and aims a tenth below the budget. */
+    private long findAffordableHorizonMs(ShardReader shard) {
+        double affordableFraction = 0.9 * (double) budgetBytes / (double) shard.getRetainedBytes();
+        long verbCount = shard.getPosition() - shard.getHorizonPosition();
+        return shard.findTimeAfter(shard.getPosition() - (long) (affordableFraction * (double) verbCount));
     }
 }

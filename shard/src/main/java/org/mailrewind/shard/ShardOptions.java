@@ -67,6 +67,17 @@ public record ShardOptions(
                 dataDirectory, memoryBytes, window, budgetBytes, scrubBytesPerSecond, clock, clusterFeatureLevel);
     }
 
+    public ShardOptions withClock(InstantSource newClock) {
+        return new ShardOptions(
+                dataDirectory,
+                memoryBytes,
+                retentionWindow,
+                retentionBudgetBytes,
+                scrubBytesPerSecond,
+                newClock,
+                clusterFeatureLevel);
+    }
+
     public ShardOptions withClusterFeatureLevel(Supplier<FeatureLevel> level) {
         return new ShardOptions(
                 dataDirectory, memoryBytes, retentionWindow, retentionBudgetBytes, scrubBytesPerSecond, clock, level);

@@ -7,8 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.Subscribe;
@@ -29,9 +30,11 @@ class RetentionScheduleTest {
 
     private final RetentionSchedule schedule = new RetentionSchedule(WINDOW, BUDGET_BYTES, 0);
     private long nowMs;
+    private long totalOutageMs;
 
-    @Test
-    void fullBudgetShortensTheWindowUntilTheLoadFalls(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 24, 720})
+    void fullBudgetShortensTheWindowUntilTheLoadFalls(int outageHours, @TempDir Path directory) throws IOException {
         try (StorageEngine engine = new StorageEngine(32 << 20, 2);
                 Database database = new Database(engine, directory);
                 ShardWriter shard = new ShardWriter(database.openWriteBuffer(), (_, _) -> {})) {
@@ -39,10 +42,16 @@ class RetentionScheduleTest {
             Verb.Builder verb =
                     Verb.newBuilder().setSubscribe(Subscribe.newBuilder().setName("x".repeat(100)));
             for (int i = 0; i < 1000; i++) {
+                if (i == 100 || i == 500) {
+                    totalOutageMs += Duration.ofHours(outageHours).toMillis();
+                }
                 runSchedule(shard);
                 shard.findLiveMailbox(MAILBOX)
                         .applyVerb(HistoryRecord.newBuilder().setVerb(verb), Set.of());
                 assertThat(shard.getRetainedBytes()).isLessThan(BUDGET_BYTES + BUDGET_BYTES / 10);
+                if (i >= 500) {
+                    assertThat(shard.getRetainedBytes()).isGreaterThan(BUDGET_BYTES / 2);
+                }
             }
             assertThat(shard.isOverBudget()).isTrue();
             assertThat(shard.getRetainedBytes()).isGreaterThan(BUDGET_BYTES / 2);
@@ -56,7 +65,7 @@ class RetentionScheduleTest {
 
     private void runSchedule(ShardWriter shard) {
         nowMs += STEP_MS;
-        shard.advanceTime(1_800_000_000_000L + nowMs);
+        shard.advanceTime(1_800_000_000_000L + nowMs + totalOutageMs);
         for (int i = 0; i < 3; i++) {
             Command.Builder command = schedule.planNextCommand(shard, nowMs);
             if (command != null && command.hasReclaim()) {

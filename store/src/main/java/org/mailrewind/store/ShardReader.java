@@ -115,11 +115,19 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return findFirstPosition(Keys.TIME, Math.max(0, timeMs)).orElse(getPosition());
     }
 
-    /** Returns the time of the oldest verb after the horizon, or of the latest entry if there is none. */
-    public long getOldestVerbTimeMs() {
-        try (Cursor cursor = rows.scan(META, Keys.of(Keys.TIME, getHorizonMs()), Keys.getEnd(Keys.TIME))) {
-            return cursor.next() ? new Decoder(cursor.getKey(), 1).readOrdered() : getTimeMs();
+    /** Returns the earliest time, from the horizon on, that the verb at {@code position} precedes. */
+    public long findTimeAfter(long position) {
+        long lowMs = getHorizonMs();
+        long highMs = getTimeMs() + 1;
+        while (lowMs < highMs) {
+            long middleMs = lowMs + (highMs - lowMs) / 2;
+            if (getPositionBefore(middleMs) >= position) {
+                highMs = middleMs;
+            } else {
+                lowMs = middleMs + 1;
+            }
         }
+        return lowMs;
     }
 
     private OptionalLong findFirstPosition(char tag, long from) {

@@ -56,6 +56,21 @@ public final class Backend {
         return topology;
     }
 
+    /** Returns the cluster's time, which does not depend on this node's system clock. */
+    long getTimeMs() {
+        return agent.getClock().millis();
+    }
+
+    /** Refuses a change that depends on {@link #getTimeMs} while no majority of the clocks has confirmed that time. */
+    void checkClockSynchronized() {
+        if (!agent.getClock().isSynchronized()) {
+            throw new UnavailableException(
+                    "no majority of the storage nodes' clocks has agreed on the time since this node started;"
+                            + " start the nodes that are down, or correct the clocks that `cluster status` names",
+                    false);
+        }
+    }
+
     int getShardCount() {
         return getTopology().getShardsCount();
     }

@@ -19,6 +19,7 @@ import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.Placement;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.state.Commands;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,10 +71,13 @@ final class NodeMonitor {
         }
     }
 
-    /** Returns the largest difference between this node's clock and that of a storage node. */
+    /** Returns the largest difference between the cluster's time on this node and on a storage node that is up. */
     long getClockSkewMs() {
+        long oldestMs = environment.scheduler().getMonotonicMs() - DOWN_TIMEOUT_MS;
         return heartbeats.values().stream()
+                .filter(heartbeat -> heartbeat.receivedMs() > oldestMs)
                 .mapToLong(heartbeat -> Math.abs(heartbeat.report().getClockOffsetMs()))
+                .filter(offsetMs -> offsetMs <= Commands.MAX_CLOCK_SKEW_MS)
                 .max()
                 .orElse(0);
     }

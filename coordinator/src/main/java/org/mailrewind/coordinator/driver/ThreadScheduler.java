@@ -1,18 +1,26 @@
 package org.mailrewind.coordinator.driver;
 
+import java.time.InstantSource;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A {@link Scheduler} on a thread of its own and the system's clocks. After {@link #close} it drops every task. */
+/** A {@link Scheduler} on a thread of its own. After {@link #close} it drops every task. */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduler.class);
 
     private final ScheduledThreadPoolExecutor executor;
 
+    private final InstantSource clock;
+
     public ThreadScheduler(String threadName) {
+        this(threadName, InstantSource.system());
+    }
+
+    public ThreadScheduler(String threadName, InstantSource clock) {
+        this.clock = clock;
         executor = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name(threadName).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -20,7 +28,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public long getTimeMs() {
-        return System.currentTimeMillis();
+        return clock.millis();
     }
 
     @Override

@@ -1,6 +1,8 @@
 package org.mailrewind.coordinator.node;
 
 import java.time.Duration;
+import org.mailrewind.coordinator.proto.ClockRequest;
+import org.mailrewind.coordinator.proto.ClockResponse;
 import org.mailrewind.coordinator.proto.CoordinatorRequest;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
@@ -29,6 +31,10 @@ public final class NodeMethods {
             .withTrafficClass(TrafficClass.CONTROL);
     public static final RpcMethod<ForceRecoverRequest, ForceRecoverResponse> FORCE_RECOVER =
             RpcMethod.of("node.ForceRecover", ForceRecoverRequest.parser(), ForceRecoverResponse.parser());
+
+    static final RpcMethod<ClockRequest, ClockResponse> GET_CLOCK = RpcMethod.of(
+                    "node.GetClock", ClockRequest.parser(), ClockResponse.parser())
+            .withTrafficClass(TrafficClass.CONTROL);
 
     static final long HEARTBEAT_INTERVAL_MS = 500;
     static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);

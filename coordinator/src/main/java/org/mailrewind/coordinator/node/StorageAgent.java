@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.ForceRecoverResponse;
 import org.mailrewind.coordinator.proto.HeartbeatResponse;
+import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
@@ -33,6 +35,7 @@ import org.mailrewind.coordinator.proto.TopologyResponse;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.raft.RaftNode;
+import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
 
@@ -44,12 +47,19 @@ public final class StorageAgent implements AutoCloseable {
     private static final long RECONCILE_INTERVAL_MS = 250;
     private static final long DISCOVERY_INTERVAL_MS = 100;
     private static final long FRONTEND_TIMEOUT_MS = 2_500;
+    private static final long CLOCK_INTERVAL_MS = 200;
+    private static final int MAX_CLOCK_SOURCE_COUNT = 7;
+    /** How long a starting node waits for a third clock to decide between two that disagree. */
+    private static final long CLOCK_DISPUTE_TIMEOUT_MS = 15_000;
 
     private record FrontendHeartbeat(NodeReport report, long receivedMs) {}
 
     private final NodeDescription description;
     private final RpcClient rpc;
-    private final ThreadScheduler coordinatorThread = new ThreadScheduler("coordinator");
+    private final ClusterClock clock;
+    private final ThreadScheduler coordinatorThread;
+    private final ThreadScheduler clockThread = new ThreadScheduler("node-clock");
+    private final long startedMs = clockThread.getMonotonicMs();
     private final ThreadScheduler heartbeatThread = new ThreadScheduler("node-heartbeat");
     private final ThreadScheduler replicaThread = new ThreadScheduler("node-replicas");
     private final TopologyStore topologyStore;
@@ -60,9 +70,11 @@ public final class StorageAgent implements AutoCloseable {
     private final Map<String, FrontendHeartbeat> frontends = new ConcurrentHashMap<>();
     private volatile ShardMap shardMap = ShardMap.getDefaultInstance();
     private volatile long clockOffsetMs;
+    private volatile boolean clocksSampled;
 
     private StorageAgent(
             StorageAgentOptions options,
+            ClusterClock clock,
             NodeDescription description,
             RaftNode raft,
             RpcClient rpc,
@@ -74,6 +86,8 @@ public final class StorageAgent implements AutoCloseable {
                 .setRpcAddress(raft.getAddress().toString())
                 .build();
         this.rpc = rpc;
+        this.clock = clock;
+        coordinatorThread = new ThreadScheduler("coordinator", clock);
         topologyStore = new TopologyStore(options.directory(), topology -> {
             shardMap = Topologies.toShardMap(topology);
             shardClient.updateShardMap(shardMap);
@@ -93,6 +107,7 @@ public final class StorageAgent implements AutoCloseable {
      */
     public static StorageAgent open(
             StorageAgentOptions options,
+            ClusterClock clock,
             NodeDescription description,
             RaftNode raft,
             RpcServer server,
@@ -101,22 +116,21 @@ public final class StorageAgent implements AutoCloseable {
             ShardReplicas shards,
             MeterRegistry registry)
             throws IOException {
-        StorageAgent agent = new StorageAgent(options, description, raft, rpc, shardClient, shards);
+        StorageAgent agent = new StorageAgent(options, clock, description, raft, rpc, shardClient, shards);
         agent.topologyStore.load();
         agent.registerMethods(server);
         CoordinatorMetrics.register(
                 registry,
                 agent::getTopology,
                 agent::findLeaderState,
-                () -> agent.clockOffsetMs,
-                agent.reconciler,
-                () -> agent.listLiveFrontends().size());
+clock::getSystemClockErrorMs, agent.reconciler, () -> agent.listLiveFrontends().size());
         return agent;
     }
 
     /** Starts the replicas and the heartbeats, without waiting for other nodes. */
     public void start() {
-        replicaThread.repeat(RECONCILE_INTERVAL_MS, this::reconcileReplicas);
+        clockThread.repeat(CLOCK_INTERVAL_MS, this::synchronizeClock);
+replicaThread.repeat(RECONCILE_INTERVAL_MS, this::reconcileReplicas);
         heartbeatThread.execute(this::joinCluster);
     }
 
@@ -140,6 +154,10 @@ public final class StorageAgent implements AutoCloseable {
         return coordinatorClient;
     }
 
+    public ClusterClock getClock() {
+        return clock;
+    }
+
     public RpcClient getRpcClient() {
         return rpc;
     }
@@ -147,6 +165,7 @@ public final class StorageAgent implements AutoCloseable {
     @Override
     public void close() {
         heartbeatThread.close();
+        clockThread.close();
         replicaThread.close();
         groupHost.stopCoordinator();
         coordinatorThread.close();
@@ -174,15 +193,34 @@ public final class StorageAgent implements AutoCloseable {
                         .thenApply(_ -> ForceRecoverResponse.getDefaultInstance()));
     }
 
+    /** Every node samples the same sources, so all arrive at the same time. */
+    private void synchronizeClock() {
+        List<NodeAddress> sources = Topologies.listStorageNodes(getTopology()).stream()
+                .sorted(Comparator.comparing(Node::getDead))
+                .limit(MAX_CLOCK_SOURCE_COUNT)
+                .map(Topologies::getAddress)
+                .toList();
+        clock.synchronize(sources);
+        if (!clocksSampled && !sources.isEmpty()) {
+            clocksSampled = true;
+            replicaThread.execute(this::reconcileReplicas);
+        }
+    }
+
+    /** A replica may lead as soon as it starts, so it first waits for the time with which it would stamp entries. */
     private void reconcileReplicas() {
-        reconciler.reconcile(getTopology());
+        boolean awaitsMajority =
+                clock.isDisputed() && clockThread.getMonotonicMs() - startedMs < CLOCK_DISPUTE_TIMEOUT_MS;
+        if (clocksSampled && !awaitsMajority) {
+            reconciler.reconcile(getTopology());
+        }
     }
 
     private void joinCluster() {
         if (getTopology().getEpoch() == 0) {
             heartbeatThread.schedule(DISCOVERY_INTERVAL_MS, this::joinCluster);
             discovery.findOrCreate().ifPresent(topologyStore::adopt);
-            replicaThread.execute(this::reconcileReplicas);
+            clockThread.execute(this::synchronizeClock);
         } else {
             heartbeatThread.repeat(NodeMethods.HEARTBEAT_INTERVAL_MS, this::sendHeartbeat);
         }
@@ -191,6 +229,7 @@ public final class StorageAgent implements AutoCloseable {
     private void sendHeartbeat() {
         NodeReport report = createReport();
         long sentMs = heartbeatThread.getMonotonicMs();
+        long sentTimeMs = clock.millis();
         Optional<HeartbeatResponse> response =
                 coordinatorClient.sendHeartbeat(report).filter(HeartbeatResponse::getFromLeader);
         if (response.isEmpty()) {
@@ -198,8 +237,7 @@ public final class StorageAgent implements AutoCloseable {
             discovery.fetchNewer(getTopology()).ifPresent(topologyStore::adopt);
             return;
         }
-        clockOffsetMs =
-                computeClockOffsetMs(report.getClockMs(), response.get().getClockMs(), heartbeatThread.getTimeMs());
+        clockOffsetMs = computeClockOffsetMs(sentTimeMs, response.get().getClockMs(), clock.millis());
         Topology newer = Topologies.decode(response.get().getTopology());
         topologyStore.adopt(newer);
         reconciler.confirm(new ReplicaReconciler.Confirmation(

@@ -14,8 +14,8 @@ public final class Commands {
     static final int MAX_AUDIT_ENTRY_COUNT = 10_000;
     static final int MAX_STORED_RESULT_COUNT = 2_000;
 
-    /** The time does not step back by less than this. A larger step means that a leader's clock is or was wrong. */
-    private static final long MAX_CLOCK_SKEW_MS = 1000;
+    /** Synchronized nodes' times differ by less. A larger difference is an error, which no result allows for. */
+    public static final long MAX_CLOCK_SKEW_MS = 1000;
 
     /** The state after a command, and the answer to its sender. */
     public record Outcome(CoordinatorState state, CoordinatorResponse response) {}
