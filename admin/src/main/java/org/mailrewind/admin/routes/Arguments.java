@@ -2,8 +2,7 @@ package org.mailrewind.admin.routes;
 
 import java.net.InetAddress;
 import java.time.Duration;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -17,7 +16,6 @@ import org.mailrewind.sieve.SieveSyntaxException;
 
 /** Parses the values that operators type. Every method throws {@link ApiException} with the accepted forms. */
 final class Arguments {
-    private static final int MAX_YEAR = 9999;
 
     private Arguments() {}
 
@@ -27,7 +25,7 @@ final class Arguments {
                         ApiException.invalid(name + " '" + text + "' is not a duration such as 30d, 6h, 1h30m or 0s"));
     }
 
-    /** Parses an RFC 3339 time, or a duration before {@code nowMs}. */
+    /** Parses a time with its zone, or a duration before {@code nowMs}. */
     static long parseTimeMs(String name, String text, long nowMs) {
         return findTimeMs(text, nowMs).orElseThrow(() -> createTimeError(name, text, " or a duration ago such as 6h"));
     }
@@ -99,18 +97,14 @@ final class Arguments {
     }
 
     private static Optional<Long> findTimeMs(String text, long nowMs) {
-        try {
-            // RFC 3339 5.6 allows a space between the date and the time.
-            return Optional.of(OffsetDateTime.parse(text.strip().replaceFirst(" ", "T")))
-                    .filter(time -> Math.abs(time.getYear()) <= MAX_YEAR)
-                    .map(time -> time.toInstant().toEpochMilli());
-        } catch (DateTimeParseException e) {
-            return findDurationMs(text).map(durationMs -> Math.max(0, nowMs - durationMs));
-        }
+        return Times.findTime(text)
+                .map(Instant::toEpochMilli)
+                .or(() -> findDurationMs(text.strip().replaceFirst("(?i) ago$", ""))
+                        .map(durationMs -> Math.max(0, nowMs - durationMs)));
     }
 
     private static ApiException createTimeError(String name, String text, String otherForms) {
         return ApiException.invalid(name + " '" + text
-                + "' is not an RFC 3339 time with an offset, such as 2026-03-01T09:30:00Z" + otherForms);
+                + "' is not a time with an offset or UTC (such as RFC 3339's 2026-03-01T09:30:00Z)" + otherForms);
     }
 }

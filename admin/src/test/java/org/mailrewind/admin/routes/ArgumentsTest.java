@@ -26,6 +26,21 @@ class ArgumentsTest {
         "2026-03-01t10:00:00.25z, 2026-03-01T10:00:00.250Z",
         "2026-03-01 10:00:00Z, 2026-03-01T10:00:00Z",
         "Snapshot:Before:Upgrade, snapshot:Before:Upgrade",
+        "90min, 2026-03-01T10:30:00Z",
+        "'1 Hour, 30 minutes ago', 2026-03-01T10:30:00Z",
+        "1.5h, 2026-03-01T10:30:00Z",
+        "PT1H30M, 2026-03-01T10:30:00Z",
+        "2 days, 2026-02-27T12:00:00Z",
+        "2026-03-01 04:41:08 UTC, 2026-03-01T04:41:08Z",
+        "2026-03-01 04:41 gmt, 2026-03-01T04:41:00Z",
+        "2026-03-01 04:41:08 +0530, 2026-02-28T23:11:08Z",
+        "2026-03-01 04:41:08-03, 2026-03-01T07:41:08Z",
+        "2026-03-01 04:41:08 UTC+01:00, 2026-03-01T03:41:08Z",
+        "2026-03-01 04:41:08.5 +0000 UTC, 2026-03-01T04:41:08.500Z",
+        "'2026-03-01T04:41:08,25Z', 2026-03-01T04:41:08.250Z",
+        "'Sun, 01 Mar 2026 04:41:08 -0100', 2026-03-01T05:41:08Z",
+        "01-Mar-2026 04:41:08 +0000, 2026-03-01T04:41:08Z",
+        "Sun Mar  1 04:41:08 UTC 2026, 2026-03-01T04:41:08Z",
         "FILTER:7, filter:7"
     })
     void parsesPoints(String text, String expected) {
@@ -39,7 +54,11 @@ class ArgumentsTest {
                 "",
                 "6",
                 "-6h",
-                "6y",
+                "P6M",
+                "1,5h",
+                "2026-03-01 10:00:00 CST",
+                "2026-02-30 10:00:00 UTC",
+                "01/03/2026 10:00:00 UTC",
                 "yesterday",
                 "2026-03-01T10:00:00",
                 "+999999999-01-01T00:00:00Z",
@@ -48,6 +67,13 @@ class ArgumentsTest {
             })
     void refusesOtherPoints(String text) {
         assertThatThrownBy(() -> Arguments.parsePoint("--to", text, NOW_MS)).isInstanceOf(ApiException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"6M", "1d 6M", "6mo", "6 months", "6y"})
+    void refusesAmbiguousUnits(String text) {
+        assertThatThrownBy(() -> Arguments.parsePoint("--to", text, NOW_MS)).hasMessageContaining("ambiguous");
+        assertThatThrownBy(() -> Arguments.parseDurationMs("older_than", text)).hasMessageContaining("ambiguous");
     }
 
     @Test

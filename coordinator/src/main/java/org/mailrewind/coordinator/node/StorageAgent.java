@@ -123,14 +123,16 @@ public final class StorageAgent implements AutoCloseable {
                 registry,
                 agent::getTopology,
                 agent::findLeaderState,
-clock::getSystemClockErrorMs, agent.reconciler, () -> agent.listLiveFrontends().size());
+                clock::getSystemClockErrorMs,
+                agent.reconciler,
+                () -> agent.listLiveFrontends().size());
         return agent;
     }
 
     /** Starts the replicas and the heartbeats, without waiting for other nodes. */
     public void start() {
         clockThread.repeat(CLOCK_INTERVAL_MS, this::synchronizeClock);
-replicaThread.repeat(RECONCILE_INTERVAL_MS, this::reconcileReplicas);
+        replicaThread.repeat(RECONCILE_INTERVAL_MS, this::reconcileReplicas);
         heartbeatThread.execute(this::joinCluster);
     }
 

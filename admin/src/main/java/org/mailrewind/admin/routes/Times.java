@@ -1,0 +1,64 @@
+package org.mailrewind.admin.routes;
+
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** Parses the common spellings of an instant. A time without a zone, or with an abbreviation such as CST, is none. */
+final class Times {
+    private static final int MAX_YEAR = 9999;
+    private static final List<DateTimeFormatter> FORMATS = List.of(
+            // RFC 3339, ISO 8601 and the console
+            createFormat("uuuu-MM-dd['T'][ ]", ""),
+            // A Date header
+            createFormat("[EEE, ]d MMM uuuu ", ""),
+            // An IMAP INTERNALDATE
+            createFormat("d-MMM-uuuu ", ""),
+            // The output of date(1)
+            createFormat("EEE MMM d ", " uuuu"));
+
+    private Times() {}
+
+    static Optional<Instant> findTime(String text) {
+        String normalized = text.replaceAll("\\h+", " ")
+                .strip()
+                .replaceFirst("(?i)(?<=[+-]0000) \\(?(UTC|GMT)\\)?$", "")
+                .replaceFirst("(?i)(UTC|GMT)(?=[+-])", "")
+                .replaceFirst("(?i)UTC|GMT", "Z")
+                .replaceFirst("(?<=:\\d\\d),(?=\\d)", ".");
+        return FORMATS.stream()
+                .flatMap(format -> parseTime(normalized, format).stream())
+                .filter(time -> Math.abs(time.getYear()) <= MAX_YEAR)
+                .map(OffsetDateTime::toInstant)
+                .findFirst();
+    }
+
+    private static Optional<OffsetDateTime> parseTime(String text, DateTimeFormatter format) {
+        try {
+            return Optional.of(OffsetDateTime.parse(text, format));
+        } catch (DateTimeParseException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the format of a time of day and its offset, between two patterns. */
+    private static DateTimeFormatter createFormat(String prefixPattern, String suffixPattern) {
+        return new DateTimeFormatterBuilder()
+                .parseCaseInsensitive()
+                .appendPattern(prefixPattern)
+                .append(DateTimeFormatter.ISO_LOCAL_TIME)
+                .appendPattern("[ ]")
+                .parseLenient()
+                .appendOffset("+HH", "Z")
+                .parseStrict()
+                .appendPattern(suffixPattern)
+                .toFormatter(Locale.US)
+                .withResolverStyle(ResolverStyle.STRICT);
+    }
+}
