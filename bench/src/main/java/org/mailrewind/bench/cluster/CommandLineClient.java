@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs {@code bin/mailrewind} commands against one cluster. Thread-safe. */
@@ -16,6 +17,7 @@ public final class CommandLineClient {
     private static final String LAUNCHER_PROPERTY = "mailrewind.launcher";
     private static final ObjectMapper JSON = new ObjectMapper();
 
+    private final Supplier<String> launcher;
     private final Path cluster;
     private final Duration timeout;
 
@@ -26,17 +28,35 @@ public final class CommandLineClient {
      * @param timeout how long one command may run before it is killed
      */
     public CommandLineClient(Path cluster, Duration timeout) {
+        this(CommandLineClient::getOwnLauncher, cluster, timeout);
+    }
+
+    private CommandLineClient(Supplier<String> launcher, Path cluster, Duration timeout) {
+        this.launcher = launcher;
         this.cluster = cluster;
         this.timeout = timeout;
     }
 
+    /** Returns a client of the same cluster that runs the {@code bin/mailrewind} of another release. */
+    public CommandLineClient withLauncher(Path otherLauncher) {
+        return new CommandLineClient(otherLauncher::toString, cluster, timeout);
+    }
+
     /** Returns a builder for the launcher with these arguments and no {@code --cluster}. It never rebuilds. */
     public static ProcessBuilder buildLauncherProcess(List<String> arguments) {
+        return buildLauncherProcess(getOwnLauncher(), arguments);
+    }
+
+    private static String getOwnLauncher() {
         String launcher = System.getProperty(LAUNCHER_PROPERTY);
         if (launcher == null) {
             throw new IllegalStateException("The system property " + LAUNCHER_PROPERTY
                     + " is not set. Start this program with bin/mailrewind.");
         }
+        return launcher;
+    }
+
+    private static ProcessBuilder buildLauncherProcess(String launcher, List<String> arguments) {
         List<String> command = new ArrayList<>(List.of(launcher));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command);
@@ -85,7 +105,7 @@ public final class CommandLineClient {
     public ProcessBuilder buildProcess(String... arguments) {
         List<String> withCluster = new ArrayList<>(List.of("--cluster", cluster.toString()));
         withCluster.addAll(List.of(arguments));
-        return buildLauncherProcess(withCluster);
+        return buildLauncherProcess(launcher.get(), withCluster);
     }
 
     /** Runs a command exactly as given and returns its result, whatever its exit status. */

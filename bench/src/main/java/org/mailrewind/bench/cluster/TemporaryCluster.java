@@ -28,10 +28,15 @@ public final class TemporaryCluster implements Closeable {
 
     /** Runs {@code cluster up} with these options, and returns when the cluster serves mail. */
     public ClusterStatus start(List<String> options) throws IOException {
+        return start(commandLine, options);
+    }
+
+    /** Like {@link #start(List)}. The nodes run the release of {@code client}. */
+    public ClusterStatus start(CommandLineClient client, List<String> options) throws IOException {
         List<String> arguments =
                 new ArrayList<>(List.of("cluster", "up", "--base-port", Integer.toString(ports.getBasePort())));
         arguments.addAll(options);
-        return ClusterStatus.parse(commandLine.run(arguments.toArray(String[]::new)));
+        return ClusterStatus.parse(client.run(arguments.toArray(String[]::new)));
     }
 
     /** Returns the parent of the cluster's directory, which callers may use for their own files. */

@@ -1,0 +1,176 @@
+package org.mailrewind.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import jakarta.mail.Flags;
+import jakarta.mail.MessagingException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.bench.cluster.CommandLineClient;
+import org.mailrewind.bench.cluster.CommandResult;
+import org.mailrewind.systemtests.fixture.MailClient;
+import org.mailrewind.systemtests.fixture.TestCluster;
+import org.mailrewind.systemtests.fixture.Transcript;
+
+/** Upgrades clusters that release 0.1.0 has created and filled. */
+class UpgradeIT {
+    private static final String FAULTY_FILTER =
+            "require \"fileinto\"; if header :contains \"subject\" \"invoice\" { fileinto \"Junk\"; }";
+    private static final String GOOD_FILTER = "keep;";
+    private static final String[] SHAPE = {"--frontends", "1", "--shards", "4"};
+
+    @Test
+    void dataOfKilledNodesOpensWholeAndItsHistoryCanBeUndone() throws Exception {
+        try (TestCluster cluster = TestCluster.startPreviousRelease(SHAPE)) {
+            String address = cluster.createMailbox();
+            String firstIncident = cluster.setFilter(FAULTY_FILTER);
+            for (String subject : List.of("invoice 1", "letter", "moved", "deleted")) {
+                cluster.deliver(address, subject);
+            }
+            Map<String, List<MailClient.Summary>> before;
+            String secondIncident;
+            try (MailClient client = cluster.login(address);
+                    Transcript staleSession = cluster.openImap(address)) {
+                staleSession.runImap("SELECT Junk");
+                staleSession.runImap("UID FETCH 1 (ENVELOPE)");
+                client.addFlag("INBOX", "letter", Flags.Flag.FLAGGED);
+                client.moveMessage("INBOX", "moved", "Archive");
+                client.deleteMessage("INBOX", "deleted");
+                cluster.runUndo(firstIncident, GOOD_FILTER);
+                // Every replica renders a follow-up notice for this write.
+                staleSession.runImap("UID STORE 1 +FLAGS (\\Deleted)");
+                secondIncident = cluster.setFilter(FAULTY_FILTER);
+                cluster.deliver(address, "invoice 2");
+                before = listMessagesByFolder(client);
+            }
+            assertThat(before.get("INBOX"))
+                    .filteredOn(MailClient.Summary::notice)
+                    .hasSize(2);
+            List<String> inboxBefore = fetchInbox(cluster, address);
+
+            cluster.killAndUpgrade();
+
+            assertThat(fetchInbox(cluster, address)).isEqualTo(inboxBefore);
+            try (MailClient client = cluster.login(address)) {
+                assertThat(listMessagesByFolder(client)).isEqualTo(before);
+                cluster.run("undo", "verify");
+
+                cluster.runUndo(secondIncident, GOOD_FILTER);
+                assertThat(client.listSubjects("INBOX")).containsExactly("letter", "invoice 1", "invoice 2");
+
+                cluster.run("undo", "run", "--to", firstIncident, "--revert-undo", "u1", "--yes");
+                cluster.run("undo", "verify");
+                assertThat(client.listSubjects("INBOX")).containsExactly("letter", "invoice 2");
+                assertThat(client.listSubjects("Junk")).containsExactly("invoice 1");
+                assertThat(client.listSubjects("Archive")).containsExactly("moved");
+            }
+        }
+    }
+
+    @Test
+    void rollingUpgradeRefusesNoMailAndEndsWithTheLastFrontend() throws Exception {
+        try (TestCluster cluster = TestCluster.startPreviousRelease(SHAPE)) {
+            CommandLineClient previousRelease = cluster.getCommandLine();
+            List<String> addresses = cluster.createMailboxes(8);
+            String incident = cluster.setFilter(FAULTY_FILTER);
+            cluster.useCurrentRelease();
+
+            int roundCount = restartStorageNodesUnderTraffic(cluster, addresses);
+
+            JsonNode status = cluster.run("cluster", "status");
+            assertThat(status.required("feature_level").asInt()).isEqualTo(1);
+            assertThat(status.required("warnings").toString())
+                    .contains("frontend1 (0.1.0)")
+                    .doesNotContain("storage1 (");
+            CommandResult refusal = cluster.execute("--retry-timeout", "1s", "undo", "rewind", "--to", incident);
+            assertThat(refusal.exitStatus()).isEqualTo(1);
+            assertThat(refusal.stderr()).contains("no undo can start until the cluster's upgrade has finished");
+
+            cluster.run("cluster", "restart", "frontend1");
+            cluster.waitUntilUpgraded();
+            cluster.runUndo(incident, GOOD_FILTER);
+            for (String address : addresses) {
+                try (MailClient client = cluster.login(address)) {
+                    assertThat(client.listMessages("INBOX"))
+                            .filteredOn(message -> !message.notice())
+                            .hasSize(roundCount)
+                            .allMatch(message -> message.flags().contains(Flags.Flag.FLAGGED));
+                }
+            }
+            checkPreviousReleaseIsRefused(cluster, previousRelease);
+        }
+    }
+
+    /** Returns the number of emails that each mailbox has received and flagged. */
+    private static int restartStorageNodesUnderTraffic(TestCluster cluster, List<String> addresses) throws Exception {
+        int roundCount = 0;
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<JsonNode> restart =
+                    executor.submit(() -> cluster.run("cluster", "restart", "storage1", "storage2", "storage3"));
+            for (; !restart.isDone(); roundCount++) {
+                for (String address : addresses) {
+                    cluster.deliver(address, "invoice " + roundCount);
+                    try (Transcript session = cluster.openImap(address)) {
+                        session.runImap("SELECT Junk");
+                        session.runImap("STORE * +FLAGS (\\Flagged)");
+                    }
+                }
+            }
+            assertThat(restart.get().required("healthy").asBoolean()).isTrue();
+        }
+        return roundCount;
+    }
+
+    private static void checkPreviousReleaseIsRefused(TestCluster cluster, CommandLineClient previousRelease)
+            throws IOException {
+        cluster.run("cluster", "stop-node", "storage3");
+        assertThat(previousRelease.execute("cluster", "start-node", "storage3").stderr())
+                .contains("storage3 exited");
+
+        cluster.run("cluster", "stop-node", "frontend1");
+        Path directory = previousRelease.getCluster();
+        Process frontend = previousRelease
+                .buildProcess(
+                        "server",
+                        "--config",
+                        directory.resolve("config/frontend1.yaml").toString())
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("logs/outdated-frontend.log").toFile())
+                .start();
+        TestCluster.waitUntil(
+                "storage1 refuses the front-end",
+                () -> Files.readString(directory.resolve("logs/storage1.log")).contains("too old"));
+        TestCluster.waitUntil(
+                "status reports the outage",
+                () -> cluster.run("cluster", "status")
+                        .required("problems")
+                        .toString()
+                        .contains("every front-end is down"));
+        assertThat(frontend.isAlive()).isTrue();
+    }
+
+    private static Map<String, List<MailClient.Summary>> listMessagesByFolder(MailClient client)
+            throws MessagingException {
+        Map<String, List<MailClient.Summary>> messages = new HashMap<>();
+        for (String folder : List.of("INBOX", "Junk", "Archive", "Trash")) {
+            messages.put(folder, client.listMessages(folder));
+        }
+        return messages;
+    }
+
+    private static List<String> fetchInbox(TestCluster cluster, String address) throws IOException {
+        try (Transcript session = cluster.openImap(address)) {
+            session.runImap("EXAMINE INBOX (CONDSTORE)");
+            return session.runImap("UID FETCH 1:* (MODSEQ INTERNALDATE BODY.PEEK[])");
+        }
+    }
+}
