@@ -56,8 +56,16 @@ record StoreCommand(MessageSet messages, StoreFlags request, boolean silent) imp
         WriteSet writeSet = messages.resolveForWrite(session);
         boolean replaces = request.getOperation() == FlagOperation.FLAG_OPERATION_REPLACE;
         boolean listsDeleted = Flags.hasAny(request.getFlags(), Flags.DELETED);
-        boolean changesDeleted = replaces || listsDeleted;
-        Selection selection = changesDeleted ? writeSet.selectForDeletion() : writeSet.selectWithUnlistedRanges();
+        boolean deletes = listsDeleted && request.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE;
+        boolean undeletes = !deletes && (listsDeleted || replaces);
+        Selection selection;
+        if (deletes) {
+            selection = writeSet.selectForDeletion();
+        } else if (undeletes) {
+            selection = writeSet.selectForUndeletion(folder.getUidsMarkedDeleted());
+        } else {
+            selection = writeSet.selectWithUnlistedRanges();
+        }
         UidSet uids = UidSet.fromProto(selection.getUids());
         StoreFlags.Builder store = request.toBuilder()
                 .setBodyFetched(folder.hasJustFetchedBody(uids))
@@ -77,12 +85,11 @@ record StoreCommand(MessageSet messages, StoreFlags request, boolean silent) imp
                             scheduleResponses(session, response.getStoredFlags(), knownModseq);
                         });
         folder.announceNamedKeywords(request.getFlags());
-        if (listsDeleted && request.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE) {
+        if (deletes) {
             folder.getUidsMarkedDeleted().addAll(uids);
             writeSet.recordMoveStep(selection);
-        } else if (changesDeleted) {
-            // Also the retired UIDs that a range no longer names: EXPUNGE must not remove what the user undeleted.
-            folder.getUidsMarkedDeleted().removeAll(uids.union(writeSet.getWrittenUids()));
+        } else if (undeletes) {
+            folder.getUidsMarkedDeleted().removeAll(uids);
             writeSet.endMoves(selection);
         }
         if (modifiedUids.isEmpty()) {

@@ -1,11 +1,11 @@
 package org.mailrewind.imap.command;
 
+import org.mailrewind.imap.session.UidBitmap;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.imap.session.FolderView;
 import org.mailrewind.imap.session.PendingMoves;
-import org.mailrewind.imap.syntax.SequenceSet;
 
 /**
  * Decides which UIDs a write names, and so which retired UIDs the shard forwards (docs/undo-rules.md, "Clients that are
@@ -29,10 +29,6 @@ final class WriteSet {
         namedUids = view.resolveForWrite(messages.set(), messages.byUid());
     }
 
-    UidSet getWrittenUids() {
-        return writtenUids;
-    }
-
     /** Returns the selection of a write that does not depend on earlier commands. */
     Selection selectNamed() {
         return createSelection(namedUids).build();
@@ -52,7 +48,7 @@ final class WriteSet {
                 .build();
     }
 
-    /** For EXPUNGE and changes of \Deleted. During a move, they name exactly the retired UIDs that it named. */
+    /** For EXPUNGE and for adding \Deleted. During a move, they name exactly the retired UIDs that it named. */
     Selection selectForDeletion() {
         UidSet movedUids = findMovedUids();
         if (movedUids == null) {
@@ -60,6 +56,13 @@ final class WriteSet {
         }
         UidSet currentUids = view.intersect(namedUids).union(namedUids.startingAt(view.getUidNext()));
         return createSelection(currentUids.union(movedUids)).build();
+    }
+
+    /** For removing \Deleted, which also reaches the retired UIDs that this session has marked itself. */
+    Selection selectForUndeletion(UidBitmap uidsMarkedDeleted) {
+        return canNameUidsOutsideView()
+                ? createSelection(namedUids.union(uidsMarkedDeleted.intersect(writtenUids))).build()
+                : selectNamed();
     }
 
     /** Records that {@code selection} was copied or marked as deleted. */
@@ -72,10 +75,13 @@ final class WriteSet {
         moves.removeOverlapping(view.getFolderId(), UidSet.fromProto(selection.getUids()));
     }
 
+    /** A sequence number cannot name a message that has left the view. */
+    private boolean canNameUidsOutsideView() {
+        return messages.byUid() || messages.set().hasSavedResult();
+    }
+
     private @Nullable UidSet findMovedUids() {
-        SequenceSet set = messages.set();
-        // A sequence number cannot name a message that has left the view.
-        UidSet uids = messages.byUid() || set.hasSavedResult() ? moves.findNamedUids(createMoveKey()) : null;
+        UidSet uids = canNameUidsOutsideView() ? moves.findNamedUids(createMoveKey()) : null;
         // The intersection drops the message that was `*` for the earlier command.
         return uids == null ? null : uids.intersect(writtenUids);
     }
