@@ -1,5 +1,6 @@
 package org.mailrewind.imap;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -92,6 +93,36 @@ class ShardContractTest {
                 .startsWith(OperationCase.POLL, OperationCase.WATCH, OperationCase.POLL);
         client.sendLine("DONE");
         assertThat(client.readResponses().getLast()).startsWith("t OK");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FETCH 1 BODY[], true",
+        "FETCH 1 BINARY[1], true",
+        "FETCH 1 BODY.PEEK[]; FETCH 1:* FLAGS; UID STORE 1 +FLAGS \\Seen, true",
+        "FETCH 1 BODY[HEADER], false",
+        "FETCH 1:2 BODY[], false",
+        "FETCH 1:2 BODY.PEEK[]; STORE 2 +FLAGS \\Seen, false",
+        "FETCH 1 BODY.PEEK[]; FETCH 2 BODY.PEEK[]; STORE 1 +FLAGS \\Seen, false",
+        "FETCH 1 BODY.PEEK[]; STORE 1:2 +FLAGS \\Seen, false",
+        "FETCH 1 BODY.PEEK[HEADER]; STORE 1 +FLAGS \\Seen, false"
+    })
+    void storeRecordsWhetherTheSessionHadJustFetchedThatOneBody(String commands, boolean expected) throws IOException {
+        for (String command : commands.split("; ", -1)) {
+            client.run(command);
+        }
+        assertThat(SERVER.takeRequests())
+                .filteredOn(MailboxRequest::hasStoreFlags)
+                .extracting(request -> request.getStoreFlags().getBodyFetched())
+                .containsExactly(expected);
+    }
+
+    @Test
+    void fetchThatCannotReadItsBodyStoresNoSeen() throws IOException {
+        client.append("INBOX", ("Subject: large\r\n\r\n" + "x".repeat(2_000_000)).getBytes(StandardCharsets.UTF_8));
+        SERVER.failRequests(MailboxRequest::hasReadEmail, new UnavailableException("timeout", false));
+        assertThat(client.exchange("FETCH 5 BODY[1]").getLast()).startsWith("t NO [UNAVAILABLE]");
+        assertThat(client.run("SEARCH SEEN")).startsWith("* SEARCH");
     }
 
     @Test

@@ -1,5 +1,8 @@
 package org.mailrewind.imap;
 
+import com.google.protobuf.ByteString;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -32,8 +35,6 @@ import org.mailrewind.security.LoginVerifier;
 import org.mailrewind.security.PasswordHashes;
 import org.mailrewind.shard.EmbeddedShard;
 import org.mailrewind.shard.ShardOptions;
-import org.mailrewind.shard.undo.UndoOptions;
-import org.mailrewind.shard.undo.UndoService;
 
 /** An IMAP listener in front of a real shard. It records the sessions' requests, and can fail them. */
 final class TestServer implements AutoCloseable {
@@ -49,14 +50,14 @@ final class TestServer implements AutoCloseable {
     private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
     private final LoginVerifier loginVerifier = new LoginVerifier(1, registry);
     private final List<MailboxRequest> requests = new ArrayList<>();
-    private final UndoService undoService = new UndoService(UndoOptions.defaults(), registry);
+    private final CutoverExtension cutovers = new CutoverExtension();
     private final EmbeddedShard shards;
     private final Listener listener;
     private volatile Fault fault = new Fault(_ -> false, new IllegalStateException());
 
     TestServer() {
         try {
-            shards = new EmbeddedShard(ShardOptions.defaults(directory.resolve("shards")), undoService);
+            shards = new EmbeddedShard(ShardOptions.defaults(directory.resolve("shards")), cutovers);
             listener = bind(ListenerOptions.onLoopback("imap", 0), getOptions());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -103,6 +104,17 @@ final class TestServer implements AutoCloseable {
                         .setPasswordHash(PasswordHashes.hashPassword(password))));
     }
 
+    void deliver(String address, String subject) {
+        MailboxRequest.Builder request = MailboxRequest.newBuilder().setAddress(address);
+        request.getDeliverBuilder().getEnvelopeBuilder().setRecipient(address);
+        request.getDeliverBuilder().getContentBuilder().setData(ByteString.copyFromUtf8("Subject: " + subject + "\r\n\r\nBody\r\n"));
+        shards.call(request.build()).join();
+    }
+
+    void cutOver(String address, String source, UidSet uids, String destination) {
+        cutovers.moveMessages(MailboxId.of(new Address(address)), source, uids, destination);
+    }
+
     void deleteMailbox(String address) {
         control(ControlRequest.newBuilder()
                 .setDeleteMailbox(DeleteMailboxRequest.newBuilder()
@@ -146,10 +158,14 @@ final class TestServer implements AutoCloseable {
 
     /** Applies {@code concurrentWrite} just before each matching request. It replaces any fault. */
     void runBefore(Predicate<MailboxRequest> matcher, MailboxRequest concurrentWrite) {
+        runBefore(matcher, () -> shards.call(concurrentWrite).join());
+    }
+
+    void runBefore(Predicate<MailboxRequest> matcher, Runnable action) {
         failRequests(
                 request -> {
                     if (matcher.test(request)) {
-                        shards.call(concurrentWrite).join();
+                        action.run();
                     }
                     return false;
                 },
@@ -162,7 +178,6 @@ final class TestServer implements AutoCloseable {
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
         loginVerifier.close();
         shards.close();
-        undoService.close();
         Files.delete(directory.toFile());
     }
 

@@ -1,5 +1,12 @@
 package org.mailrewind.systemtests;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.ArrayList;
+import jakarta.mail.Flags;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -134,6 +141,138 @@ class ImapCutoverIT {
             assertThat(inbox.runImap("NOOP")).contains("* 301 EXISTS");
             assertThat(inbox.runImap("SEARCH SUBJECT \"good 300\"")).startsWith("* SEARCH 300");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rangeDoesNotDeleteAMessageThatTheClientKnowsToHaveMoved(boolean reconnects) throws Exception {
+        String inboxPoint = CLUSTER.setFilter("keep;");
+        for (String subject : List.of("first", "invoice", "third")) {
+            CLUSTER.deliver(address, subject);
+        }
+        try (Transcript oldSession = CLUSTER.openImap(address);
+                Transcript newSession = CLUSTER.openImap(address, 1);
+                MailClient client = CLUSTER.login(address, 1)) {
+            oldSession.runImap("SELECT INBOX");
+            oldSession.runImap("UID FETCH 1:* FLAGS");
+            CLUSTER.runUndo(inboxPoint, REPAIRED_FILTER.replace("spam", "invoice").replace("Junk", "Archive"));
+            assertThat(oldSession.runImap("NOOP")).contains("* 2 EXPUNGE");
+            newSession.runImap("SELECT INBOX");
+
+            deleteUids(reconnects ? newSession : oldSession, "1:3");
+
+            assertThat(client.listSubjects("INBOX")).isEmpty();
+            assertThat(client.getMessage("Archive", "invoice").flags().contains(Flags.Flag.DELETED)).isFalse();
+        }
+    }
+
+    @Test
+    void sequenceNumbersOfMessagesThatWereNeverFetchedAreForwarded() throws Exception {
+        try (Transcript session = CLUSTER.openImap(address);
+                MailClient client = CLUSTER.login(address, 1)) {
+            session.runImap("SELECT Junk");
+            session.runImap("SEARCH ALL");
+            CLUSTER.runUndo(point, REPAIRED_FILTER);
+
+            session.runImap("STORE 1:2 +FLAGS Red");
+            session.runImap("COPY 2:3 Sent");
+            session.runImap("MOVE 1:2 Archive");
+
+            assertThat(client.listSubjects("Sent")).containsExactly("spam", "good 2");
+            assertThat(client.listSubjects("Archive")).containsExactly("good 1", "spam");
+            assertThat(client.getMessage("Archive", "good 1").flags().getUserFlags()).containsExactly("Red");
+            CLUSTER.run("undo", "verify");
+        }
+    }
+
+    @Test
+    void staleCopyAndDeletionOfOneSetAreAMove() throws Exception {
+        try (Transcript session = openJunk();
+                MailClient client = CLUSTER.login(address, 1)) {
+            CLUSTER.runUndo(point, REPAIRED_FILTER);
+
+            assertThat(session.runImap("UID COPY 1:3 Archive")).contains("* 1 EXPUNGE");
+            deleteUids(session, "1:3");
+
+            assertThat(client.listSubjects("Archive")).containsExactly("good 1", "spam", "good 2");
+            assertThat(client.listSubjects("INBOX")).isEmpty();
+            assertThat(client.listSubjects("Junk")).isEmpty();
+        }
+    }
+
+    /** StaleSessionTest forces the critical order of requests. Here the cutover falls among continuous fetches. */
+    @Test
+    void fetchDuringACutoverSetsSeenOnlyIfItReturnsTheBody() throws Exception {
+        try (Transcript session = openJunk();
+                MailClient client = CLUSTER.login(address, 1);
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<?> undo = executor.submit(() -> CLUSTER.runUndo(point, REPAIRED_FILTER));
+            while (!undo.isDone() && session.runImap("UID FETCH 1 BODY[]").contains("Subject: good 1")) {
+                session.runImap("UID STORE 1 -FLAGS.SILENT \\Seen");
+            }
+            undo.get();
+
+            assertThat(client.getMessage("INBOX", "good 1").flags().contains(Flags.Flag.SEEN)).isFalse();
+        }
+    }
+
+    @Test
+    void copyOfForwardedUidsIsRefusedWholeIfItExceedsTheQuota() throws Exception {
+        try (ExecutorService executor = Executors.newFixedThreadPool(8)) {
+            List<Future<?>> deliveries = new ArrayList<>();
+            for (int number = 3; number <= 1200; number++) {
+                String subject = "good " + number;
+                deliveries.add(executor.submit(() -> {
+                    CLUSTER.deliver(address, subject);
+                    return null;
+                }));
+            }
+            for (Future<?> delivery : deliveries) {
+                delivery.get();
+            }
+        }
+        try (Transcript session = openJunk()) {
+            long sizeBytes = Long.parseLong(session.runImap("STATUS Junk (SIZE)").getFirst().replaceAll("\\D", ""));
+            CLUSTER.runUndo(point, REPAIRED_FILTER);
+            long usedBytes = CLUSTER.run("mailbox", "show", address).required("used_bytes").asLong();
+
+            CLUSTER.run("mailbox", "set-quota", address, Long.toString(usedBytes + sizeBytes - 1));
+            assertThat(session.exchangeImap("UID COPY 1:1201 Archive").getLast()).contains(" NO [OVERQUOTA]");
+
+            CLUSTER.run("mailbox", "set-quota", address, Long.toString(usedBytes + sizeBytes));
+            assertThat(session.runImap("UID COPY 1:1201 Archive").getLast()).contains(" 1:1201 1:1201]");
+        }
+    }
+
+    @Test
+    void noticeKeepsItsKeywordAndNoOtherMessageGetsIt() throws Exception {
+        CLUSTER.runUndo(point, REPAIRED_FILTER);
+        try (Transcript session = CLUSTER.openImap(address)) {
+            session.runImap("SELECT INBOX");
+            session.runImap("STORE 1:3 FLAGS (\\Seen $UndoNotice)");
+            session.runImap("STORE 3 FLAGS \\Flagged");
+            session.runImap("STORE 3 -FLAGS $UndoNotice");
+            session.runImap("COPY 1:3 Sent");
+            session.runImap("MOVE 1:3 Archive");
+        }
+        CLUSTER.run("undo", "verify");
+        String maildir = CLUSTER.getDirectory().resolve("notice-export").toString();
+        String importAddress = CLUSTER.createMailbox();
+        CLUSTER.run("mailbox", "export", address, "--maildir", maildir);
+        CLUSTER.run("mailbox", "import", importAddress, "--maildir", maildir);
+
+        try (Transcript session = CLUSTER.openImap(importAddress)) {
+            for (String folder : List.of("Sent", "Archive")) {
+                session.runImap("SELECT " + folder);
+                assertThat(session.runImap("SEARCH KEYWORD $UndoNotice FLAGGED UNSEEN")).startsWith("* SEARCH 3");
+                assertThat(session.runImap("SEARCH UNKEYWORD $UndoNotice SEEN")).startsWith("* SEARCH 1 2");
+            }
+        }
+    }
+
+    private static void deleteUids(Transcript session, String uids) throws IOException {
+        session.runImap("UID STORE " + uids + " +FLAGS (\\Deleted)");
+        session.runImap("UID EXPUNGE " + uids);
     }
 
     private Transcript openJunk() throws IOException {

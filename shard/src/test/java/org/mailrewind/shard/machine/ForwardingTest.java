@@ -1,5 +1,10 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.FeatureLevel;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.addFlags;
 import static org.mailrewind.shard.machine.Requests.expunge;
@@ -128,6 +133,33 @@ class ForwardingTest extends ShardFixture {
         assertThat(flagRange(1, 3, modseqAfterCutover - 1)).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"RELEASE_0_1, false, 0", "RELEASE_0_1, true, 0", "RELEASE_0_2, false, 1", "RELEASE_0_2, true, 1"})
+    void messageThatWasNeverFetchedIsForwardedSinceRelease02(FeatureLevel level, boolean staged, int expectedCount) throws IOException {
+        startShardAt(level);
+        shard.deliverMany(1, "Junk");
+        moveToInbox("Junk", staged);
+
+        shard.write(move(select(JUNK, UidSet.of(1)), "Archive"));
+
+        assertThat(shard.listMessages("Archive")).hasSize(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"RELEASE_0_1, false", "RELEASE_0_2, true"})
+    void verbRecordsForwardingAndBodyFetchSinceRelease02(FeatureLevel level, boolean expected) throws IOException {
+        startShardAt(level);
+        misfileAndRepair(1, "Junk", false);
+        MailboxRequest.Builder request = addFlags(select(JUNK, UidSet.of(1)), "\\Seen");
+        request.getStoreFlagsBuilder().setBodyFetched(true);
+
+        shard.write(request);
+
+        Verb verb = shard.listHistory().getLast().getVerb();
+        assertThat(verb.getMessages(0).getForwarded()).isEqualTo(expected);
+        assertThat(verb.getSetFlags().getBodyFetched()).isEqualTo(expected);
+    }
+
     /** Returns the number of flagged messages afterwards. */
     private long flagRange(long first, long last, long listedModseq) {
         Selection.Builder selection = select(JUNK, UidSet.EMPTY)
@@ -144,10 +176,16 @@ class ForwardingTest extends ShardFixture {
         shard.deliverMany(count, folder);
         long folderId = shard.getFolder(folder).getId();
         shard.write(fetch(folderId, UidSet.ALL, ShownLevel.SHOWN_LEVEL_METADATA));
+        moveToInbox(folder, staged);
+        return folderId;
+    }
+
+    /** The cutover also removes the folder, unless that is Junk. */
+    private void moveToInbox(String folder, boolean staged) {
         MailboxDiff.Builder changes = MailboxDiff.newBuilder();
         shard.listMessages(folder).forEach(message -> changes.addChanges(describeMove(message, "INBOX")));
         MailboxDiff.Builder rest = MailboxDiff.newBuilder();
-        if (folderId != JUNK) {
+        if (!folder.equals("Junk")) {
             rest.addFolders(
                     FolderRecord.newBuilder().setName(folder).setKind(FolderChangeKind.FOLDER_CHANGE_KIND_REMOVED));
         }
@@ -160,7 +198,6 @@ class ForwardingTest extends ShardFixture {
                 transaction.cutOver(MAILBOX, 1, rest.mergeFrom(changes.build()).build(), null);
             }
         });
-        return folderId;
     }
 
     private List<PendingTask> listPendingTasks() {

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.client.proto.CompleteDelivery;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
@@ -79,11 +77,8 @@ class RepeatedDeliveryTest extends ShardFixture {
     }
 
     @Test
-    void recordsOfTheFirstLevelMatchEveryTagUntilTheyExpire(@TempDir Path directory) throws IOException {
-        shard.close();
-        shard = new TestShard(directory, 32 << 20);
-        shard.featureLevel = FeatureLevel.RELEASE_0_1;
-        shard.createMailbox(Requests.ADDRESS);
+    void recordsOfTheFirstLevelMatchEveryTagUntilTheyExpire() throws IOException {
+        startShardAt(FeatureLevel.RELEASE_0_1);
         long anonymousId = deliver(createAnonymousRequest()).getEmailId();
         assertThat(shard.apply(TestShard.prepare(createAnonymousRequest(), "INBOX")))
                 .isEqualTo(Retry.DELIVERY_IN_PROGRESS);

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.store.StoredMailbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.addFlags;
@@ -189,6 +190,7 @@ class RetentionTest extends ShardFixture {
     void deletedMailboxReservesItsAddressUntilItIsReclaimed() {
         shard.deliverMany(600, "Work");
         Folder oldFolder = shard.getFolder("Work");
+        long oldLoginEpoch = shard.readMailbox(StoredMailbox::getLoginEpoch);
         ControlRequest.Builder delete = ControlRequest.newBuilder()
                 .setDeleteMailbox(DeleteMailboxRequest.newBuilder()
                         .setAddress(Requests.ADDRESS)
@@ -207,6 +209,8 @@ class RetentionTest extends ShardFixture {
         assertThat(shard.read(ShardView::getMailboxCount)).isEqualTo(1);
         assertThat(shard.getFolder("INBOX").getId()).isGreaterThan(oldFolder.getId());
         assertThat(shard.getFolder("INBOX").getUidValidity()).isGreaterThan(oldFolder.getUidValidity());
+        assertThat(shard.tryWrite(Requests.createFolder("Work").setLoginEpoch(oldLoginEpoch)).getFailure().getMessage())
+                .contains("since the session logged in");
     }
 
     private void uploadChunk(ByteString data) {

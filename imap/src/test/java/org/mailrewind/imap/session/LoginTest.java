@@ -1,0 +1,33 @@
+package org.mailrewind.imap.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.MailboxResponse;
+
+/** A session that logged in during an upgrade, when its shard had no login epoch. */
+class LoginTest {
+    private final Account.Builder account = Account.newBuilder().setAddress("ann@example.com").setPasswordHash("old");
+    private final Login login = Login.readCurrent(
+            _ -> CompletableFuture.completedFuture(MailboxResponse.newBuilder().setAccount(account).build()),
+            account.getAddress());
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void changedHashEndsTheSessionBeforeAndAfterTheUpgrade(long shardEpoch) {
+        account.setPasswordHash("new").setLoginEpoch(shardEpoch);
+        assertThatThrownBy(login::checkUnlessEnforced).hasMessageStartingWith("The password has changed");
+    }
+
+    @Test
+    void sessionWithTheCurrentHashAdoptsTheEpoch() {
+        account.setLoginEpoch(3);
+        login.checkUnlessEnforced();
+        assertThat(login.getEpoch()).isEqualTo(3);
+    }
+}
