@@ -95,7 +95,8 @@ class StaleSessionTest {
 
     @Test
     void expungeSparesARetiredUidThatAnotherRangeUndeleted() throws IOException {
-        assertThat(runAndListMessages("CUTOVER; UID STORE 1:3 +FLAGS \\Deleted; UID STORE 1:* -FLAGS \\Deleted; EXPUNGE"))
+        assertThat(runAndListMessages(
+                        "CUTOVER; UID STORE 1:3 +FLAGS \\Deleted; UID STORE 1:* -FLAGS \\Deleted; EXPUNGE"))
                 .isEqualTo("INBOX 1, INBOX 3, Archive 2");
     }
 

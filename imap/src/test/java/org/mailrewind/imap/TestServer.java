@@ -1,8 +1,6 @@
 package org.mailrewind.imap;
 
 import com.google.protobuf.ByteString;
-import org.mailrewind.model.Address;
-import org.mailrewind.model.MailboxId;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -29,6 +27,8 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.OpenFolder;
 import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.security.Listener;
 import org.mailrewind.security.ListenerOptions;
 import org.mailrewind.security.LoginVerifier;
@@ -107,7 +107,9 @@ final class TestServer implements AutoCloseable {
     void deliver(String address, String subject) {
         MailboxRequest.Builder request = MailboxRequest.newBuilder().setAddress(address);
         request.getDeliverBuilder().getEnvelopeBuilder().setRecipient(address);
-        request.getDeliverBuilder().getContentBuilder().setData(ByteString.copyFromUtf8("Subject: " + subject + "\r\n\r\nBody\r\n"));
+        request.getDeliverBuilder()
+                .getContentBuilder()
+                .setData(ByteString.copyFromUtf8("Subject: " + subject + "\r\n\r\nBody\r\n"));
         shards.call(request.build()).join();
     }
 

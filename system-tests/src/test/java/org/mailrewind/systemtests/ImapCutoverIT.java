@@ -1,21 +1,21 @@
 package org.mailrewind.systemtests;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.ArrayList;
-import jakarta.mail.Flags;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import jakarta.mail.Flags;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.TestCluster;
 import org.mailrewind.systemtests.fixture.Transcript;
@@ -155,14 +155,16 @@ class ImapCutoverIT {
                 MailClient client = CLUSTER.login(address, 1)) {
             oldSession.runImap("SELECT INBOX");
             oldSession.runImap("UID FETCH 1:* FLAGS");
-            CLUSTER.runUndo(inboxPoint, REPAIRED_FILTER.replace("spam", "invoice").replace("Junk", "Archive"));
+            CLUSTER.runUndo(
+                    inboxPoint, REPAIRED_FILTER.replace("spam", "invoice").replace("Junk", "Archive"));
             assertThat(oldSession.runImap("NOOP")).contains("* 2 EXPUNGE");
             newSession.runImap("SELECT INBOX");
 
             deleteUids(reconnects ? newSession : oldSession, "1:3");
 
             assertThat(client.listSubjects("INBOX")).isEmpty();
-            assertThat(client.getMessage("Archive", "invoice").flags().contains(Flags.Flag.DELETED)).isFalse();
+            assertThat(client.getMessage("Archive", "invoice").flags().contains(Flags.Flag.DELETED))
+                    .isFalse();
         }
     }
 
@@ -180,7 +182,8 @@ class ImapCutoverIT {
 
             assertThat(client.listSubjects("Sent")).containsExactly("spam", "good 2");
             assertThat(client.listSubjects("Archive")).containsExactly("good 1", "spam");
-            assertThat(client.getMessage("Archive", "good 1").flags().getUserFlags()).containsExactly("Red");
+            assertThat(client.getMessage("Archive", "good 1").flags().getUserFlags())
+                    .containsExactly("Red");
             CLUSTER.run("undo", "verify");
         }
     }
@@ -212,7 +215,8 @@ class ImapCutoverIT {
             }
             undo.get();
 
-            assertThat(client.getMessage("INBOX", "good 1").flags().contains(Flags.Flag.SEEN)).isFalse();
+            assertThat(client.getMessage("INBOX", "good 1").flags().contains(Flags.Flag.SEEN))
+                    .isFalse();
         }
     }
 
@@ -232,12 +236,16 @@ class ImapCutoverIT {
             }
         }
         try (Transcript session = openJunk()) {
-            long sizeBytes = Long.parseLong(session.runImap("STATUS Junk (SIZE)").getFirst().replaceAll("\\D", ""));
+            long sizeBytes = Long.parseLong(
+                    session.runImap("STATUS Junk (SIZE)").getFirst().replaceAll("\\D", ""));
             CLUSTER.runUndo(point, REPAIRED_FILTER);
-            long usedBytes = CLUSTER.run("mailbox", "show", address).required("used_bytes").asLong();
+            long usedBytes = CLUSTER.run("mailbox", "show", address)
+                    .required("used_bytes")
+                    .asLong();
 
             CLUSTER.run("mailbox", "set-quota", address, Long.toString(usedBytes + sizeBytes - 1));
-            assertThat(session.exchangeImap("UID COPY 1:1201 Archive").getLast()).contains(" NO [OVERQUOTA]");
+            assertThat(session.exchangeImap("UID COPY 1:1201 Archive").getLast())
+                    .contains(" NO [OVERQUOTA]");
 
             CLUSTER.run("mailbox", "set-quota", address, Long.toString(usedBytes + sizeBytes));
             assertThat(session.runImap("UID COPY 1:1201 Archive").getLast()).contains(" 1:1201 1:1201]");
@@ -264,7 +272,8 @@ class ImapCutoverIT {
         try (Transcript session = CLUSTER.openImap(importAddress)) {
             for (String folder : List.of("Sent", "Archive")) {
                 session.runImap("SELECT " + folder);
-                assertThat(session.runImap("SEARCH KEYWORD $UndoNotice FLAGGED UNSEEN")).startsWith("* SEARCH 3");
+                assertThat(session.runImap("SEARCH KEYWORD $UndoNotice FLAGGED UNSEEN"))
+                        .startsWith("* SEARCH 3");
                 assertThat(session.runImap("SEARCH UNKEYWORD $UndoNotice SEEN")).startsWith("* SEARCH 1 2");
             }
         }

@@ -1,11 +1,11 @@
 package org.mailrewind.imap.command;
 
-import org.mailrewind.imap.session.UidBitmap;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.imap.session.FolderView;
 import org.mailrewind.imap.session.PendingMoves;
+import org.mailrewind.imap.session.UidBitmap;
 
 /**
  * Decides which UIDs a write names, and so which retired UIDs the shard forwards (docs/undo-rules.md, "Clients that are
@@ -61,7 +61,8 @@ final class WriteSet {
     /** For removing \Deleted, which also reaches the retired UIDs that this session has marked itself. */
     Selection selectForUndeletion(UidBitmap uidsMarkedDeleted) {
         return canNameUidsOutsideView()
-                ? createSelection(namedUids.union(uidsMarkedDeleted.intersect(writtenUids))).build()
+                ? createSelection(namedUids.union(uidsMarkedDeleted.intersect(writtenUids)))
+                        .build()
                 : selectNamed();
     }
 

@@ -12,9 +12,11 @@ import org.mailrewind.client.proto.MailboxResponse;
 
 /** A session that logged in during an upgrade, when its shard had no login epoch. */
 class LoginTest {
-    private final Account.Builder account = Account.newBuilder().setAddress("ann@example.com").setPasswordHash("old");
+    private final Account.Builder account =
+            Account.newBuilder().setAddress("ann@example.com").setPasswordHash("old");
     private final Login login = Login.readCurrent(
-            _ -> CompletableFuture.completedFuture(MailboxResponse.newBuilder().setAccount(account).build()),
+            _ -> CompletableFuture.completedFuture(
+                    MailboxResponse.newBuilder().setAccount(account).build()),
             account.getAddress());
 
     @ParameterizedTest

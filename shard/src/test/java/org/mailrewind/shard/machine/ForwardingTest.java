@@ -1,10 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.client.proto.MailboxRequest;
-import org.mailrewind.model.proto.Verb;
-import org.mailrewind.model.FeatureLevel;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.addFlags;
 import static org.mailrewind.shard.machine.Requests.expunge;
@@ -17,18 +12,23 @@ import static org.mailrewind.shard.machine.TestShard.MAILBOX;
 import static org.mailrewind.shard.machine.TestShard.describeMove;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Selection;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.FolderChangeKind;
 import org.mailrewind.model.proto.FolderRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.DeliverFollowUp;
 import org.mailrewind.store.PendingTask;
@@ -135,7 +135,8 @@ class ForwardingTest extends ShardFixture {
 
     @ParameterizedTest
     @CsvSource({"RELEASE_0_1, false, 0", "RELEASE_0_1, true, 0", "RELEASE_0_2, false, 1", "RELEASE_0_2, true, 1"})
-    void messageThatWasNeverFetchedIsForwardedSinceRelease02(FeatureLevel level, boolean staged, int expectedCount) throws IOException {
+    void messageThatWasNeverFetchedIsForwardedSinceRelease02(FeatureLevel level, boolean staged, int expectedCount)
+            throws IOException {
         startShardAt(level);
         shard.deliverMany(1, "Junk");
         moveToInbox("Junk", staged);

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.store.StoredMailbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.addFlags;
@@ -31,6 +30,7 @@ import org.mailrewind.shard.proto.Reclaim;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.kv.Family;
 
 class RetentionTest extends ShardFixture {
@@ -209,7 +209,9 @@ class RetentionTest extends ShardFixture {
         assertThat(shard.read(ShardView::getMailboxCount)).isEqualTo(1);
         assertThat(shard.getFolder("INBOX").getId()).isGreaterThan(oldFolder.getId());
         assertThat(shard.getFolder("INBOX").getUidValidity()).isGreaterThan(oldFolder.getUidValidity());
-        assertThat(shard.tryWrite(Requests.createFolder("Work").setLoginEpoch(oldLoginEpoch)).getFailure().getMessage())
+        assertThat(shard.tryWrite(Requests.createFolder("Work").setLoginEpoch(oldLoginEpoch))
+                        .getFailure()
+                        .getMessage())
                 .contains("since the session logged in");
     }
 

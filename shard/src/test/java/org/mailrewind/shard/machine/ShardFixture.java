@@ -1,11 +1,11 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.model.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.model.FeatureLevel;
 
 /** Gives each test a new shard. */
 abstract class ShardFixture {
