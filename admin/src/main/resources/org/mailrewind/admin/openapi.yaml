@@ -246,7 +246,15 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {required: [source, since], properties: {source: {type: string}, since: {$ref: "#/components/schemas/Point"}}}
+            schema:
+              required: [source, since]
+              properties:
+                source: {type: string}
+                since: {$ref: "#/components/schemas/Point"}
+                until: {$ref: "#/components/schemas/Point"}
+                to: {$ref: "#/components/schemas/Point", description: "A rewind point. The test begins here if this is later than `since`."}
+                mailboxes: {type: array, items: {type: string}, description: Limits the scope}
+                domains: {type: array, items: {type: string}, description: Limits the scope}
       responses:
         "200":
           description: OK
@@ -281,8 +289,8 @@ paths:
       summary: Find deliveries and what happened to them, newest first
       parameters:
         - {name: message_id, in: query, schema: {type: string}}
-        - {name: sender, in: query, schema: {type: string}}
-        - {name: recipient, in: query, schema: {type: string}}
+        - {name: sender, in: query, schema: {type: string}, description: The envelope sender or the From address}
+        - {name: recipient, in: query, schema: {type: string}, description: "Selects the mailbox that receives this address, which may be an alias or have a +tag"}
         - {name: since, in: query, schema: {type: string}, description: A time or a duration ago}
         - {name: until, in: query, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}
@@ -306,7 +314,9 @@ paths:
   /api/v1/audit:
     get:
       summary: Operator actions, newest first
-      parameters: [{name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}]
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}
+        - {name: search, in: query, schema: {type: string}, description: "Words that an entry must all contain, in any letter case"}
       responses:
         "200":
           description: OK
@@ -384,7 +394,7 @@ paths:
       responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
   /api/v1/undo/verify:
     post:
-      summary: Start replaying the latest committed undo again. The result is in `verification`.
+      summary: Start replaying a committed undo again. The result is in `verification`.
       parameters: [{$ref: "#/components/parameters/UndoId"}]
       responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
   /api/v1/undo/report:
@@ -419,7 +429,7 @@ components:
     bearer: {type: http, scheme: bearer}
   parameters:
     Page: {name: page, in: query, schema: {type: string}, description: The previous response's `next_page`}
-    UndoId: {name: id, in: query, schema: {type: string, examples: [u7]}, description: "Default: the latest undo"}
+    UndoId: {name: id, in: query, schema: {type: string, examples: [u7]}, description: "Default: the latest undo. Report, inspect and verify pass over aborted ones."}
     Wait: {name: wait_ms, in: query, schema: {type: integer, maximum: 30000}, description: Delays the response while `running` is true}
   responses:
     Error:
@@ -523,6 +533,8 @@ components:
         verdict: {type: array, description: Empty for discard, items: {properties: {folder: {type: string}, flags: {type: array, items: {type: string}}}}}
         filter_version: {type: integer}
         duplicate: {type: boolean}
+        from: {type: string, description: The From header}
+        events_omitted: {type: integer, description: "Events beyond 200 are left out, the oldest fetches and flag changes first"}
         folders: {type: array, items: {type: string}, description: The folders that hold the email now}
         events: {type: array, items: {$ref: "#/components/schemas/Verb"}}
     Operation:
@@ -538,7 +550,7 @@ components:
         messages_removed: {type: integer}
         error: {type: [string, "null"]}
         rewind_point: {type: string, description: A rewind point from which this operation can be cancelled}
-        cancelled_by: {type: array, items: {type: string}}
+        cancelled_by: {type: array, items: {type: string}, description: The undos whose cancellation is in force}
     Filter:
       properties:
         version: {type: integer}
@@ -573,6 +585,10 @@ components:
         state: {enum: [rewound, replaying, replayed, committing, committed, aborted, null]}
         running: {type: boolean, description: "A phase is in progress. False while paused, or when only failed mailboxes remain."}
         paused: {type: boolean}
+        in_force: {type: boolean, description: "Only in GET /api/v1/undos: it is committed, and not reverted for every mailbox"}
+        reverted_by: {type: array, items: {type: string}, description: "Only in GET /api/v1/undos: the undos in force that revert it, wholly or in part"}
+        repair_actor: {type: string}
+        repair_set_at: {type: [string, "null"]}
         error: {type: [string, "null"], description: Why the undo aborted or cannot continue}
         actor: {type: string}
         to: {type: string}

@@ -192,6 +192,16 @@ class AdminServerTest {
     }
 
     @Test
+    void auditSearchAppliesBeforeTheLimit() throws Exception {
+        for (String name : List.of("searched", "newer")) {
+            send("POST /api/v1/snapshots", ADMIN, "{\"name\": \"" + name + "\"}");
+        }
+        assertThat(parse(send("GET /api/v1/audit?limit=1&search=SEARCHED+alice", READER, ""))
+                        .findValuesAsText("detail"))
+                .containsExactly("searched");
+    }
+
+    @Test
     void statusBeforeAnyUndoHasNullIdAndState() throws Exception {
         JsonNode status = parse(send("GET /api/v1/undo", READER, ""));
         assertThat(List.of(status.get("id"), status.get("state"))).allMatch(JsonNode::isNull);

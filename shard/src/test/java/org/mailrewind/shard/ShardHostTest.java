@@ -42,6 +42,7 @@ import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.DeleteMailboxRequest;
 import org.mailrewind.client.proto.DeliveryCount;
 import org.mailrewind.client.proto.DeliveryKey;
 import org.mailrewind.client.proto.FailureCode;
@@ -67,6 +68,7 @@ import org.mailrewind.client.proto.TraceMessages;
 import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.client.proto.Watch;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.undo.UndoOptions;
@@ -260,6 +262,40 @@ class ShardHostTest {
         assertThat(traces.getFirst().getEventsList())
                 .extracting(HistoryEntry::getVerb)
                 .containsExactly("Copy", "Move");
+    }
+
+    @Test
+    void traceListsRenamesAndTheMailboxDeletionAndCountsOmittedEvents() {
+        call(deliver("traced"));
+        List.of("Work/Old", "Unrelated").forEach(name -> call(Requests.createFolder(name)));
+        call(move(select(INBOX, UidSet.ALL), "Junk"));
+        for (int i = 0; i < 210; i++) {
+            call(Requests.storeFlags(select(JUNK, UidSet.ALL), FlagOperation.forNumber(i % 2), "\\Flagged"));
+        }
+        call(move(select(JUNK, UidSet.ALL), "Work/Old"));
+        call(Requests.renameFolder("Work", "Job"));
+        call(Requests.renameFolder("Unrelated", "Other"));
+        call(Requests.renameFolder("Job/Old", "Older"));
+        control(ControlRequest.newBuilder()
+                .setDeleteMailbox(
+                        DeleteMailboxRequest.newBuilder().setAddress(ADDRESS).setOperationId(1)));
+
+        MessageTrace trace = control(ControlRequest.newBuilder()
+                        .setTraceMessages(TraceMessages.newBuilder()
+                                .addAllDeliveries(findDeliveries(
+                                        FindDeliveries.newBuilder().setLimit(1)))))
+                .getTraces(0);
+        assertThat(trace.getOmittedEventCount()).isEqualTo(15);
+        assertThat(trace.getEventsList())
+                .hasSize(200)
+                .filteredOn(event -> !event.getVerb().equals("SetFlags"))
+                .extracting(HistoryEntry::getDescription)
+                .containsExactly(
+                        "1 message in INBOX to Junk",
+                        "1 message in Junk to Work/Old",
+                        "Work/Old to Job/Old",
+                        "Job/Old to Older",
+                        "the mailbox and all its messages");
     }
 
     @Test

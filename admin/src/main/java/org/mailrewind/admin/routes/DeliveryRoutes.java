@@ -11,9 +11,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
@@ -28,6 +30,7 @@ import org.mailrewind.client.proto.GetDeliveryCounts;
 import org.mailrewind.client.proto.MessageTrace;
 import org.mailrewind.client.proto.TraceMessages;
 import org.mailrewind.coordinator.state.Names;
+import org.mailrewind.model.Address;
 
 /** What happened to inbound mail: counts over time, and the trace of single deliveries. */
 public record DeliveryRoutes(Backend backend) {
@@ -36,6 +39,8 @@ public record DeliveryRoutes(Backend backend) {
     private static final int MAX_TRACE_COUNT_PER_CALL = 500;
     /** Such a call has no pages, and may read a mailbox's whole history. */
     private static final Duration TRACE_TIMEOUT = Duration.ofMinutes(1);
+
+    private static final Pattern WHOLE_SECOND = Pattern.compile(":\\d\\d:\\d\\d(?![.,]\\d)");
 
     private record CountKey(long timeMs, long filterVersion, String folder) {}
 
@@ -93,11 +98,14 @@ public record DeliveryRoutes(Backend backend) {
         // The additional match tells whether the result is truncated.
         FindDeliveries.Builder criteria = FindDeliveries.newBuilder().setLimit((int) limit + 1);
         request.findParameter("message_id").map(String::strip).ifPresent(criteria::setMessageId);
-        request.findParameter("sender").map(String::strip).ifPresent(criteria::setSender);
+        request.findParameter("sender").map(DeliveryRoutes::removeDisplayName).ifPresent(criteria::setSender);
         request.findParameter("recipient").map(this::resolveRecipient).ifPresent(criteria::setAddress);
         request.findParameter("since")
                 .ifPresent(text -> criteria.setSinceMs(Arguments.parseTimeMs("since", text, nowMs)));
-        findUntilMs(request, nowMs).ifPresent(criteria::setUntilMs);
+        // A time without a fraction stands for its whole second, so that a displayed time finds its delivery.
+        boolean endsAtWholeSecond =
+                WHOLE_SECOND.matcher(request.findParameter("until").orElse("")).find();
+        findUntilMs(request, nowMs).ifPresent(untilMs -> criteria.setUntilMs(untilMs + (endsAtWholeSecond ? 999 : 0)));
 
         List<DeliveryKey> newest = findNewestDeliveries(criteria);
         List<MessageTrace> traces = traceDeliveries(newest.stream().limit(limit).toList());
@@ -144,9 +152,22 @@ public record DeliveryRoutes(Backend backend) {
         return traces;
     }
 
+    /** Returns the mailbox that receives mail for {@code text}. As in SMTP, the whole address precedes its untagged form. */
     private String resolveRecipient(String text) {
-        Account account = MailboxRoutes.getAccount(backend, Arguments.parseAddress(text));
+        Address address = new Address(removeDisplayName(text));
+        Address untagged = new Address(address.value().replaceFirst("^([^+@]+)\\+[^@]*", "$1"));
+        Account account = Stream.of(address, untagged)
+                .flatMap(candidate -> candidate.listSpellings().stream())
+                .distinct()
+                .flatMap(candidate -> MailboxRoutes.findAccount(backend, candidate.toString()).stream())
+                .findFirst()
+                .orElseGet(() -> MailboxRoutes.getAccount(backend, untagged.value()));
         return account.getAliasOf().isEmpty() ? account.getAddress() : account.getAliasOf();
+    }
+
+    /** Reduces {@code Name <address>}, as mail programs show it, to the address. */
+    private static String removeDisplayName(String text) {
+        return text.strip().replaceFirst("^.*<([^<>]+)>$", "$1");
     }
 
     private static Optional<Long> findUntilMs(Request request, long nowMs) {

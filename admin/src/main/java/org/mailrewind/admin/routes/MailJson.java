@@ -72,11 +72,13 @@ final class MailJson {
                 .put("email_id", formatEmailId(trace.getEmailId()))
                 .put("time", Names.formatTime(trace.getKey().getTimeMs()))
                 .put("sender", trace.getEnvelope().getSender())
+                .put("from", trace.getFrom())
                 .put("recipient", trace.getEnvelope().getRecipient())
                 .put("message_id", trace.getMessageId())
                 .put("subject", trace.getSubject())
                 .put("filter_version", trace.getFilterVersion())
-                .put("duplicate", trace.getDuplicate());
+                .put("duplicate", trace.getDuplicate())
+                .put("events_omitted", trace.getOmittedEventCount());
         json.set("verdict", Json.toArray(trace.getVerdict().getTargetsList(), MailJson::describeTarget));
         json.set("folders", Json.toArray(trace.getFoldersList()));
         return json.set("events", Json.toArray(trace.getEventsList(), MailJson::describeVerb));

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -52,12 +53,16 @@ public record MailboxRoutes(Backend backend) {
 
     /** Returns a mailbox, deleted or not, or an alias. */
     static Account getAccount(Backend backend, String address) {
+        return findAccount(backend, address)
+                .orElseThrow(() -> ApiException.notFound(
+                        "there is no mailbox " + address + "; `mailbox list` shows the mailboxes"));
+    }
+
+    static Optional<Account> findAccount(Backend backend, String address) {
         ControlRequest.Builder request = ControlRequest.newBuilder()
                 .setListAccounts(ListAccounts.newBuilder().setAddress(address));
         return backend.callShard(backend.findShard(address), request).getAccountsList().stream()
-                .findFirst()
-                .orElseThrow(() -> ApiException.notFound(
-                        "there is no mailbox " + address + "; `mailbox list` shows the mailboxes"));
+                .findFirst();
     }
 
     /** Returns the address of a mailbox, deleted or not, and refuses an alias. */

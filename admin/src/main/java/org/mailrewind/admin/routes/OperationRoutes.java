@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Locale;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
 import org.mailrewind.admin.http.Json;
@@ -144,18 +145,29 @@ public record OperationRoutes(Backend backend) {
 
     private JsonNode listAuditEntries(Request request) throws InterruptedException {
         long limit = request.getNumber("limit", 100, MAX_AUDIT_ENTRY_COUNT);
-        List<AuditEntry> entries =
+        List<String> words = List.of(request.findParameter("search")
+                .orElse("")
+                .toLowerCase(Locale.ROOT)
+                .split("\\s+", -1));
+        List<ObjectNode> entries =
                 backend.query(Backend.createQuery(Subject.SUBJECT_AUDIT)).getAuditEntriesList().reversed().stream()
+                        .map(OperationRoutes::describeAuditEntry)
+                        .filter(entry -> words.stream().allMatch(word -> containsText(entry, word)))
                         .limit(limit)
                         .toList();
-        return Json.createObject(
-                "entries",
-                Json.toArray(
-                        entries,
-                        entry -> describeOrigin(entry.getOrigin())
-                                .put("client_address", entry.getOrigin().getClientAddress())
-                                .put("action", entry.getAction())
-                                .put("detail", entry.getDetail())));
+        return Json.createObject("entries", Json.toArray(entries, entry -> entry));
+    }
+
+    private static ObjectNode describeAuditEntry(AuditEntry entry) {
+        return describeOrigin(entry.getOrigin())
+                .put("client_address", entry.getOrigin().getClientAddress())
+                .put("action", entry.getAction())
+                .put("detail", entry.getDetail());
+    }
+
+    private static boolean containsText(ObjectNode entry, String lowerCaseText) {
+        return entry.valueStream()
+                .anyMatch(value -> value.asText().toLowerCase(Locale.ROOT).contains(lowerCaseText));
     }
 
     private static ObjectNode describeOrigin(Origin origin) {

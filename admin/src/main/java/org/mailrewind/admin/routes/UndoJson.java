@@ -48,6 +48,12 @@ final class UndoJson {
                 .put("error", Json.toNullIfEmpty(undo.getError()))
                 .put("actor", undo.getOrigin().getActor())
                 .put("repair_revision", undo.getRepairRevision())
+                .put("repair_actor", undo.getRepairOrigin().getActor())
+                .put(
+                        "repair_set_at",
+                        undo.hasRepairOrigin()
+                                ? Names.formatTime(undo.getRepairOrigin().getTimeMs())
+                                : null)
                 .put("to", Names.formatPoint(undo.getRewindPoint()))
                 .put(
                         "activated_filter_version",

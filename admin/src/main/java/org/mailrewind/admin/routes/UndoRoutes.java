@@ -113,7 +113,7 @@ public record UndoRoutes(Backend backend) {
         long nowMs = System.currentTimeMillis();
         OpenUndo.Builder open = OpenUndo.newBuilder()
                 .setGoal(goal)
-                .setRewindPoint(Arguments.parsePoint("--to", fields.getText("to"), nowMs))
+                .setRewindPoint(Arguments.parsePoint("the rewind point", fields.getText("to"), nowMs))
                 .setRepair(parseRepair(fields, nowMs))
                 .setScope(parseScope(backend, fields));
         checkRetained(open.getRewindPoint());
@@ -182,8 +182,8 @@ public record UndoRoutes(Backend backend) {
                 .addAllCancelledClients(parseList(fields, "cancel_clients", Arguments::parseClientAddress))
                 .addAllRevertedUndos(parseList(fields, "revert_undos", UndoRoutes::parseUndoId));
         fields.findText("filter").map(Arguments::checkFilter).ifPresent(repair::setFilterSource);
-        fields.findText("since").ifPresent(text -> repair.setSince(Arguments.parsePoint("--since", text, nowMs)));
-        fields.findText("until").ifPresent(text -> repair.setUntil(Arguments.parsePoint("--until", text, nowMs)));
+        fields.findText("since").ifPresent(text -> repair.setSince(Arguments.parsePoint("since", text, nowMs)));
+        fields.findText("until").ifPresent(text -> repair.setUntil(Arguments.parsePoint("until", text, nowMs)));
         return repair.build();
     }
 

@@ -12,10 +12,16 @@ import picocli.CommandLine.Option;
 final class AuditCommands extends BaseCommand {
     @Command(name = "list", description = "List operator actions, newest first.")
     void listEntries(
-            @Option(names = "--limit", paramLabel = "N", description = "Default: 100.") @Nullable Integer limit)
+            @Option(names = "--limit", paramLabel = "N", description = "Default: 100.") @Nullable Integer limit,
+            @Option(
+                            names = "--search",
+                            paramLabel = "WORDS",
+                            description = "List only the entries that contain every word, in any letter case.")
+                    @Nullable
+                    String search)
             throws IOException, InterruptedException {
         printResult(
-                getClient().get(Resource.of("audit").with("limit", limit)),
+                getClient().get(Resource.of("audit").with("limit", limit).with("search", search)),
                 result -> formatTable(result.path("entries"), "time", "actor", "client_address", "action", "detail"));
     }
 }

@@ -10,7 +10,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 import picocli.CommandLine.Command;
@@ -65,9 +67,27 @@ final class FilterCommands extends BaseCommand {
                             paramLabel = "POINT",
                             defaultValue = "1h",
                             description = "The first delivery to test. Default: ${DEFAULT-VALUE}.")
-                    String since)
+                    String since,
+            @Option(names = "--until", paramLabel = "POINT", description = "Where the test ends. Default: now.")
+                    @Nullable
+                    String until,
+            @Option(names = "--mailbox", paramLabel = "ADDRESS", description = "Test only this mailbox. Repeatable.")
+                    @Nullable
+                    List<String> mailboxes,
+            @Option(names = "--domain", paramLabel = "DOMAIN", description = "Test only this domain. Repeatable.")
+                    @Nullable
+                    List<String> domains)
             throws IOException, InterruptedException {
         ObjectNode body = Json.createObject().put("source", readTextFile(file)).put("since", since);
+        if (until != null) {
+            body.put("until", until);
+        }
+        if (mailboxes != null) {
+            body.set("mailboxes", Json.createArray(mailboxes));
+        }
+        if (domains != null) {
+            body.set("domains", Json.createArray(domains));
+        }
         printResult(
                 getClient().post(Resource.of("filters", "test"), body),
                 result -> formatFields(result, "deliveries", "changed") + UndoText.formatVerdictChanges(result));

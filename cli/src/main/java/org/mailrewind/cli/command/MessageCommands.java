@@ -21,9 +21,18 @@ final class MessageCommands extends BaseCommand {
     void traceMessages(
             @Option(names = "--message-id", paramLabel = "ID", description = "The Message-ID header.") @Nullable
                     String messageId,
-            @Option(names = "--sender", paramLabel = "ADDRESS", description = "The envelope sender.") @Nullable
+            @Option(
+                            names = "--sender",
+                            paramLabel = "ADDRESS",
+                            description = "The envelope sender or the From address.")
+                    @Nullable
                     String sender,
-            @Option(names = "--recipient", paramLabel = "ADDRESS", description = "The envelope recipient.") @Nullable
+            @Option(
+                            names = "--recipient",
+                            paramLabel = "ADDRESS",
+                            description =
+                                    "Search only the mailbox that receives this address, which may be an alias or have a +tag.")
+                    @Nullable
                     String recipient,
             @Option(names = "--since", paramLabel = "TIME", description = "An RFC 3339 time, or a duration ago.")
                     @Nullable
@@ -60,11 +69,14 @@ final class MessageCommands extends BaseCommand {
         ObjectNode view = trace.deepCopy();
         view.put("verdict", trace.path("verdict").isEmpty() ? "discard" : formatValue(trace.path("verdict")));
         view.put("now_in", trace.path("folders").isEmpty() ? "no folder" : formatValue(trace.path("folders")));
+        long omittedCount = trace.path("events_omitted").asLong();
         return formatFields(
                         view,
                         "time",
                         "mailbox",
+                        "recipient",
                         "sender",
+                        "from",
                         "subject",
                         "message_id",
                         "email_id",
@@ -73,7 +85,16 @@ final class MessageCommands extends BaseCommand {
                         "now_in")
                 + (trace.path("events").isEmpty()
                         ? ""
-                        : formatTable(trace.path("events"), "time", "verb", "client_address", "description")
-                                .indent(2));
+                        : formatTable(
+                                        trace.path("events"),
+                                        "time",
+                                        "verb",
+                                        "client_address",
+                                        "operation_id",
+                                        "description")
+                                .indent(2))
+                + (omittedCount == 0
+                        ? ""
+                        : "  Events omitted: " + omittedCount + ", the oldest fetches and flag changes first.\n");
     }
 }

@@ -17,6 +17,7 @@ import org.mailrewind.client.proto.Retention;
 import org.mailrewind.client.proto.TestFilter;
 import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.DomainNames;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
@@ -79,9 +80,11 @@ public final class ControlQueries {
             StoredAccount account = shard.findAccount(MailboxId.of(new Address(request.getAddress())));
             accounts = account == null ? List.of() : List.of(account);
         }
-        String domainSuffix = "@" + request.getDomain().toLowerCase(Locale.ROOT);
         for (StoredAccount account : accounts) {
-            if (!request.getDomain().isEmpty() && !account.address().endsWith(domainSuffix)) {
+            if (!request.getDomain().isEmpty()
+                    && !DomainNames.areEqual(
+                            new Address(account.address()).getDomain(),
+                            request.getDomain().toLowerCase(Locale.ROOT))) {
                 continue;
             }
             StoredMailbox mailbox = shard.findMailbox(account.id());

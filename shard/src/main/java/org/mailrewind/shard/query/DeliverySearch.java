@@ -16,7 +16,7 @@ import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
 
-/** Finds the newest matching deliveries in one page of the retained history. Only a Message-ID makes it read headers. */
+/** Finds the newest matching deliveries in one page of the retained history. */
 final class DeliverySearch {
     private static final int HEADER_COST_ROWS = 4;
 
@@ -51,7 +51,7 @@ final class DeliverySearch {
         }
         try (HeaderCursor headers = mailbox.getEmails().openHeaders(position)) {
             return scan.visitHistory(mailbox, position, record -> {
-                if (matchesRecord(record) && (request.getMessageId().isEmpty() || matchesHeader(record, headers))) {
+                if (matchesRecord(record) && matchesSenderAndId(record, headers)) {
                     newest.add(DeliveryKey.newBuilder()
                             .setAddress(account.address())
                             .setPosition(record.getPosition())
@@ -66,19 +66,29 @@ final class DeliverySearch {
     }
 
     private boolean matchesRecord(HistoryRecord record) {
-        Deliver deliver = record.getVerb().getDeliver();
         return record.getVerb().hasDeliver()
-                && (request.getUntilMs() == 0 || record.getTimeMs() <= request.getUntilMs())
-                && (request.getSender().isEmpty()
-                        || request.getSender()
-                                .equalsIgnoreCase(deliver.getEnvelope().getSender()));
+                && (request.getUntilMs() == 0 || record.getTimeMs() <= request.getUntilMs());
     }
 
-    private boolean matchesHeader(HistoryRecord record, HeaderCursor headers) {
+    /** Reads the header only if the envelope does not decide. */
+    private boolean matchesSenderAndId(HistoryRecord record, HeaderCursor headers) {
+        Deliver deliver = record.getVerb().getDeliver();
+        boolean matchesEnvelope = request.getSender().isEmpty()
+                || request.getSender().equalsIgnoreCase(deliver.getEnvelope().getSender());
+        if (matchesEnvelope && request.getMessageId().isEmpty()) {
+            return true;
+        }
         scan.charge(HEADER_COST_ROWS);
-        HeaderBlock header = HeaderBlock.of(headers.read(
-                Verbs.getEmailId(record.getPosition(), record.getVerb().getDeliver())));
-        return messageId.equals(stripBrackets(Objects.requireNonNullElse(header.findMessageId(), "")));
+        HeaderBlock header = HeaderBlock.of(headers.read(Verbs.getEmailId(record.getPosition(), deliver)));
+        return (request.getMessageId().isEmpty()
+                        || messageId.equals(stripBrackets(Objects.requireNonNullElse(header.findMessageId(), ""))))
+                && (matchesEnvelope || matchesFrom(header));
+    }
+
+    private boolean matchesFrom(HeaderBlock header) {
+        return header.parseAddresses("From").stream()
+                .flatMap(address -> address.getMailboxes().stream())
+                .anyMatch(from -> request.getSender().equalsIgnoreCase(from.localPart() + "@" + from.domain()));
     }
 
     private static String stripBrackets(String messageId) {

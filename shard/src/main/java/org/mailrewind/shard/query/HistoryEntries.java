@@ -9,8 +9,11 @@ import org.mailrewind.client.proto.HistoryEntry;
 import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MessageImage;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.ShownLevel;
@@ -75,8 +78,43 @@ final class HistoryEntries {
                         + formatCount(verb.getCutover().getDiff().getChangesCount(), "changed message");
             case FOLLOW_UP ->
                 "notice for undo " + Diffs.formatUndoId(verb.getFollowUp().getUndo());
-            case DELETE_MAILBOX, ACTION_NOT_SET -> "";
+            case DELETE_MAILBOX -> "the mailbox and all its messages";
+            case ACTION_NOT_SET -> "";
         };
+    }
+
+    /** Describes what a cutover did to one email's messages, and why. */
+    static String describeChanges(long undo, List<ChangeRecord> changes) {
+        return "undo " + Diffs.formatUndoId(undo) + ": "
+                + changes.stream().map(HistoryEntries::describeChange).collect(Collectors.joining("; "));
+    }
+
+    private static String describeChange(ChangeRecord change) {
+        MessageImage before = change.getBefore();
+        MessageImage after = change.getAfter();
+        String effect = switch (change.getKind()) {
+            case CHANGE_KIND_MOVED -> "moved from " + before.getFolder() + " to " + after.getFolder();
+            case CHANGE_KIND_RESTORED -> "restored to " + after.getFolder();
+            case CHANGE_KIND_REMOVED -> "removed from " + before.getFolder();
+            case CHANGE_KIND_FLAGS, UNRECOGNIZED -> "kept in " + after.getFolder();
+        };
+        if (change.hasAfter() && !before.getFlags().equals(after.getFlags())) {
+            effect += ", with flags " + formatFlags(after.getFlags())
+                    + (change.hasBefore() ? " instead of " + formatFlags(before.getFlags()) : "");
+        }
+        String cause = switch (change.getReason()) {
+            case CHANGE_REASON_FILTER -> "the repaired filter gives another verdict";
+            case CHANGE_REASON_VERB_CANCELLED -> "the repair reverses an earlier action";
+            case CHANGE_REASON_KEPT_SEEN -> "the repair would remove it, but a client has seen it";
+            case CHANGE_REASON_DELETE_OVERRIDDEN -> "it was deleted while it was misfiled";
+            case CHANGE_REASON_FOLDER_DELETED -> "its folder was deleted";
+            case UNRECOGNIZED -> throw new IllegalArgumentException("unknown change reason " + change.getReasonValue());
+        };
+        return effect + ", because " + cause + " (" + Diffs.getName(change.getReason()) + ")";
+    }
+
+    private static String formatFlags(FlagSet flags) {
+        return "(" + String.join(" ", Flags.toNames(flags)) + ")";
     }
 
     private static String describeDelivery(Deliver deliver) {
@@ -93,7 +131,7 @@ final class HistoryEntries {
             case FLAG_OPERATION_REMOVE -> "-";
             case FLAG_OPERATION_REPLACE, UNRECOGNIZED -> "";
         };
-        return sign + "FLAGS (" + String.join(" ", Flags.toNames(setFlags.getFlags())) + ")";
+        return sign + "FLAGS " + formatFlags(setFlags.getFlags());
     }
 
     private static String describeMessages(Verb verb) {

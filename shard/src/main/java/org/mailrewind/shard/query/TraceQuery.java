@@ -5,10 +5,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.DeliveryKey;
@@ -25,6 +27,9 @@ import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.LayoutEvent;
+import org.mailrewind.model.proto.LayoutEventKind;
+import org.mailrewind.model.proto.MessageImage;
 import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardReader;
@@ -34,10 +39,17 @@ import org.mailrewind.store.StoredMailbox;
 final class TraceQuery {
     private static final int MAX_EVENT_COUNT = 200;
 
+    /** These never move or remove a message, so a trace with too many events omits them first. */
+    private static final Set<String> MINOR_VERBS = Set.of("Fetch", "SetFlags");
+
     /** The traces of one email, oldest first, and the messages that it has had. The first trace lists the events. */
     private static final class TracedEmail {
         final List<MessageTrace.Builder> traces = new ArrayList<>();
-        final Set<MessageId> messageIds = new TreeSet<>();
+        /** Each message's folder after the records visited so far, or the empty string if it has none. */
+        final Map<MessageId, String> folders = new TreeMap<>();
+
+        final List<HistoryEntry> events = new ArrayList<>();
+        long omittedEventCount;
         long lastEventPosition;
     }
 
@@ -76,6 +88,7 @@ final class TraceQuery {
         }
         for (TracedEmail email : emailsById.values()) {
             List<String> folders = listFolders(email);
+            email.traces.getFirst().addAllEvents(email.events).setOmittedEventCount(email.omittedEventCount);
             email.traces.forEach(trace -> response.addTraces(trace.addAllFolders(folders)));
         }
     }
@@ -93,7 +106,7 @@ final class TraceQuery {
             email = new TracedEmail();
             email.lastEventPosition = record.getPosition();
             // The first delivery of a repeated email may be reclaimed.
-            email.messageIds.add(MessageId.of(id.value(), 0));
+            email.folders.put(MessageId.of(id.value(), 0), "");
             emailsById.put(id.value(), email);
         }
         email.traces.add(MessageTrace.newBuilder()
@@ -102,6 +115,7 @@ final class TraceQuery {
                 .setEnvelope(deliver.getEnvelope())
                 .setMessageId(Objects.requireNonNullElse(header.findMessageId(), ""))
                 .setSubject(Objects.requireNonNullElse(header.findText("Subject"), ""))
+                .setFrom(Objects.requireNonNullElse(header.findText("From"), ""))
                 .setVerdict(deliver.getVerdict())
                 .setFilterVersion(deliver.getFilterVersion())
                 .setDuplicate(deliver.getDuplicate()));
@@ -112,29 +126,52 @@ final class TraceQuery {
             addEvent(
                     record,
                     Verbs.getEmailId(record.getPosition(), record.getVerb().getDeliver())
-                            .value());
+                            .value(),
+                    List.of());
         }
+        record.getVerb().getCutover().getDiff().getChangesList().stream()
+                .filter(change -> emailsById.containsKey(change.getEmailId()))
+                .collect(Collectors.groupingBy(ChangeRecord::getEmailId))
+                .forEach((emailId, changes) -> {
+                    changes.forEach(change -> setFolder(emailId, change.getMessageId(), change.getAfter()));
+                    addEvent(record, emailId, changes);
+                });
         for (MessageImages images : record.getImagesList()) {
-            addMessage(record, images.getEmailId(), images.getMessageId());
+            setFolder(
+                    images.getEmailId(),
+                    images.getMessageId(),
+                    images.getUnchanged() ? images.getBefore() : images.getAfter());
+            addEvent(record, images.getEmailId(), List.of());
         }
-        for (ChangeRecord change : record.getVerb().getCutover().getDiff().getChangesList()) {
-            addMessage(record, change.getEmailId(), change.getMessageId());
+        record.getLayoutEventsList().forEach(event -> visitLayoutEvent(record, event));
+    }
+
+    /** Renaming a folder and deleting the mailbox affect messages without naming them. */
+    private void visitLayoutEvent(HistoryRecord record, LayoutEvent event) {
+        for (Long2ObjectMap.Entry<TracedEmail> entry : emailsById.long2ObjectEntrySet()) {
+            Map<MessageId, String> folders = entry.getValue().folders;
+            if (event.getKind() == LayoutEventKind.LAYOUT_EVENT_KIND_FOLDER_RENAMED
+                    && folders.containsValue(event.getName())) {
+                folders.replaceAll((_, folder) -> folder.equals(event.getName()) ? event.getNewName() : folder);
+                addEvent(record, entry.getLongKey(), List.of());
+            } else if (event.getKind() == LayoutEventKind.LAYOUT_EVENT_KIND_MAILBOX_DELETED
+                    && !folders.values().stream().allMatch(String::isEmpty)) {
+                addEvent(record, entry.getLongKey(), List.of());
+            }
         }
     }
 
-    private void addMessage(HistoryRecord record, long emailId, long messageId) {
+    private void setFolder(long emailId, long messageId, MessageImage image) {
         TracedEmail email = emailsById.get(emailId);
         if (email != null) {
-            email.messageIds.add(new MessageId(messageId));
-            addEvent(record, emailId);
+            email.folders.put(new MessageId(messageId), image.getFolder());
         }
     }
 
-    private void addEvent(HistoryRecord record, long emailId) {
+    /** @param changes what a cutover did to this email, or empty for any other verb */
+    private void addEvent(HistoryRecord record, long emailId, List<ChangeRecord> changes) {
         TracedEmail email = emailsById.get(emailId);
-        if (email == null
-                || record.getPosition() <= email.lastEventPosition
-                || email.traces.getFirst().getEventsCount() >= MAX_EVENT_COUNT) {
+        if (email == null || record.getPosition() <= email.lastEventPosition) {
             return;
         }
         // Describing a record costs as much as its messages, so all of its emails share one description.
@@ -142,12 +179,25 @@ final class TraceQuery {
             lastEvent =
                     HistoryEntries.toEntry(record).toBuilder().clearEmailIds().build();
         }
+        HistoryEntry.Builder event = lastEvent.toBuilder().addEmailIds(emailId);
+        if (!changes.isEmpty()) {
+            event.setDescription(
+                    HistoryEntries.describeChanges(record.getVerb().getCutover().getUndo(), changes));
+        }
+        if (email.events.size() == MAX_EVENT_COUNT) {
+            email.events.remove(IntStream.range(0, MAX_EVENT_COUNT)
+                    .filter(index ->
+                            MINOR_VERBS.contains(email.events.get(index).getVerb()))
+                    .findFirst()
+                    .orElse(0));
+            email.omittedEventCount++;
+        }
+        email.events.add(event.build());
         email.lastEventPosition = record.getPosition();
-        email.traces.getFirst().addEvents(lastEvent.toBuilder().addEmailIds(emailId));
     }
 
     private List<String> listFolders(TracedEmail email) {
-        return email.messageIds.stream()
+        return email.folders.keySet().stream()
                 .map(id -> mailbox.isDeleted() ? null : mailbox.getMessage(id))
                 .filter(Objects::nonNull)
                 .map(Message::folder)
