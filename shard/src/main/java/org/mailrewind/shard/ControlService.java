@@ -1,13 +1,15 @@
 package org.mailrewind.shard;
 
-import java.util.ArrayList;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.mailrewind.client.proto.Account;
+import java.util.stream.Gatherers;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.CreateMailboxes;
+import org.mailrewind.client.proto.PurgeRequest;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.proto.Command;
@@ -42,8 +44,10 @@ final class ControlService {
                         .thenCompose(_ -> logCommand(request));
             // A point is resolved in the log, where no entry with an earlier time can follow it.
             case CREATE_SNAPSHOT, RESOLVE_POINT, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX -> logCommand(request);
-            case CREATE_MAILBOXES -> createMailboxes(request.getCreateMailboxes());
+            case CREATE_MAILBOXES -> createMailboxes(request);
             case PURGE -> purge(request);
+            case PREVIEW_PURGE ->
+                scan(view -> PurgeQuery.countPage(view, request.getPreviewPurge(), request.getPage()));
             case GET_RETENTION,
                     LIST_ACCOUNTS,
                     GET_HISTORY,
@@ -68,17 +72,19 @@ final class ControlService {
         return replica.getProposer().submit(command).thenApply(ControlResponse.class::cast);
     }
 
-    private CompletableFuture<ControlResponse> createMailboxes(CreateMailboxes request) {
-        List<Account> accounts = request.getAccountsList();
-        List<CompletableFuture<ControlResponse>> parts = new ArrayList<>();
-        for (int start = 0; start < accounts.size(); start += MAX_COMMAND_ACCOUNT_COUNT) {
-            CreateMailboxes.Builder part = CreateMailboxes.newBuilder()
-                    .setBatchId(request.getBatchId())
-                    .addAllAccounts(
-                            accounts.subList(start, Math.min(accounts.size(), start + MAX_COMMAND_ACCOUNT_COUNT)));
-            parts.add(logCommand(
-                    ControlRequest.newBuilder().setCreateMailboxes(part).build()));
+    /** A request with an id has one reply, so it is logged as one command. */
+    private CompletableFuture<ControlResponse> createMailboxes(ControlRequest request) {
+        if (request.hasRequestId()) {
+            return logCommand(request);
         }
+        List<CompletableFuture<ControlResponse>> parts = request.getCreateMailboxes().getAccountsList().stream()
+                .gather(Gatherers.windowFixed(MAX_COMMAND_ACCOUNT_COUNT))
+                .map(accounts -> CreateMailboxes.newBuilder()
+                        .setBatchId(request.getCreateMailboxes().getBatchId())
+                        .addAllAccounts(accounts))
+                .map(part -> logCommand(
+                        ControlRequest.newBuilder().setCreateMailboxes(part).build()))
+                .toList();
         return waitForAll(parts)
                 .thenApply(_ -> ControlResponse.newBuilder()
                         .setCount(parts.stream()
@@ -89,17 +95,29 @@ final class ControlService {
 
     /** The count is the operation's stored total, because the answers to earlier attempts may have been lost. */
     private CompletableFuture<ControlResponse> purge(ControlRequest request) {
-        long operationId = request.getPurge().getOperationId();
-        return scan(view -> PurgeQuery.selectPage(view, request.getPurge(), request.getPage()))
+        PurgeRequest purge = request.getPurge();
+        long operationId = purge.getOperationId();
+        return logPurgeBoundary(request.getPage(), Command.newBuilder().setStartPurge(purge))
+                .thenCompose(_ -> scan(view -> PurgeQuery.selectPage(view, purge, request.getPage())))
                 .thenCompose(page -> waitForAll(page.commands().stream()
                                 .map(command -> logCommand(Command.newBuilder().setPurge(command)))
                                 .toList())
+                        .thenCompose(_ -> logPurgeBoundary(
+                                page.nextPage(), Command.newBuilder().setFinishPurge(operationId)))
                         .thenApplyAsync(
                                 _ -> ControlResponse.newBuilder()
-                                        .setCount(replica.read(view -> view.getPurgedCount(operationId)))
+                                        .setCount(replica.read(view -> view.getOperation(operationId))
+                                                .removedCount())
                                         .setNextPage(page.nextPage())
                                         .build(),
                                 pool));
+    }
+
+    /** Logs {@code command} if {@code pageToken} is empty, as it is before the first page and after the last. */
+    private CompletableFuture<ControlResponse> logPurgeBoundary(ByteString pageToken, Command.Builder command) {
+        return pageToken.isEmpty() && replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)
+                ? logCommand(command)
+                : CompletableFuture.completedFuture(ControlResponse.getDefaultInstance());
     }
 
     private static CompletableFuture<Void> waitForAll(List<CompletableFuture<ControlResponse>> parts) {

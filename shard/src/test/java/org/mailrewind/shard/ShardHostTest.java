@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 import static org.mailrewind.shard.machine.Requests.addFlags;
-import static org.mailrewind.shard.machine.Requests.append;
 import static org.mailrewind.shard.machine.Requests.copy;
 import static org.mailrewind.shard.machine.Requests.deliver;
 import static org.mailrewind.shard.machine.Requests.fetch;
@@ -225,15 +224,13 @@ class ShardHostTest {
             shard.createMailbox("user" + i + "@example.org", "", 0);
             call(deliver("a").setAddress("user" + i + "@example.org"));
         }
-        MailboxRequest.Builder future = append("INBOX", "future");
-        future.getAppendBuilder().setInternalDateMs(Long.MAX_VALUE);
-        call(future);
 
         PurgeRequest.Builder purge =
                 PurgeRequest.newBuilder().setOperationId(3).setFolder("inbox").setReceivedBeforeMs(Long.MAX_VALUE - 1);
         List<ControlResponse> pages = readPages(ControlRequest.newBuilder().setPurge(purge));
         assertThat(pages).hasSizeGreaterThan(1);
         assertThat(pages.getLast().getCount()).isEqualTo(1205);
+        call(deliver("later"));
         assertThat(readPages(ControlRequest.newBuilder().setPurge(purge))
                         .getLast()
                         .getCount())

@@ -331,6 +331,11 @@ public final class LiveMailbox extends StoredMailbox {
         }
 
         @Override
+        Arrival getArrival() {
+            return shard.getArrival();
+        }
+
+        @Override
         long getCutoverUndo() {
             return cutoverUndo;
         }

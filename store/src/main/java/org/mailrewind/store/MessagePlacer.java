@@ -20,6 +20,9 @@ abstract class MessagePlacer {
     /** Returns the MODSEQ of this change in a folder. */
     abstract long getModseq(long folderId);
 
+    /** Returns the arrival of a message that this change puts into a folder. */
+    abstract Arrival getArrival();
+
     /** Returns the undo whose cutover makes the change, or zero. */
     abstract long getCutoverUndo();
 
@@ -47,7 +50,7 @@ abstract class MessagePlacer {
         if (uid > Folder.MAX_UID) {
             throw new IllegalStateException("the folder has used all its UIDs; move its messages to a new folder");
         }
-        return message.withLocation(folderId, uid, getModseq(folderId), forwardedSinceUndo);
+        return message.withLocation(folderId, uid, getModseq(folderId), forwardedSinceUndo, getArrival());
     }
 
     /** A session can name any message by its sequence number. Release 0.1.0 forwards only the UIDs that it has shown. */

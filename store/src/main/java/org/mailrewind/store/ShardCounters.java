@@ -26,6 +26,8 @@ final class ShardCounters {
 
     long mailboxCount;
     boolean overBudget;
+    /** No message without an {@link Arrival} arrived after this one. Stored from {@code RELEASE_0_2} on. */
+    Arrival lastUntrackedArrival = Arrival.UNKNOWN;
 
     static ShardCounters decode(byte @Nullable [] value) {
         ShardCounters counters = new ShardCounters();
@@ -51,11 +53,14 @@ final class ShardCounters {
         counters.retainedBytes = in.readSigned();
         counters.mailboxCount = in.readVarint();
         counters.overBudget = in.readBoolean();
+        if (in.hasRemaining()) {
+            counters.lastUntrackedArrival = new Arrival(in.readVarint(), in.readVarint());
+        }
         return counters;
     }
 
     byte[] encode() {
-        return new Encoder(80)
+        Encoder out = new Encoder(80)
                 .putVarint(featureLevel.getNumber())
                 .putVarint(appliedIndex)
                 .putVarint(position)
@@ -67,7 +72,14 @@ final class ShardCounters {
                 .putVarint(retentionClockMs)
                 .putSigned(retainedBytes)
                 .putVarint(mailboxCount)
-                .putBoolean(overBudget)
-                .build();
+                .putBoolean(overBudget);
+        if (tracksArrivals()) {
+            out.putVarint(lastUntrackedArrival.position()).putVarint(lastUntrackedArrival.timeMs());
+        }
+        return out.build();
+    }
+
+    boolean tracksArrivals() {
+        return featureLevel.isAtLeast(FeatureLevel.RELEASE_0_2);
     }
 }

@@ -185,14 +185,16 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         }
     }
 
-    /** Returns the number of messages that a purge has removed from this shard so far. */
-    public long getPurgedCount(long operationId) {
-        return readCount(Keys.of(Keys.PURGED_COUNT, operationId));
+    /** Returns this shard's part of a purge or a mailbox deletion. */
+    public StoredOperation getOperation(long operationId) {
+        return StoredOperation.decode(rows.get(META, Keys.of(Keys.OPERATION, operationId)));
     }
 
-    long readCount(byte[] key) {
-        byte[] value = rows.get(META, key);
-        return value == null ? 0 : new Decoder(value).readVarint();
+    /** Returns the latest arrival that a message whose row stores none can have. */
+    public Arrival getLastUntrackedArrival() {
+        return getCounters().tracksArrivals()
+                ? getCounters().lastUntrackedArrival
+                : new Arrival(getPosition(), getTimeMs());
     }
 
     /** Returns up to {@code limit} of the tasks that commands have left to the leader. */

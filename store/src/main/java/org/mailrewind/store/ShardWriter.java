@@ -50,6 +50,9 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
 
     /** Sets the feature level of the commands that follow, unless the shard has a higher one. */
     public void raiseFeatureLevel(FeatureLevel level) {
+        if (!counters.tracksArrivals()) {
+            counters.lastUntrackedArrival = getLastUntrackedArrival();
+        }
         counters.featureLevel = counters.featureLevel.max(level);
     }
 
@@ -135,6 +138,11 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         return (int) mailboxId & (WRITE_INDEX_SLOT_COUNT - 1);
     }
 
+    /** Returns the arrival of a message that the latest verb puts into a folder. */
+    Arrival getArrival() {
+        return counters.tracksArrivals() ? new Arrival(counters.position, counters.timeMs) : Arrival.UNKNOWN;
+    }
+
     long allocatePosition() {
         if (counters.indexedTimeMs != counters.timeMs) {
             counters.indexedTimeMs = counters.timeMs;
@@ -214,16 +222,13 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
                 .putOrdered(filterVersion)
                 .putString(folder)
                 .build();
-        addToCount(key, 1);
+        byte[] value = buffer.get(META, key);
+        long count = value == null ? 0 : new Decoder(value).readVarint();
+        buffer.put(META, key, new Encoder(10).putVarint(count + 1).build());
     }
 
-    public void countPurgedMessages(long operationId, int messageCount) {
-        addToCount(Keys.of(Keys.PURGED_COUNT, operationId), messageCount);
-    }
-
-    private void addToCount(byte[] key, int increment) {
-        buffer.put(
-                META, key, new Encoder(10).putVarint(readCount(key) + increment).build());
+    public void putOperation(long operationId, StoredOperation operation) {
+        buffer.put(META, Keys.of(Keys.OPERATION, operationId), operation.encode());
     }
 
     public void putExtensionRow(ByteString key, ByteString value) {

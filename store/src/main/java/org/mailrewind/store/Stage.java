@@ -395,6 +395,11 @@ public final class Stage {
         }
 
         @Override
+        Arrival getArrival() {
+            return shard.getArrival();
+        }
+
+        @Override
         long getCutoverUndo() {
             return header.undo;
         }

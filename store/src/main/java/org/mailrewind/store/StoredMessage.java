@@ -28,7 +28,8 @@ public record StoredMessage(
         long forwardedSinceUndo,
         int sizeBytes,
         int headerSizeBytes,
-        long internalDateMs) {
+        long internalDateMs,
+        Arrival arrival) {
 
     /** Returns a message that has not been shown, and has no UID yet. */
     static StoredMessage create(Message message, StoredEmail email) {
@@ -45,7 +46,8 @@ public record StoredMessage(
                 0,
                 email.sizeBytes(),
                 email.headerSizeBytes(),
-                email.internalDateMs());
+                email.internalDateMs(),
+                Arrival.UNKNOWN);
     }
 
     public Message toMessage(String folder) {
@@ -71,10 +73,12 @@ public record StoredMessage(
                 forwardedSinceUndo,
                 sizeBytes,
                 headerSizeBytes,
-                internalDateMs);
+                internalDateMs,
+                arrival);
     }
 
-    StoredMessage withLocation(long newFolderId, long newUid, long newModseq, long newForwardedSinceUndo) {
+    StoredMessage withLocation(
+            long newFolderId, long newUid, long newModseq, long newForwardedSinceUndo, Arrival newArrival) {
         return new StoredMessage(
                 newFolderId,
                 newUid,
@@ -88,7 +92,8 @@ public record StoredMessage(
                 newForwardedSinceUndo,
                 sizeBytes,
                 headerSizeBytes,
-                internalDateMs);
+                internalDateMs,
+                newArrival);
     }
 
     StoredMessage withShown(ShownLevel level) {
@@ -105,7 +110,8 @@ public record StoredMessage(
                 forwardedSinceUndo,
                 sizeBytes,
                 headerSizeBytes,
-                internalDateMs);
+                internalDateMs,
+                arrival);
     }
 
     static StoredMessage decode(long folderId, long uid, byte[] value) {
@@ -121,20 +127,32 @@ public record StoredMessage(
             }
             flags = builder.build();
         }
+        long modseq = in.readVarint();
+        ShownLevel shown = Objects.requireNonNull(ShownLevel.forNumber(in.readByte()));
+        boolean seen = in.readBoolean();
+        long handling = in.readVarint();
+        long forwardedSinceUndo = in.readVarint();
+        int sizeBytes = in.readInt();
+        int headerSizeBytes = in.readInt();
+        long internalDateMs = in.readSigned();
+        Arrival arrival = in.hasRemaining()
+                ? new Arrival(id.getPosition() + in.readSigned(), internalDateMs + in.readSigned())
+                : Arrival.UNKNOWN;
         return new StoredMessage(
                 folderId,
                 uid,
                 id,
                 new EmailId(emailId),
                 flags,
-                in.readVarint(),
-                Objects.requireNonNull(ShownLevel.forNumber(in.readByte())),
-                in.readBoolean(),
-                in.readVarint(),
-                in.readVarint(),
-                in.readInt(),
-                in.readInt(),
-                in.readSigned());
+                modseq,
+                shown,
+                seen,
+                handling,
+                forwardedSinceUndo,
+                sizeBytes,
+                headerSizeBytes,
+                internalDateMs,
+                arrival);
     }
 
     byte[] encode() {
@@ -145,14 +163,18 @@ public record StoredMessage(
                 .putVarint(flags.getSystem())
                 .putVarint(flags.getKeywordsCount());
         flags.getKeywordsList().forEach(out::putString);
-        return out.putVarint(modseq)
+        out.putVarint(modseq)
                 .putByte(shown.getNumber())
                 .putBoolean(seen)
                 .putVarint(handling)
                 .putVarint(forwardedSinceUndo)
                 .putVarint(sizeBytes)
                 .putVarint(headerSizeBytes)
-                .putSigned(internalDateMs)
-                .build();
+                .putSigned(internalDateMs);
+        if (arrival.isKnown()) {
+            // Both differences are zero, and take a byte each, for a message that is still where it was delivered.
+            out.putSigned(arrival.position() - id.getPosition()).putSigned(arrival.timeMs() - internalDateMs);
+        }
+        return out.build();
     }
 }

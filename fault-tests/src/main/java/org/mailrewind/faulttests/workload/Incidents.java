@@ -146,7 +146,7 @@ public final class Incidents {
     private String purgeTrash(MailboxHistory mailbox, int cancellingGeneration) {
         long startNanos = System.nanoTime();
         String id = awaitOperation(
-                admin.post("/purges", Map.of("mailbox", mailbox.address(), "folder", "Trash", "older_than", "365d")));
+                admin.post("/purges", Map.of("mailbox", mailbox.address(), "folder", "Trash", "older_than", "0s")));
         Interval interval = Interval.endNow(startNanos);
         for (EmailHistory email : mailbox.emailsBySubject().values()) {
             Outcome outcome = email.getCreation().outcome();

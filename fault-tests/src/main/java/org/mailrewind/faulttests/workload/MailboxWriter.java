@@ -27,7 +27,7 @@ record MailboxWriter(MailboxHistory history, MailboxReader reader) {
     EmailHistory appendEmail(Frontend frontend, EmailKind kind, Random random) {
         TestEmail email = TestEmail.generate("appended" + APPEND_COUNTER.incrementAndGet(), kind, random);
         String content = email.format();
-        String destination = kind == EmailKind.TRASHED ? "Trash \"01-Jan-2001 00:00:00 +0000\"" : "INBOX";
+        String destination = kind == EmailKind.TRASHED ? "Trash" : "INBOX";
         String command = "APPEND " + destination + " {" + content.length() + "+}\r\n" + content;
         Write write = sendWrite(frontend, null, command, Write.Verb.CREATE, "IMAP");
         if (write != null) {

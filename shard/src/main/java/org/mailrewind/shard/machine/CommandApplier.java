@@ -15,6 +15,7 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.RequestId;
 import org.mailrewind.client.proto.UploadChunk;
 import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.proto.AdvanceHorizon;
@@ -72,6 +73,8 @@ final class CommandApplier {
             case CONTROL -> applyControlRequest(command.getControl());
             case EXTENSION -> new ExtensionResult(extension.apply(command.getExtension(), new Transaction(shard)));
             case PURGE -> new ControlCommands(shard).purge(command.getPurge());
+            case START_PURGE -> new ControlCommands(shard).startPurge(command.getStartPurge());
+            case FINISH_PURGE -> new ControlCommands(shard).finishPurge(command.getFinishPurge());
             case ADVANCE_HORIZON -> advanceHorizon(command.getAdvanceHorizon());
             case RECLAIM ->
                 new Reclaimer(shard, command.getReclaim().getWindowMs())
@@ -110,8 +113,20 @@ final class CommandApplier {
     }
 
     private Object applyControlRequest(ControlRequest request) {
-        return applyOnce(
-                request.getRequestId(), ControlResponse.parser(), () -> new ControlCommands(shard).apply(request));
+        return applyOnce(request.getRequestId(), ControlResponse.parser(), () -> applyOrRefuseControl(request));
+    }
+
+    /** A refusal becomes the stored reply, so that a delayed attempt of the same request cannot succeed later. */
+    private ControlResponse applyOrRefuseControl(ControlRequest request) {
+        try {
+            return new ControlCommands(shard).apply(request);
+        } catch (RefusedException e) {
+            if (!request.hasRequestId() || !shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+                throw e;
+            }
+            shard.rollBack();
+            return ControlResponse.newBuilder().setFailure(e.getFailure()).build();
+        }
     }
 
     private Object applyMailboxCommand(MailboxCommand command) {

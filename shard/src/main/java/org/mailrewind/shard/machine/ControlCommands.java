@@ -8,9 +8,11 @@ import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.CreateMailboxes;
 import org.mailrewind.client.proto.DeleteMailboxRequest;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.DeleteMailbox;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -20,6 +22,7 @@ import org.mailrewind.store.LiveMailbox;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.StoredOperation;
 
 /** The operator's and the coordinator's writes. */
 final class ControlCommands {
@@ -41,18 +44,31 @@ final class ControlCommands {
             case CREATE_MAILBOXES -> response.setCount(createMailboxes(request.getCreateMailboxes()));
             case UPDATE_ACCOUNT -> updateAccount(request.getUpdateAccount());
             case SET_ALIAS -> setAlias(request.getSetAlias());
-            case DELETE_MAILBOX -> deleteMailbox(request.getDeleteMailbox());
+            case DELETE_MAILBOX -> deleteMailboxOnce(request.getDeleteMailbox(), response);
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a logged operation");
         }
         return response.build();
     }
 
+    ControlResponse startPurge(PurgeRequest request) {
+        long id = request.getOperationId();
+        shard.putOperation(id, shard.getOperation(id).startAt(Points.resolvePurgeStart(shard, request)));
+        return ControlResponse.getDefaultInstance();
+    }
+
     ControlResponse purge(PurgeMessages command) {
+        long id = command.getOperationId();
+        StoredOperation operation = shard.getOperation(id);
         LiveMailbox mailbox = shard.findLiveMailbox(new MailboxId(command.getMailboxId()));
-        if (mailbox != null && !mailbox.isDeleted()) {
-            VerbLog log = new VerbLog(shard, mailbox, ByteString.EMPTY, command.getOperationId());
-            shard.countPurgedMessages(command.getOperationId(), new MessageCommands(log, 0).purge(command));
+        if (!operation.finished() && mailbox != null && !mailbox.isDeleted()) {
+            VerbLog log = new VerbLog(shard, mailbox, ByteString.EMPTY, id);
+            shard.putOperation(id, operation.addRemoved(new MessageCommands(log, 0).purge(command)));
         }
+        return ControlResponse.getDefaultInstance();
+    }
+
+    ControlResponse finishPurge(long id) {
+        shard.putOperation(id, shard.getOperation(id).finish());
         return ControlResponse.getDefaultInstance();
     }
 
@@ -120,20 +136,41 @@ final class ControlCommands {
         }
     }
 
-    private void deleteMailbox(DeleteMailboxRequest request) {
-        LiveMailbox mailbox = shard.findLiveMailbox(MailboxId.of(new Address(request.getAddress())));
-        if (mailbox != null && mailbox.isDeleted()) {
-            HistoryRecord last = mailbox.getHistory().find(mailbox.getVersion());
-            if (last != null && last.getOperationId() == request.getOperationId()) {
-                return;
+    /** A repeat gets the first outcome, even if an undo has restored the mailbox or it has been created since. */
+    private void deleteMailboxOnce(DeleteMailboxRequest request, ControlResponse.Builder response) {
+        if (!shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            if (!deleteMailbox(request)) {
+                throw Refusals.createNoSuchMailbox(request.getAddress());
             }
+            return;
         }
-        new VerbLog(
-                        shard,
-                        Refusals.requireMailbox(mailbox, request.getAddress()),
-                        ByteString.EMPTY,
-                        request.getOperationId())
+        StoredOperation operation = shard.getOperation(request.getOperationId());
+        if (!operation.finished()) {
+            operation = operation
+                    .startAt(shard.getPosition())
+                    .addRemoved(deleteMailbox(request) ? 1 : 0)
+                    .finish();
+            shard.putOperation(request.getOperationId(), operation);
+        }
+        if (operation.removedCount() == 0) {
+            response.setFailure(
+                    Refusals.createNoSuchMailbox(request.getAddress()).getFailure());
+        }
+    }
+
+    /** Returns whether this operation is what has deleted the mailbox. */
+    private boolean deleteMailbox(DeleteMailboxRequest request) {
+        LiveMailbox mailbox = shard.findLiveMailbox(MailboxId.of(new Address(request.getAddress())));
+        if (mailbox == null) {
+            return false;
+        }
+        if (mailbox.isDeleted()) {
+            HistoryRecord last = mailbox.getHistory().find(mailbox.getVersion());
+            return last != null && last.getOperationId() == request.getOperationId();
+        }
+        new VerbLog(shard, mailbox, ByteString.EMPTY, request.getOperationId())
                 .apply(Verb.newBuilder().setDeleteMailbox(DeleteMailbox.getDefaultInstance()));
+        return true;
     }
 
     private static void checkNoCollision(StoredAccount existing, Address address) {

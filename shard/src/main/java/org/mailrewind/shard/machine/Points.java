@@ -4,7 +4,9 @@ import java.time.Instant;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.StoredOperation;
 
 /** Resolves points in the log to positions. */
 public final class Points {
@@ -34,6 +36,15 @@ public final class Points {
                     + Instant.ofEpochMilli(shard.getHorizonMs()));
         }
         return position;
+    }
+
+    /** Returns the position after which arriving messages are safe from a purge. */
+    public static long resolvePurgeStart(ShardReader shard, PurgeRequest purge) {
+        StoredOperation operation = shard.getOperation(purge.getOperationId());
+        if (operation.started()) {
+            return operation.startPosition();
+        }
+        return purge.hasAcceptedMs() ? shard.getPositionBefore(purge.getAcceptedMs() + 1) : shard.getPosition();
     }
 
     private static RefusedException refuse(String message) {

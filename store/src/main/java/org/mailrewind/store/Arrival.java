@@ -1,0 +1,11 @@
+package org.mailrewind.store;
+
+/** The verb that put a message into its folder. For a staged cutover it is the last verb before the row was staged. */
+public record Arrival(long position, long timeMs) {
+    /** Release 0.1.0 stored no arrival. */
+    static final Arrival UNKNOWN = new Arrival(0, 0);
+
+    public boolean isKnown() {
+        return position != 0;
+    }
+}

@@ -1,0 +1,42 @@
+package org.mailrewind.store;
+
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+
+/**
+ * A shard's part of a purge or a mailbox deletion. The row never expires, because a request can be delayed without limit.
+ *
+ * @param started whether {@code startPosition} is set; release 0.1.0 stored only {@code removedCount}
+ * @param startPosition the operation affects no message that arrived after this position
+ * @param finished the operation has no further effect
+ */
+public record StoredOperation(long removedCount, boolean started, long startPosition, boolean finished) {
+    public StoredOperation startAt(long position) {
+        return started ? this : new StoredOperation(removedCount, true, position, false);
+    }
+
+    public StoredOperation addRemoved(int count) {
+        return new StoredOperation(removedCount + count, started, startPosition, finished);
+    }
+
+    public StoredOperation finish() {
+        return new StoredOperation(removedCount, true, startPosition, true);
+    }
+
+    static StoredOperation decode(byte @Nullable [] value) {
+        if (value == null) {
+            return new StoredOperation(0, false, 0, false);
+        }
+        Decoder in = new Decoder(value);
+        long removedCount = in.readVarint();
+        return in.hasRemaining()
+                ? new StoredOperation(removedCount, true, in.readVarint(), in.readBoolean())
+                : new StoredOperation(removedCount, false, 0, false);
+    }
+
+    byte[] encode() {
+        Encoder out = new Encoder().putVarint(removedCount);
+        return (started ? out.putVarint(startPosition).putBoolean(finished) : out).build();
+    }
+}
