@@ -19,6 +19,7 @@ public final class LocalRaftGroup<A, R> implements RaftGroup<A, R> {
     private volatile long appliedIndex;
     private volatile long term;
     private volatile boolean leader;
+    private volatile @Nullable String failure;
 
     /**
      * Creates a follower; call {@link #startLeadership()} next.
@@ -157,5 +158,26 @@ public final class LocalRaftGroup<A, R> implements RaftGroup<A, R> {
     @Override
     public void reportCorruption(Throwable cause) {
         stopLeadership();
+    }
+
+    @Override
+    public void rebuildFromPeers(String reason) {
+        halt(reason);
+    }
+
+    @Override
+    public void halt(String reason) {
+        failure = reason;
+        stopLeadership();
+    }
+
+    @Override
+    public Optional<String> findFailure() {
+        return Optional.ofNullable(failure);
+    }
+
+    @Override
+    public Optional<String> resumeFromMajority() {
+        return findFailure();
     }
 }

@@ -87,11 +87,23 @@ public interface RaftGroup<A, R> {
     CompletableFuture<Void> changeReplicas(List<NodeAddress> replicas);
 
     /**
+     * Lets this replica's recovery fence do without the voters that do not answer, provided that it belongs to a majority
+     * of the newest configuration whose members are not empty and know of no loss. Call it on each running replica; they
+     * then elect the most up-to-date log. Nothing is erased, and nothing is lost unless one of their disks was restored.
+     *
+     * @return the reason for a refusal, or nothing if the replica now takes part in elections
+     */
+    Optional<String> resumeFromMajority();
+
+    /**
      * Overrides the recovery fence and makes this replica the only voter, for a group whose other voters are lost for
      * good. <b>Acknowledged entries that this replica lacks are lost.</b> Call it on the survivor with the highest
      * (lastLogTerm, lastLogIndex), then {@link #changeReplicas}. Completes when this replica leads. The
      * other replicas discard their data when they return. If the group has a leader, nothing changes, and the call
      * acts as a {@link #readBarrier}.
+     *
+     * <p>A damaged replica keeps what is {@linkplain StateMachine#salvage readable}. If that fails, so does the call,
+     * and the replica's status shows an empty log from then on.
      */
     CompletableFuture<Void> forceRecover();
 
@@ -100,4 +112,16 @@ public interface RaftGroup<A, R> {
 
     /** Takes this replica out of service at once and rebuilds its state: see {@link StateMachine#reset()}. */
     void reportCorruption(Throwable cause);
+
+    /**
+     * Takes this replica out of service at once, and replaces its state, checkpoint and log by a peer's. Nothing is
+     * discarded until a peer has verified a copy that is at least as current. The request survives a restart.
+     */
+    void rebuildFromPeers(String reason);
+
+    /** Takes this replica out of service until the process restarts, and erases nothing. */
+    void halt(String reason);
+
+    /** Returns why this replica is out of service or cannot make progress, in words for an operator. */
+    Optional<String> findFailure();
 }

@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param logBytes the size of the write-ahead log that all groups share; checkpoints keep it there
  * @param diskReserveBytes the free space below which proposals fail with {@code DISK_FULL}
  * @param transferBytesPerSecond the limit on this node's checkpoint transfers, all groups together
+ * @param checkpointInterval the longest time between checkpoints, and for which a log segment is written
  */
 public record RaftSettings(
         Path directory,
@@ -20,7 +21,8 @@ public record RaftSettings(
         Duration demotionTimeout,
         long logBytes,
         long diskReserveBytes,
-        long transferBytesPerSecond) {
+        long transferBytesPerSecond,
+        Duration checkpointInterval) {
 
     /** The multiple of {@code logBytes} that a leader keeps for a follower that is behind its checkpoint. */
     public static final int LAGGING_LOG_FACTOR = 4;
@@ -33,6 +35,12 @@ public record RaftSettings(
     /** Returns the production defaults. */
     public static RaftSettings defaults(Path directory) {
         return new RaftSettings(
-                directory, Duration.ofMillis(800), Duration.ofSeconds(10), 1L << 30, 512L << 20, 200L << 20);
+                directory,
+                Duration.ofMillis(800),
+                Duration.ofSeconds(10),
+                1L << 30,
+                512L << 20,
+                200L << 20,
+                Duration.ofHours(1));
     }
 }

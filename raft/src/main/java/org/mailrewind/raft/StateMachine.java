@@ -74,4 +74,14 @@ public interface StateMachine<A, R> {
      * peers if necessary.
      */
     void reset() throws IOException;
+
+    /**
+     * Durably replaces the state by the part of it that is readable, for a forced recovery from a damaged replica.
+     *
+     * @param checkpoint if not null, the unverified files to read instead of the state, which is older than they are
+     * @throws IOException if no usable state results
+     */
+    default void salvage(@Nullable Path checkpoint) throws IOException {
+        throw new IOException("this group's state is usable only as a whole");
+    }
 }

@@ -2,6 +2,7 @@ package org.mailrewind.server;
 
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -87,7 +88,10 @@ final class StorageNode {
                 defaults.demotionTimeout(),
                 storage.logSize().bytes(),
                 storage.diskReserve().bytes(),
-                storage.transferRate().bytes());
+                storage.transferRate().bytes(),
+                Collections.min(List.of(
+                        defaults.checkpointInterval(),
+                        createShardOptions(configuration).getErasureInterval())));
     }
 
     private static ShardOptions createShardOptions(NodeConfiguration configuration) {

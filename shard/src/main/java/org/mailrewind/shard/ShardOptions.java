@@ -87,4 +87,10 @@ public record ShardOptions(
         return new ShardOptions(
                 dataDirectory, memoryBytes, retentionWindow, retentionBudgetBytes, rate, clock, clusterFeatureLevel);
     }
+
+    /** Returns how often deleted rows are erased from the files: the retention window, between a minute and a week. */
+    public Duration getErasureInterval() {
+        return Duration.ofMinutes(
+                Math.clamp(retentionWindow.toMinutes(), 1, Duration.ofDays(7).toMinutes()));
+    }
 }

@@ -8,6 +8,10 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
         return compareTo(other) >= 0;
     }
 
+    public LogPosition max(LogPosition other) {
+        return isAtLeast(other) ? this : other;
+    }
+
     @Override
     public int compareTo(LogPosition other) {
         return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);

@@ -8,5 +8,18 @@ import org.mailrewind.rpc.NodeAddress;
  *
  * @param lastEntry includes entries that are not yet synced, because a leader sends those too
  * @param voters those of its latest configuration, both sets during a joint change; empty if it knows none
+ * @param incomplete whether it has lost data or started empty, and has not caught up since
+ * @param discardedEntry the last entry that it is known to have lost, or {@link LogPosition#EMPTY}
  */
-public record ReplicaReport(long term, LogPosition lastEntry, List<NodeAddress> voters) {}
+public record ReplicaReport(
+        long term, LogPosition lastEntry, List<NodeAddress> voters, boolean incomplete, LogPosition discardedEntry) {
+    /** Describes a replica that knows of no loss. */
+    public ReplicaReport(long term, LogPosition lastEntry, List<NodeAddress> voters) {
+        this(term, lastEntry, voters, false, LogPosition.EMPTY);
+    }
+
+    /** Returns whether the replica holds all that it has acknowledged, unless its disk was restored from a copy. */
+    public boolean isIntact() {
+        return !incomplete && lastEntry.index() > 0;
+    }
+}

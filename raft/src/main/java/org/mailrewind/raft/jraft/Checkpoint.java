@@ -2,6 +2,7 @@ package org.mailrewind.raft.jraft;
 
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.ByteString;
@@ -9,6 +10,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -45,14 +47,18 @@ record Checkpoint(Path directory) {
      * Moves the files of {@code staging} into {@code writer}'s directory, syncs them and describes them. Files shared
      * with {@code previous} through hard links are not read again.
      */
-    static void assemble(Path staging, SnapshotWriter writer, long commandIndex, Optional<Checkpoint> previous)
+    static void assemble(
+            Path staging,
+            SnapshotWriter writer,
+            SnapshotMeta metadata,
+            long commandIndex,
+            Optional<Checkpoint> previous)
             throws IOException {
         Checkpoint checkpoint = new Checkpoint(Path.of(writer.getPath()));
         Map<String, CheckpointManifest.File> knownFiles =
                 previous.map(Checkpoint::listFilesIfIntact).orElse(Map.of());
-        CheckpointManifest.Builder manifest = CheckpointManifest.newBuilder()
-                .setCommandIndex(commandIndex)
-                .setRaftMetadata(writer.getCurrentMeta().toByteString());
+        CheckpointManifest.Builder manifest =
+                CheckpointManifest.newBuilder().setCommandIndex(commandIndex).setRaftMetadata(metadata.toByteString());
         try (Stream<Path> sources = Files.list(staging)) {
             for (Path source : sources.sorted().toList()) {
                 String name = source.getFileName().toString();
@@ -75,6 +81,14 @@ record Checkpoint(Path directory) {
         return LocalFileMeta.newBuilder()
                 .setChecksum(file.getSize() + ":" + Integer.toHexString(file.getCrc32C()))
                 .build();
+    }
+
+    /** Returns the size that {@link #toLibraryFile} has recorded, or 0 for the manifest. */
+    static long getSizeBytes(LocalFileMeta file) {
+        return file.hasChecksum()
+                ? Long.parseLong(
+                        file.getChecksum().substring(0, file.getChecksum().indexOf(':')))
+                : 0;
     }
 
     private Path resolveFile(String name) {
@@ -121,6 +135,10 @@ record Checkpoint(Path directory) {
                             "the manifest of checkpoint " + directory + " fails its checksum", null)));
         } catch (NoSuchFileException e) {
             throw new DamagedException("checkpoint " + directory + " has no manifest", e);
+        } catch (DamagedException | FileSystemException e) {
+            throw e;
+        } catch (IOException e) {
+            throw createReadError(directory.resolve(MANIFEST), e);
         }
     }
 
@@ -128,11 +146,47 @@ record Checkpoint(Path directory) {
     void verify() throws IOException {
         verifyLibraryListing();
         for (CheckpointManifest.File expected : readManifest().getFilesList()) {
-            Path path = resolveFile(expected.getName());
-            if (!Files.exists(path) || !describeFile(expected.getName(), path).equals(expected)) {
-                throw new DamagedException("checkpoint file " + path + " is missing or fails its checksum", null);
+            verifyFile(resolveFile(expected.getName()), toLibraryFile(expected));
+        }
+    }
+
+    /** Throws {@link DamagedException} if {@code path} is missing, is unreadable or differs from {@code expected}. */
+    static void verifyFile(Path path, LocalFileMeta expected) throws IOException {
+        boolean intact;
+        try {
+            intact = Files.exists(path)
+                    && toLibraryFile(describeFile("", path)).getChecksum().equals(expected.getChecksum());
+        } catch (FileSystemException e) {
+            throw e; // A failure to open, as for lack of file descriptors, says nothing about the content.
+        } catch (IOException e) {
+            throw createReadError(path, e);
+        }
+        if (!intact) {
+            throw new DamagedException("checkpoint file " + path + " is missing or fails its checksum", null);
+        }
+    }
+
+    private static DamagedException createReadError(Path path, IOException cause) {
+        return new DamagedException("checkpoint file " + path + " is unreadable: " + cause.getMessage(), cause);
+    }
+
+    /** Returns the term of the last included entry, from whichever of its two copies is readable. */
+    Optional<Long> findTerm() {
+        try {
+            return Optional.of(
+                    SnapshotMeta.parseFrom(readManifest().getRaftMetadata()).getLastIncludedTerm());
+        } catch (IOException _) {
+            try {
+                return Optional.of(readLibraryListing(directory).getMeta().getLastIncludedTerm());
+            } catch (IOException _) {
+                return Optional.empty();
             }
         }
+    }
+
+    /** Returns the index of the last entry that the checkpoint includes. It needs no intact file. */
+    long getIndex() {
+        return Long.parseLong(directory.getFileName().toString().substring(Snapshot.JRAFT_SNAPSHOT_PREFIX.length()));
     }
 
     /** The library keeps its own list of the files, without a checksum, and trusts it. This compares it to the manifest. */
@@ -164,14 +218,20 @@ record Checkpoint(Path directory) {
             return LocalSnapshotPbMeta.parseFrom(content);
         } catch (NoSuchFileException | InvalidProtocolBufferException | RuntimeException e) {
             throw new DamagedException("the file list of checkpoint " + directory + " is unreadable", e);
+        } catch (FileSystemException e) {
+            throw e;
+        } catch (IOException e) {
+            throw createReadError(directory.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE), e);
         }
     }
 
-    /** Creates {@code staging} with hard links to the state machine's files, under their original names. */
+    /** Creates {@code staging} with hard links to the state machine's existing files, under their original names. */
     void linkFilesInto(Path staging) throws IOException {
         Files.createDirectory(staging);
         for (CheckpointManifest.File file : readManifest().getFilesList()) {
-            Files.createLink(staging.resolve(file.getName()), resolveFile(file.getName()));
+            if (Files.exists(resolveFile(file.getName()))) {
+                Files.createLink(staging.resolve(file.getName()), resolveFile(file.getName()));
+            }
         }
     }
 }

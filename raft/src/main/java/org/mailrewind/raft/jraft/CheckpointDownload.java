@@ -19,12 +19,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Downloads the leader's checkpoint. It stops at the first failure and keeps the completed files for the next attempt.
+ * It starts only if the {@link DownloadLimiter} admits it; otherwise the leader repeats its offer. Each file is verified
+ * before the checkpoint replaces the local one.
  *
  * <p>It replaces the library's copier, which after one failure spends two seconds on each remaining file, and which
  * throws on every later attempt once it has kept a file that the next checkpoint lacks.
@@ -32,12 +35,29 @@ import org.slf4j.LoggerFactory;
 final class CheckpointDownload extends SnapshotCopier {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointDownload.class);
 
+    /** The rest of the replica. No method may block. */
+    interface Listener {
+        /** A file from the leader fails its checksum. */
+        void onDamagedDownload();
+
+        /**
+         * The checkpoint needs {@code shortageBytes} more free space, even without other downloads.
+         *
+         * @param fitsWithoutLocalCopy whether discarding the replica's outdated data would free enough
+         */
+        void onSpaceShortage(long shortageBytes, boolean fitsWithoutLocalCopy);
+    }
+
     /** The library's checkpoint directories, with this class for downloads. */
     static final class Storage extends LocalSnapshotStorage {
         private final Path downloadDirectory;
+        private final DownloadLimiter limiter;
+        private final Listener listener;
 
-        Storage(Path directory, RaftOptions options) {
+        Storage(Path directory, RaftOptions options, DownloadLimiter limiter, Listener listener) {
             super(directory.toString(), null, options);
+            this.limiter = limiter;
+            this.listener = listener;
             downloadDirectory = directory.resolve("temp");
         }
 
@@ -79,10 +99,19 @@ final class CheckpointDownload extends SnapshotCopier {
     @Override
     public void start() {
         Workers.runBlocking(() -> {
-            try {
-                downloadCheckpoint();
+            try (DownloadLimiter.Permit permit = storage.limiter.tryAcquire()) {
+                if (permit == null) {
+                    setError(RaftError.EBUSY, "the node is downloading other checkpoints");
+                } else {
+                    downloadCheckpoint(permit);
+                }
+            } catch (Checkpoint.DamagedException e) {
+                LOG.warn("A downloaded checkpoint is damaged", e);
+                setError(RaftError.EINTERNAL, "%s", e);
+                storage.listener.onDamagedDownload();
             } catch (IOException | InterruptedException | RuntimeException e) {
-                LOG.warn("Failed to store a downloaded checkpoint", e);
+                LOG.warn("Failed to store a checkpoint in {}: {}", storage.downloadDirectory, e.toString());
+                FileUtils.deleteQuietly(storage.downloadDirectory.toFile());
                 setError(RaftError.EINTERNAL, "%s", e);
             } finally {
                 ended.countDown();
@@ -115,7 +144,7 @@ final class CheckpointDownload extends SnapshotCopier {
         cancel();
     }
 
-    private void downloadCheckpoint() throws IOException, InterruptedException {
+    private void downloadCheckpoint(DownloadLimiter.Permit permit) throws IOException, InterruptedException {
         ByteBufferCollector listing = ByteBufferCollector.allocate(0);
         try (Session copy = source.startCopy2IoBuffer(Snapshot.JRAFT_SNAPSHOT_META_FILE, listing, null)) {
             if (!awaitCopy(copy)) {
@@ -126,15 +155,67 @@ final class CheckpointDownload extends SnapshotCopier {
             }
         }
         LocalSnapshotWriter writer = openWriter();
+        long localBytes = linkLocalFiles(writer);
+        List<String> missingFiles = remoteFiles.listFiles().stream()
+                .filter(name -> writer.getFileMeta(name) == null)
+                .toList();
+        long missingBytes =
+                missingFiles.stream().mapToLong(this::getRemoteSizeBytes).sum();
+        for (String name : missingFiles) {
+            // Repeated for each file, because the node's other replicas go on writing.
+            if (!permit.tryReserve(missingBytes)) {
+                refuseForSpace(permit.computeShortageBytes(missingBytes), localBytes);
+                return;
+            }
+            if (!fetchFile(name, writer)) {
+                return;
+            }
+            missingBytes -= getRemoteSizeBytes(name);
+        }
+        new Checkpoint(storage.downloadDirectory).verifyLibraryListing();
+        writer.close();
+        reader = storage.open();
+    }
+
+    private long getRemoteSizeBytes(String name) {
+        return Checkpoint.getSizeBytes(remoteFiles.getFileMeta(name));
+    }
+
+    private void refuseForSpace(long shortageBytes, long localBytes) throws IOException {
+        setError(RaftError.EBUSY, "the disk has no space for the checkpoint");
+        if (shortageBytes > 0) {
+            FileUtils.deleteDirectory(storage.downloadDirectory.toFile());
+            storage.listener.onSpaceShortage(shortageBytes, shortageBytes <= localBytes);
+        }
+    }
+
+    /** Reuses the intact files that the local checkpoint shares with the remote one. Returns the size of its others. */
+    private long linkLocalFiles(LocalSnapshotWriter writer) throws IOException {
+        long unsharedBytes = 0;
         try (SnapshotReader previous = storage.open()) {
-            for (String name : remoteFiles.listFiles()) {
-                if (writer.getFileMeta(name) == null && !fetchFile(name, writer, previous)) {
-                    return;
+            if (previous == null) {
+                return 0;
+            }
+            for (String name : previous.listFiles()) {
+                if (!holdsRemoteFile(previous, name)) {
+                    unsharedBytes += Checkpoint.getSizeBytes((LocalFileMeta) previous.getFileMeta(name));
+                } else if (writer.getFileMeta(name) == null) {
+                    linkIfIntact(Path.of(previous.getPath(), name), writer);
                 }
             }
         }
-        writer.close();
-        reader = storage.open();
+        return unsharedBytes;
+    }
+
+    private void linkIfIntact(Path file, LocalSnapshotWriter writer) throws IOException {
+        String name = file.getFileName().toString();
+        try {
+            Checkpoint.verifyFile(file, remoteFiles.getFileMeta(name));
+            Files.createLink(Path.of(writer.getPath(), name), file);
+            writer.addFile(name, remoteFiles.getFileMeta(name));
+        } catch (Checkpoint.DamagedException e) {
+            LOG.warn("Downloading {} again", name, e);
+        }
     }
 
     /** Opens the download directory, which then holds only complete files of the remote checkpoint. */
@@ -172,22 +253,26 @@ final class CheckpointDownload extends SnapshotCopier {
     }
 
     /** Returns false, with this download's status set, if the transfer failed or was cancelled. */
-    private boolean fetchFile(String name, LocalSnapshotWriter writer, @Nullable SnapshotReader previous)
-            throws IOException, InterruptedException {
+    private boolean fetchFile(String name, LocalSnapshotWriter writer) throws IOException, InterruptedException {
         Path target = Path.of(writer.getPath(), name);
         if (!target.getFileName().toString().equals(name)) {
             throw new IOException("the leader's checkpoint has the invalid file name " + name);
         }
-        if (previous != null && holdsRemoteFile(previous, name)) {
-            Files.createLink(target, Path.of(previous.getPath(), name));
-        } else {
+        try {
             try (Session copy = source.startCopyToFile(name, target.toString(), null)) {
                 if (!awaitCopy(copy)) {
                     return false;
                 }
             }
+            if (remoteFiles.getFileMeta(name).hasChecksum()) {
+                Checkpoint.verifyFile(target, remoteFiles.getFileMeta(name));
+            }
+            writer.addFile(name, remoteFiles.getFileMeta(name));
+        } finally {
+            if (writer.getFileMeta(name) == null) {
+                Files.deleteIfExists(target);
+            }
         }
-        writer.addFile(name, remoteFiles.getFileMeta(name));
         syncListing(writer);
         return true;
     }
@@ -199,7 +284,8 @@ final class CheckpointDownload extends SnapshotCopier {
         }
         copy.join();
         if (!copy.status().isOk()) {
-            setError(copy.status().getCode(), "%s", copy.status().getErrorMsg());
+            // With the code EIO, which may be the leader's, the library would take this replica out of service.
+            setError(RaftError.EINTERNAL, "%s", copy.status());
         }
         return isOk();
     }

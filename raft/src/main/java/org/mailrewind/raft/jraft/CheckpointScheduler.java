@@ -12,11 +12,12 @@ import org.mailrewind.raft.wal.GroupLog;
  * Keeps one replica's entries within the node's log limit. An entry's <i>age</i> is how much all groups have logged
  * since. The replica writes a checkpoint shortly before an entry that no checkpoint includes reaches the limit, and
  * removes the entry only when it does, so that followers can still read it (journal/resource-bounds.md).
+ *
+ * <p>Entries and a checkpoint's hard links keep deleted data on disk, so both are also replaced after {@link
+ * RaftSettings#checkpointInterval}, however little is logged.
  */
 final class CheckpointScheduler {
     private static final int RETRY_TICKS = NodeContext.toTicks(Duration.ofSeconds(5));
-    /** A checkpoint's hard links keep deleted rows on disk, so a replica with little traffic replaces it too. */
-    private static final int MAX_INTERVAL_TICKS = NodeContext.toTicks(Duration.ofHours(1));
 
     private static final int LOW_DISK_INTERVAL_TICKS = NodeContext.toTicks(Duration.ofSeconds(30));
 
@@ -52,17 +53,24 @@ final class CheckpointScheduler {
         long checkpointIndex = node.getCheckpointIndex();
         boolean followerLags = leadership != null && leadership.getLowestFollowerIndex() < checkpointIndex;
         long limitBytes = context.settings().logBytes();
+        long intervalTicks = NodeContext.toTicks(context.settings().checkpointInterval());
         if (context.disk().isLow()) {
             enforceLimits(checkpointIndex, 1, LOW_DISK_INTERVAL_TICKS);
         } else if (!followerLags && !transferInProgress) {
-            enforceLimits(checkpointIndex, limitBytes, MAX_INTERVAL_TICKS);
+            enforceLimits(checkpointIndex, limitBytes, intervalTicks);
         } else if (transferHoldTicks == 0) {
-            enforceLimits(checkpointIndex, RaftSettings.LAGGING_LOG_FACTOR * limitBytes, Long.MAX_VALUE);
+            enforceLimits(
+                    checkpointIndex,
+                    RaftSettings.LAGGING_LOG_FACTOR * limitBytes,
+                    RaftSettings.LAGGING_LOG_FACTOR * intervalTicks);
         }
     }
 
     private void enforceLimits(long checkpointIndex, long maxAgeBytes, long maxIntervalTicks) {
-        node.truncateLogPrefix(log.findFirstIndexYoungerThan(maxAgeBytes, checkpointIndex + 1));
+        node.truncateLogPrefix(
+                ticksSinceCheckpoint >= maxIntervalTicks
+                        ? checkpointIndex + 1
+                        : log.findFirstIndexYoungerThan(maxAgeBytes, checkpointIndex + 1));
         if (inProgress || node.getFsmCaller().getLastAppliedIndex() <= checkpointIndex) {
             return;
         }

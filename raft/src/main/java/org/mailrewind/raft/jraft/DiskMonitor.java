@@ -18,6 +18,11 @@ final class DiskMonitor {
         freeBytes = freeSpaceProbe.getAsLong();
     }
 
+    /** Returns the current free space above the reserve, which is negative on a low disk. */
+    long measureAvailableBytes() {
+        return freeSpaceProbe.getAsLong() - reserveBytes;
+    }
+
     /** Ordinary proposals are refused. */
     boolean isLow() {
         return freeBytes < reserveBytes;

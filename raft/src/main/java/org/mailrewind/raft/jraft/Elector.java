@@ -8,9 +8,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
@@ -47,6 +50,8 @@ final class Elector {
     private final NodeContext context;
     private final PatchedNodeImpl node;
     private final BooleanSupplier storageAllowsCampaign;
+    /** Present while the replica is incomplete, with the last entry that it is known to have lost. */
+    private final Supplier<Optional<LogPosition>> knownLoss;
     /** Peers that addressed this group; an empty or outdated replica learns the voters from them. */
     private final Set<NodeAddress> contacts = new LinkedHashSet<>();
 
@@ -70,7 +75,12 @@ final class Elector {
     private long highestTerm;
     private int failedCampaignCount;
 
-    Elector(NodeContext context, PatchedNodeImpl node, BooleanSupplier storageAllowsCampaign) {
+    Elector(
+            NodeContext context,
+            PatchedNodeImpl node,
+            BooleanSupplier storageAllowsCampaign,
+            Supplier<Optional<LogPosition>> knownLoss) {
+        this.knownLoss = knownLoss;
         this.context = context;
         this.node = node;
         this.storageAllowsCampaign = storageAllowsCampaign;
@@ -111,6 +121,21 @@ final class Elector {
         leader = null;
     }
 
+    /** See {@link RaftGroup#resumeFromMajority}. */
+    synchronized Optional<String> resumeFromMajority() {
+        ReplicaReport own = createOwnReport();
+        if (!fence.lifted() && !fence.isInIntactMajority(own)) {
+            return Optional.of(
+                    own.isIntact()
+                            ? "it is in no intact majority: the voters are " + fence.findNewestVoters(own)
+                                    + ", and the intact ones that answer are " + fence.listIntactVoters(own)
+                            : "it is empty or has lost data");
+        }
+        replaceFence(fence.acceptMajority(own));
+        lastActivityTick = tick;
+        return Optional.empty();
+    }
+
     boolean mayCampaign(long term) {
         // When the library asks, it has already entered the term in memory.
         return !retired && refreshFence(term - 1).allowsCampaign(term) && storageAllowsCampaign.getAsBoolean();
@@ -118,8 +143,7 @@ final class Elector {
 
     private synchronized RecoveryFence refreshFence(long ownTerm) {
         if (!fence.lifted()) {
-            ReplicaReport own = createOwnReport();
-            replaceFence(fence.withOwnState(new ReplicaReport(ownTerm, own.lastEntry(), own.voters())));
+            replaceFence(fence.withOwnState(createOwnReport(() -> ownTerm)));
         }
         return fence;
     }
@@ -131,10 +155,20 @@ final class Elector {
         fence = next;
     }
 
-    /** The log is read before the configuration, so that the configuration is at least as recent. */
     private ReplicaReport createOwnReport() {
+        return createOwnReport(node::getTerm);
+    }
+
+    /** The loss is read before the log, and the log before the configuration, so that each is at least as recent. */
+    private ReplicaReport createOwnReport(LongSupplier term) {
+        Optional<LogPosition> loss = knownLoss.get();
         LogPosition lastEntry = node.getLastEntry();
-        return new ReplicaReport(node.getTerm(), lastEntry, node.getMembership().listAllVoters());
+        return new ReplicaReport(
+                term.getAsLong(),
+                lastEntry,
+                node.getMembership().listAllVoters(),
+                loss.isPresent(),
+                loss.orElse(LogPosition.EMPTY));
     }
 
     synchronized void onTick() {
@@ -239,7 +273,9 @@ final class Elector {
             ReplicaReport report = new ReplicaReport(
                     response.getTerm(),
                     new LogPosition(response.getLastLogTerm(), response.getLastLogIndex()),
-                    response.getVotersList().stream().map(NodeAddress::parse).toList());
+                    response.getVotersList().stream().map(NodeAddress::parse).toList(),
+                    response.getIncomplete(),
+                    new LogPosition(response.getDiscardedTerm(), response.getDiscardedIndex()));
             replaceFence(fence.withReport(peer, report, createOwnReport()));
             if (!report.lastEntry().isAtLeast(node.getLastEntry())) {
                 // Typically the deferred follower, which would not get this replica's vote.
@@ -307,6 +343,9 @@ final class Elector {
                 .setLastLogTerm(own.lastEntry().term())
                 .setLastLogIndex(own.lastEntry().index())
                 .addAllVoters(own.voters().stream().map(NodeAddress::toString).toList())
+                .setIncomplete(own.incomplete())
+                .setDiscardedTerm(own.discardedEntry().term())
+                .setDiscardedIndex(own.discardedEntry().index())
                 .setLeader(leading)
                 .setWouldVote(!leading
                         && leader == null

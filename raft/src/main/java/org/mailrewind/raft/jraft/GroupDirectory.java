@@ -2,16 +2,23 @@ package org.mailrewind.raft.jraft;
 
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.raft.wal.DurableFiles;
 
-/** The files of one replica outside the shared log: its checkpoints, and a marker of known data loss. */
+/** The files of one replica outside the shared log: its checkpoints, and markers of what its data lacks. */
 final class GroupDirectory {
+    private static final String STARTED_EMPTY_MARKER = "started-empty";
+    private static final String DIVERGED_MARKER = "diverged";
+
     private final Path root;
 
     GroupDirectory(Path root) {
@@ -34,12 +41,11 @@ final class GroupDirectory {
     }
 
     Optional<Checkpoint> findLatestCheckpoint() throws IOException {
-        int prefixLength = Snapshot.JRAFT_SNAPSHOT_PREFIX.length();
+
         try (Stream<Path> children = Files.list(getCheckpointRoot())) {
-            return children.map(child -> child.getFileName().toString())
-                    .filter(name -> name.startsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX))
-                    .max(Comparator.comparingLong(name -> Long.parseLong(name.substring(prefixLength))))
-                    .map(name -> new Checkpoint(getCheckpointRoot().resolve(name)));
+            return children.filter(child -> child.getFileName().toString().startsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX))
+                    .map(Checkpoint::new)
+                    .max(Comparator.comparingLong(Checkpoint::getIndex));
         }
     }
 
@@ -48,9 +54,58 @@ final class GroupDirectory {
         DurableFiles.sync(getCheckpointRoot());
     }
 
-    /** Records that synced entries were lost. A sole voter then waits for an operator, having no peer to ask. */
-    void markRolledBack() throws IOException {
-        Files.write(getRollbackMarker(), new byte[0]);
+    /**
+     * Records that synced entries were lost. A sole voter then waits for an operator, having no peer to ask.
+     *
+     * @param discardedEntry the last of them, or {@link LogPosition#EMPTY} if it is unknown
+     */
+    synchronized void markRolledBack(LogPosition discardedEntry) throws IOException {
+        LogPosition position = discardedEntry.max(readDiscardedEntry());
+        Path temporary = root.resolve("rolled-back.new");
+        ChecksummedFiles.writeContent(
+                temporary,
+                ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(position.term())
+                        .putLong(position.index())
+                        .array());
+        Files.move(temporary, getRollbackMarker(), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.sync(root);
+    }
+
+    /** Returns the highest position passed to {@link #markRolledBack}. The marker of release 0.1.0 holds none. */
+    LogPosition readDiscardedEntry() throws IOException {
+        return !isRolledBack()
+                ? LogPosition.EMPTY
+                : ChecksummedFiles.readContent(getRollbackMarker())
+                        .map(content -> new LogPosition(content.getLong(), content.getLong()))
+                        .orElse(LogPosition.EMPTY);
+    }
+
+    /** Records that the replica starts without data, so that a partial catch-up does not pass for an intact log. */
+    void markStartedEmpty() throws IOException {
+        createMarker(STARTED_EMPTY_MARKER);
+    }
+
+    boolean hasStartedEmpty() {
+        return Files.exists(root.resolve(STARTED_EMPTY_MARKER));
+    }
+
+    /** Records that the data must be replaced by a peer's, although its checksums match. */
+    void markDiverged() throws IOException {
+        createMarker(DIVERGED_MARKER);
+    }
+
+    boolean isDiverged() {
+        return Files.exists(root.resolve(DIVERGED_MARKER));
+    }
+
+    void clearDivergedMarker() throws IOException {
+        Files.deleteIfExists(root.resolve(DIVERGED_MARKER));
+        DurableFiles.sync(root);
+    }
+
+    private void createMarker(String name) throws IOException {
+        Files.write(root.resolve(name), new byte[0]);
         DurableFiles.sync(root);
     }
 
@@ -58,8 +113,11 @@ final class GroupDirectory {
         return Files.exists(getRollbackMarker());
     }
 
-    void clearRollbackMarker() throws IOException {
+    /** Records that the replica has caught up. */
+    void clearLossMarkers() throws IOException {
         Files.deleteIfExists(getRollbackMarker());
+        Files.deleteIfExists(root.resolve(STARTED_EMPTY_MARKER));
+        DurableFiles.sync(root);
     }
 
     private Path getRollbackMarker() {

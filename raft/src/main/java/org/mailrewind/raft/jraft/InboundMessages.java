@@ -17,10 +17,12 @@ import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.proto.HeartbeatRequest;
 import org.mailrewind.raft.proto.HeartbeatResponse;
 import org.mailrewind.raft.proto.ProbeRequest;
@@ -64,16 +66,9 @@ final class InboundMessages {
         server.register(LibraryProtocol.VERIFY_CHECKPOINT, this::handleVerifyCheckpoint);
     }
 
-    private @Nullable Incarnation<?, ?> findRunning(String groupId, boolean senderHasData) {
+    private @Nullable Incarnation<?, ?> findRunning(String groupId) {
         ReplicaSupervisor<?, ?> supervisor = replicas.get(groupId);
-        if (supervisor == null) {
-            return null;
-        }
-        Incarnation<?, ?> running = supervisor.getRunning();
-        if (running == null && senderHasData) {
-            supervisor.recordPeerWithData();
-        }
-        return running;
+        return supervisor == null ? null : supervisor.getRunning();
     }
 
     private <R extends Message> CompletableFuture<R> dispatch(
@@ -81,7 +76,7 @@ final class InboundMessages {
             Class<R> responseType,
             BiConsumer<Incarnation<?, ?>, Runnable> scheduler,
             LibraryHandler handler) {
-        Incarnation<?, ?> replica = findRunning(groupId, false);
+        Incarnation<?, ?> replica = findRunning(groupId);
         if (replica == null) {
             return CompletableFuture.completedFuture(LibraryProtocol.toResponse(NOT_RUNNING, responseType));
         }
@@ -151,20 +146,28 @@ final class InboundMessages {
                 request.getGroupId(),
                 InstallSnapshotResponse.class,
                 InboundMessages::scheduleBlocking,
-                (replica, done) -> {
-                    if (!replica.elector.getFence().allowsAcknowledgement(request.getTerm())) {
-                        return FENCED;
-                    }
-                    return context.disk().isLow() ? DISK_FULL : replica.node.handleInstallSnapshot(request, done);
-                });
+                (replica, done) -> replica.elector.getFence().allowsAcknowledgement(request.getTerm())
+                        ? replica.node.handleInstallSnapshot(request, done)
+                        : FENCED);
     }
 
     private CompletableFuture<GetFileResponse> handleGetFile(GetFileRequest request) {
-        return CompletableFuture.supplyAsync(
-                        () -> LibraryProtocol.toResponse(
-                                FileService.getInstance().handleGetFile(request, null), GetFileResponse.class),
-                        Workers::runBlocking)
+        return CompletableFuture.supplyAsync(() -> readCheckpointFile(request), Workers::runBlocking)
                 .thenCompose(context.transferThrottle()::delay);
+    }
+
+    private GetFileResponse readCheckpointFile(GetFileRequest request) {
+        Message response = FileService.getInstance().handleGetFile(request, null);
+        if (response instanceof ErrorResponse error && error.getErrorCode() == RaftError.EIO.getNumber()) {
+            // The request does not name its group.
+            for (ReplicaSupervisor<?, ?> supervisor : replicas.values()) {
+                Incarnation<?, ?> replica = supervisor.getRunning();
+                if (replica != null && replica.isTransferringCheckpoint()) {
+                    supervisor.scheduleVerification();
+                }
+            }
+        }
+        return LibraryProtocol.toResponse(response, GetFileResponse.class);
     }
 
     private CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request) {
@@ -174,15 +177,19 @@ final class InboundMessages {
                 .setApplyBacklog(context.applyMonitor().hasBacklog());
         for (HeartbeatRequest.Group group : request.getGroupsList()) {
             HeartbeatResponse.Group.Builder answer = HeartbeatResponse.Group.newBuilder();
-            Incarnation<?, ?> replica = findRunning(group.getId(), true);
+            Incarnation<?, ?> replica = findRunning(group.getId());
             if (replica != null) {
                 answer.setAcknowledged(replica.elector.onHeartbeat(leader, group.getTerm()))
-                        .setFenced(replica.isFenced())
+                        .setFenced(replica.isFenced() || context.syncMonitor().isLate())
                         .setLastLogIndex(replica.node.getLastIndex())
                         .setUnappliedEntries(replica.node.countUnappliedEntries())
                         .setTerm(Math.max(
                                 replica.node.getTerm(),
                                 replica.elector.getFence().getTermFloor()));
+            } else {
+                Optional.ofNullable(replicas.get(group.getId()))
+                        .ifPresent(supervisor ->
+                                supervisor.onPeerContact(leader, new LogPosition(group.getTerm(), Long.MAX_VALUE)));
             }
             response.addGroups(answer);
         }
@@ -190,15 +197,27 @@ final class InboundMessages {
     }
 
     private CompletableFuture<ProbeResponse> handleProbe(ProbeRequest request) {
-        Incarnation<?, ?> replica = findRunning(request.getGroupId(), request.getLastLogIndex() > 0);
-        return CompletableFuture.completedFuture(
-                replica == null ? ProbeResponse.getDefaultInstance() : replica.elector.onProbe(request));
+        ReplicaSupervisor<?, ?> supervisor = replicas.get(request.getGroupId());
+        if (supervisor != null && request.getVerifyCopy()) {
+            return CompletableFuture.supplyAsync(
+                    () -> answerProbe(supervisor.verifyCopy(), request), Workers::runBlocking);
+        }
+        if (supervisor != null) {
+            supervisor.onPeerContact(
+                    NodeAddress.parse(request.getSender()),
+                    new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+        }
+        return CompletableFuture.completedFuture(answerProbe(findRunning(request.getGroupId()), request));
+    }
+
+    private static ProbeResponse answerProbe(@Nullable Incarnation<?, ?> replica, ProbeRequest request) {
+        return replica == null ? ProbeResponse.getDefaultInstance() : replica.elector.onProbe(request);
     }
 
     private CompletableFuture<Empty> handleVerifyCheckpoint(VerifyCheckpointRequest request) {
         ReplicaSupervisor<?, ?> supervisor = replicas.get(request.getGroupId());
         if (supervisor != null) {
-            supervisor.scheduleCheckpointVerification();
+            supervisor.scheduleVerification();
         }
         return CompletableFuture.completedFuture(Empty.getDefaultInstance());
     }

@@ -1,6 +1,8 @@
 package org.mailrewind.raft.jraft;
 
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,8 +24,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One run of a replica, from its start behind the fence until it stops or fails. */
-final class Incarnation<A, R> implements StateMachineDriver.Listener {
+final class Incarnation<A, R> implements StateMachineDriver.Listener, CheckpointDownload.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
+    /** A leader repeats a refused offer of its checkpoint well within this time. */
+    private static final Duration SHORTAGE_LIFETIME = Duration.ofSeconds(10);
+
+    private record SpaceShortage(long bytes, long expiryNanos) {}
 
     final PatchedNodeImpl node;
     final Elector elector;
@@ -43,11 +49,20 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     private final Proposals<A, R> proposals;
     private final MembershipChanges membershipChanges;
     private final CheckpointScheduler checkpoints;
+    private final CheckpointDownload.Storage checkpointStorage;
     private final ApplyMonitor.Probe applyProbe;
+    private final LogPosition discardedEntry;
+    private final AtomicBoolean clearingMarkers = new AtomicBoolean();
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
     private volatile boolean inService = true;
     private volatile boolean rolledBack;
+    /** Set from a loss of data, or a start without any, until the replica has caught up. */
+    private volatile boolean incomplete;
+
+    private volatile @Nullable SpaceShortage spaceShortage;
+    /** The last committed entry, if the replica was the serving leader when it failed. */
+    private volatile @Nullable LogPosition finalCommit;
     /** Set from the library's election until it steps down. */
     private volatile @Nullable Leadership leadership;
     /** The same object, but only while the state machine is told that it leads. */
@@ -61,15 +76,22 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
             GroupLog log,
             GroupDirectory directory,
             StateMachine<A, R> stateMachine,
-            RecoveryAction.Trigger supervisor) {
+            RecoveryAction.Trigger supervisor)
+            throws IOException {
         this.context = context;
         this.log = log;
         this.directory = directory;
         this.supervisor = supervisor;
         this.rolledBack = directory.isRolledBack();
+        this.incomplete = rolledBack || directory.hasStartedEmpty();
+        this.discardedEntry = directory.readDiscardedEntry();
         this.driver = new StateMachineDriver<>(stateMachine, log, directory, this);
         this.node = new PatchedNodeImpl(groupId, context.address());
-        this.elector = new Elector(context, node, this::isStorageComplete);
+        this.elector = new Elector(
+                context,
+                node,
+                () -> isStorageComplete() && !context.syncMonitor().isHung(),
+                this::findKnownLoss);
         this.storedEntries = new StoredEntries(log, this);
         this.executor = new GroupExecutor(groupId);
         this.replicationPacer = new ReplicationPacer(node, executor, context.heartbeats());
@@ -79,6 +101,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
         this.membershipChanges = new MembershipChanges(context, node);
         this.applyProbe = context.applyMonitor().new Probe();
         this.checkpoints = new CheckpointScheduler(context, node, log);
+        this.checkpointStorage = new CheckpointDownload.Storage(
+                directory.getCheckpointRoot(), new RaftOptions(), context.downloadLimiter(), this);
     }
 
     /** Loads the checkpoint and the log; on failure the replica is out of service. Blocks. */
@@ -94,7 +118,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
                     () -> node.installLogManager(logManager),
                     voteStorage,
                     outbound,
-                    directory.getCheckpointRoot()))) {
+                    directory.getCheckpointRoot(),
+                    checkpointStorage))) {
                 node.getFsmCaller().addLastAppliedLogIndexListener(_ -> releaseReadBarriers());
             } else if (inService) {
                 fail(
@@ -109,10 +134,11 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     /** Blocks until the library makes no more calls to the state machine or the log. */
     void stop() throws InterruptedException {
         leaveService();
-        node.shutdown();
-        node.join();
+        // Callers are answered first, because the library cannot stop while the disk hangs.
         proposals.close();
         membershipChanges.abandonRequest();
+        node.shutdown();
+        node.join();
     }
 
     private void leaveService() {
@@ -124,7 +150,12 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     @Override
     public void fail(RecoveryAction action, Throwable cause) {
         boolean wasInService = inService;
+        Leadership current = serving;
         leaveService();
+        if (current != null) {
+            LogPosition commit = new LogPosition(current.getTerm(), node.getCommitIndex());
+            finalCommit = node.getLeaderTerm() == commit.term() ? commit : null;
+        }
         // The library's errors while it stops are only echoes.
         if (wasInService || action != RecoveryAction.RESTART) {
             supervisor.fail(action, cause);
@@ -134,6 +165,40 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     @Override
     public boolean isInService() {
         return inService;
+    }
+
+    /** Returns the last entry that a client may have seen acknowledged, which only a leader knows. */
+    Optional<LogPosition> findFinalCommit() {
+        return Optional.ofNullable(finalCommit);
+    }
+
+    private Optional<LogPosition> findKnownLoss() {
+        return incomplete || isStateAheadOfLog() ? Optional.of(discardedEntry) : Optional.empty();
+    }
+
+    /** Returns what keeps this running replica from making progress. */
+    Optional<String> findFailure() {
+        if (context.syncMonitor().isHung()) {
+            return Optional.of(SyncMonitor.HUNG_DESCRIPTION);
+        }
+        SpaceShortage shortage = spaceShortage;
+        if (shortage != null && System.nanoTime() - shortage.expiryNanos() < 0) {
+            return Optional.of("it needs " + Math.ceilDiv(shortage.bytes(), 1 << 20)
+                    + " MiB more free disk space to download the leader's checkpoint");
+        }
+        return rolledBack && findLeader().isEmpty()
+                ? Optional.of("it has lost log entries, and no leader supplies them")
+                : Optional.empty();
+    }
+
+    /** Returns the latest checkpoint, whose files stay until it is closed, or null if there is no readable one. Blocks. */
+    @Nullable
+    SnapshotReader openCheckpoint() {
+        return checkpointStorage.open();
+    }
+
+    boolean isTransferringCheckpoint() {
+        return outbound.isTransferringCheckpoint();
     }
 
     /** A log that ends before the state machine's last command would reuse the indexes of applied entries. */
@@ -171,12 +236,17 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
         if (servingNow != null) {
             membershipChanges.onTick(servingNow);
             handOverIfDiskIsLow();
+            // A hand-over would need this disk, to store the next term. The followers elect a successor instead.
+            if (context.syncMonitor().isHung() && servingNow.isReplaceable()) {
+                fail(RecoveryAction.RESTART, new IOException(SyncMonitor.HUNG_DESCRIPTION));
+                return null;
+            }
         } else if (current == null) {
             membershipChanges.onTickWithoutLeadership();
         }
         checkpoints.onTick(current, outbound.isTransferringCheckpoint());
-        if (rolledBack && !isFenced()) {
-            Workers.runBlocking(this::clearRollbackMarker);
+        if (incomplete && !isFenced() && clearingMarkers.compareAndSet(false, true)) {
+            Workers.runBlocking(this::clearLossMarkers);
         }
         return current;
     }
@@ -194,11 +264,19 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
         }
     }
 
-    private void clearRollbackMarker() {
+    private void clearLossMarkers() {
         try {
-            directory.clearRollbackMarker();
-            rolledBack = false;
-        } catch (IOException e) {
+            // The entries that lifted the fence must be durable first.
+            node.getLogManager().getLastLogId(true);
+            // The supervisor writes a new marker only after this incarnation has left service, under the same monitor.
+            synchronized (directory) {
+                if (inService) {
+                    directory.clearLossMarkers();
+                    rolledBack = false;
+                    incomplete = false;
+                }
+            }
+        } catch (IOException | IllegalStateException e) {
             fail(RecoveryAction.RESTART, e);
         }
     }
@@ -236,7 +314,17 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     }
 
     @Override
-    public void onDamagedCheckpoint() {
+    public void onSpaceShortage(long shortageBytes, boolean fitsWithoutLocalCopy) {
+        spaceShortage = new SpaceShortage(shortageBytes, System.nanoTime() + SHORTAGE_LIFETIME.toNanos());
+        if (fitsWithoutLocalCopy) {
+            fail(
+                    RecoveryAction.REBUILD_FROM_PEERS,
+                    new IOException("the leader's checkpoint does not fit beside the outdated local copy"));
+        }
+    }
+
+    @Override
+    public void onDamagedDownload() {
         NodeAddress source = elector.getRemoteLeader();
         if (source != null) {
             VerifyCheckpointRequest request = VerifyCheckpointRequest.newBuilder()
@@ -305,7 +393,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener {
     /** Makes this replica the only voter of a new epoch, and campaigns. Blocks. */
     void forceElection() {
         LOG.warn("Forcing the recovery of group {} from its entry {}", node.getGroupId(), node.getLastEntry());
-        clearRollbackMarker();
+        clearLossMarkers();
         long term = voteStorage.startEpochAfter(Math.max(elector.getHighestTerm(), log.getTerm()));
         node.stepDownTo(term, "forced recovery");
         node.overrideMembership(Membership.of(List.of(context.address()), List.of()));

@@ -23,6 +23,7 @@ import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.RaftSettings;
 import org.mailrewind.raft.StateMachine;
+import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.DurableFiles;
 import org.mailrewind.raft.wal.LogWriter;
@@ -74,15 +75,19 @@ public final class JRaftNode implements RaftNode {
         WriteAheadLog log = WriteAheadLog.open(
                 settings.directory().resolve("log"),
                 settings.getSegmentBytes(),
-                description -> markAllRolledBack(groupsDirectory, description),
+                (description, lostEntries) -> markAllRolledBack(groupsDirectory, description, lostEntries),
                 registry);
+        LogWriter logWriter = new LogWriter(log);
+        DiskMonitor disk = new DiskMonitor(freeBytes, settings.diskReserveBytes());
         NodeContext context = new NodeContext(
                 server.getAddress(),
                 settings,
                 client,
                 new HeartbeatSender(server.getAddress(), client),
-                new LogWriter(log),
-                new DiskMonitor(freeBytes, settings.diskReserveBytes()),
+                logWriter,
+                disk,
+                new SyncMonitor(logWriter, settings.electionTimeout()),
+                new DownloadLimiter(disk),
                 new ApplyMonitor(),
                 new TransferThrottle(settings.transferBytesPerSecond()),
                 registry);
@@ -93,14 +98,19 @@ public final class JRaftNode implements RaftNode {
         long tickMillis = NodeContext.TICK.toMillis();
         node.tickThread.scheduleWithFixedDelay(node::tick, tickMillis, tickMillis, TimeUnit.MILLISECONDS);
         node.maintenanceThread.scheduleWithFixedDelay(
-                node::maintainLog, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                () -> node.maintainLog(node::reclaimSegments), 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        long expiryMillis = settings.checkpointInterval().toMillis();
+        node.maintenanceThread.scheduleWithFixedDelay(
+                () -> node.maintainLog(node::expireSegments), expiryMillis, expiryMillis, TimeUnit.MILLISECONDS);
         return node;
     }
 
-    private static void markAllRolledBack(Path groupsDirectory, String description) throws IOException {
+    private static void markAllRolledBack(
+            Path groupsDirectory, String description, Map<String, LogPosition> lostEntries) throws IOException {
         LOG.error("Cutting the write-ahead log, since {}. The replicas will catch up from their peers.", description);
         for (String groupId : listGroupDirectories(groupsDirectory)) {
-            new GroupDirectory(groupsDirectory.resolve(groupId)).markRolledBack();
+            new GroupDirectory(groupsDirectory.resolve(groupId))
+                    .markRolledBack(lostEntries.getOrDefault(groupId, LogPosition.EMPTY));
         }
     }
 
@@ -114,6 +124,7 @@ public final class JRaftNode implements RaftNode {
 
     private void tick() {
         context.applyMonitor().onTick();
+        context.syncMonitor().onTick();
         List<Leadership> leaderships = new ArrayList<>();
         replicas.forEach((groupId, replica) -> {
             try {
@@ -125,13 +136,29 @@ public final class JRaftNode implements RaftNode {
         context.heartbeats().broadcast(leaderships);
     }
 
-    private void maintainLog() {
+    private void reclaimSegments() throws IOException {
+        context.disk().refresh();
+        // Only a stopped replica, or one whose checkpoint is being copied, still has older entries than this.
+        long maxAgeBytes =
+                (RaftSettings.LAGGING_LOG_FACTOR + 1) * context.settings().logBytes();
+        log.reclaimSegments(context.disk().isLow() ? 0 : maxAgeBytes);
+    }
+
+    private void expireSegments() throws IOException {
+        // A segment is written for one interval, and a running replica keeps an entry for two checkpoints.
+        log.expireSegments(
+                context.settings().checkpointInterval().multipliedBy(1 + 2 * RaftSettings.LAGGING_LOG_FACTOR));
+        // Until every replica has caught up, the damaged files may hold the only copy of some entries.
+        if (listGroupDirectories(groupsDirectory).stream()
+                .map(this::getDirectory)
+                .noneMatch(GroupDirectory::isRolledBack)) {
+            log.deleteDamagedSegments();
+        }
+    }
+
+    private void maintainLog(DiskOperation operation) {
         try {
-            context.disk().refresh();
-            // Only a stopped replica, or one whose checkpoint is being copied, still has older entries than this.
-            long maxAgeBytes =
-                    (RaftSettings.LAGGING_LOG_FACTOR + 1) * context.settings().logBytes();
-            log.reclaimSegments(context.disk().isLow() ? 0 : maxAgeBytes);
+            operation.run();
             maintenanceFailing = false;
         } catch (IOException | RuntimeException e) {
             if (e instanceof DamagedLogException damage) {
@@ -227,7 +254,8 @@ public final class JRaftNode implements RaftNode {
                 .<Runnable>map(supervisor -> supervisor::stop)
                 .toList());
         replicas.clear();
-        runToCompletion(List.of(tickThread::close, maintenanceThread::close, context.logWriter()::close));
+        runToCompletion(List.of(tickThread::close, maintenanceThread::close));
+        runToCompletion(List.of(context.logWriter()::close));
         try {
             log.close();
         } catch (IOException e) {

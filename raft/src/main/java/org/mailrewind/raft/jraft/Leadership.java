@@ -107,6 +107,13 @@ final class Leadership {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** Returns whether the other voters could elect a leader and commit without this replica. */
+    boolean isReplaceable() {
+        return node.getMembership()
+                .hasQuorum(peer ->
+                        !getFollower(peer).fenced() && getFollower(peer).silentTicks() <= context.getElectionTicks());
+    }
+
     boolean hasSpaceOnQuorum() {
         return quorumHasSpace;
     }

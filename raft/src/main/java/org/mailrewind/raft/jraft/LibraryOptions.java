@@ -37,7 +37,8 @@ final class LibraryOptions extends NodeOptions {
             Runnable installLogManager,
             RaftMetaStorage voteStorage,
             OutboundMessages outbound,
-            Path checkpointDirectory) {
+            Path checkpointDirectory,
+            SnapshotStorage checkpointStorage) {
         this.outbound = outbound;
         this.checkpointDirectory = checkpointDirectory;
         setInitialConf(Membership.of(initialVoters, List.of()).toConfiguration());
@@ -66,7 +67,7 @@ final class LibraryOptions extends NodeOptions {
 
             @Override
             public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
-                return new CheckpointDownload.Storage(checkpointDirectory, nodeOptions.getRaftOptions());
+                return checkpointStorage;
             }
         });
         RaftOptions options = getRaftOptions();

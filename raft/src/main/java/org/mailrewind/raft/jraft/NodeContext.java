@@ -15,6 +15,8 @@ record NodeContext(
         HeartbeatSender heartbeats,
         LogWriter logWriter,
         DiskMonitor disk,
+        SyncMonitor syncMonitor,
+        DownloadLimiter downloadLimiter,
         ApplyMonitor applyMonitor,
         TransferThrottle transferThrottle,
         MeterRegistry registry) {

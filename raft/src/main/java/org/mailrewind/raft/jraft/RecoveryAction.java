@@ -4,12 +4,16 @@ package org.mailrewind.raft.jraft;
 enum RecoveryAction {
     /** Nothing: the log could not be written, for example for lack of space. */
     RESTART,
-    /** The state machine is rebuilt from the local checkpoint and log. */
+    /** The log is read, and cut at its first damaged entry once a peer has proven a current copy. */
+    REPAIR_LOG,
+    /** The state machine is rebuilt from the local checkpoint and log or, if those are damaged too, from a peer. */
     RESET_STATE,
-    /** The checkpoint is unusable too, so everything comes from a peer. */
+    /** All data is discarded once a peer has proven a current copy. */
     REBUILD_FROM_PEERS,
     /** The group was force-recovered without this replica, whose history may therefore have diverged. */
-    ADOPT_NEW_HISTORY;
+    ADOPT_NEW_HISTORY,
+    /** The replica keeps its data and does not start again in this process. */
+    HALT;
 
     /** Takes the replica out of service at once; never blocks. */
     @FunctionalInterface

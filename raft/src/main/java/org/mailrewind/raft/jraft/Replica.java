@@ -9,9 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.GroupStatus;
+import org.mailrewind.raft.HaltException;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftException.Reason;
 import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.rpc.NodeAddress;
 
 /** The handle of a replica, which stays valid while the replica restarts underneath it. */
@@ -44,7 +46,8 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     private RaftException createOutOfServiceException() {
         return new RaftException(
                 Reason.NOT_LEADER,
-                "the replica of group " + groupId + " on " + context.address() + " is out of service");
+                "the replica of group " + groupId + " on " + context.address() + " is out of service"
+                        + findFailure().map(reason -> ": " + reason).orElse(""));
     }
 
     @Override
@@ -104,8 +107,21 @@ final class Replica<A, R> implements RaftGroup<A, R> {
             return running.getStatus();
         }
         GroupStatus.Role role = supervisor.isStopped() ? GroupStatus.Role.STOPPED : GroupStatus.Role.RECOVERING;
+        LogPosition lastEntry = supervisor.getSalvageableEntry();
         return new GroupStatus(
-                groupId, role, 0, Optional.empty(), true, List.of(), List.of(), List.of(), 0, 0, 0, 0, List.of());
+                groupId,
+                role,
+                0,
+                Optional.empty(),
+                true,
+                List.of(),
+                List.of(),
+                List.of(),
+                lastEntry.term(),
+                lastEntry.index(),
+                0,
+                0,
+                List.of());
     }
 
     @Override
@@ -150,5 +166,28 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     @Override
     public void reportCorruption(Throwable cause) {
         supervisor.fail(RecoveryAction.RESET_STATE, cause);
+    }
+
+    @Override
+    public void rebuildFromPeers(String reason) {
+        supervisor.rebuildFromPeers(reason);
+    }
+
+    @Override
+    public void halt(String reason) {
+        supervisor.fail(RecoveryAction.HALT, new HaltException(reason));
+    }
+
+    @Override
+    public Optional<String> findFailure() {
+        return supervisor.findFailure();
+    }
+
+    @Override
+    public Optional<String> resumeFromMajority() {
+        Incarnation<A, R> running = supervisor.getRunning();
+        return running != null
+                ? running.elector.resumeFromMajority()
+                : Optional.of(findFailure().orElse("it has stopped"));
     }
 }

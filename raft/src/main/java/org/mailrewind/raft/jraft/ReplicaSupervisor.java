@@ -1,14 +1,19 @@
 package org.mailrewind.raft.jraft;
 
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.HaltException;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
+import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;
@@ -20,6 +25,8 @@ final class ReplicaSupervisor<A, R> {
     private static final int MAX_RESTART_DELAY_TICKS = 100;
     /** A replica that has run this long starts again without delay after its next failure. */
     private static final int STABLE_TICKS = 300;
+    /** Damaged data is read again, since a read error may pass, after this multiple of the time that the reading took. */
+    private static final int RECHECK_DELAY_FACTOR = 10;
 
     private final NodeContext context;
     private final String groupId;
@@ -27,12 +34,18 @@ final class ReplicaSupervisor<A, R> {
     private final StateMachine<A, R> stateMachine;
     private final GroupLog log;
     private final GroupDirectory directory;
+    private final ReplicaStorage storage;
     private final AtomicReference<@Nullable RecoveryAction> neededAction = new AtomicReference<>();
     private final AtomicBoolean restartScheduled = new AtomicBoolean();
     private final AtomicBoolean verifying = new AtomicBoolean();
 
     private volatile @Nullable Incarnation<A, R> incarnation;
-    private volatile boolean peerHasData;
+    private volatile @Nullable PendingDiscard pendingDiscard;
+    private volatile String failureReason = "it is starting";
+    private volatile boolean diverged;
+    private volatile boolean salvageFailed;
+    private @Nullable LogPosition finalCommit;
+    private long recheckNanos;
     private volatile boolean stopped;
     private int ticksInState;
     private int restartDelayTicks;
@@ -50,6 +63,7 @@ final class ReplicaSupervisor<A, R> {
         this.stateMachine = stateMachine;
         this.log = log;
         this.directory = directory;
+        this.storage = new ReplicaStorage(stateMachine, log, directory);
     }
 
     /** Returns the current incarnation, unless it has failed or stopped. */
@@ -63,9 +77,35 @@ final class ReplicaSupervisor<A, R> {
         return stopped;
     }
 
-    /** Notes that another replica is running with data, so that discarding the local copy does not destroy the last. */
-    void recordPeerWithData() {
-        peerHasData = true;
+    /** Notes that {@code peer} runs a replica whose log ends at or before {@code peerEntry}. Never blocks. */
+    void onPeerContact(NodeAddress peer, LogPosition peerEntry) {
+        PendingDiscard pending = pendingDiscard;
+        if (pending != null) {
+            pending.requestProof(context, groupId, peer, peerEntry);
+        }
+    }
+
+    /** Returns the last entry of the damaged data that a forced recovery could use, or {@link LogPosition#EMPTY}. */
+    LogPosition getSalvageableEntry() {
+        PendingDiscard pending = pendingDiscard;
+        return pending == null || salvageFailed ? LogPosition.EMPTY : pending.getRequiredEntry();
+    }
+
+    Optional<String> findFailure() {
+        Incarnation<A, R> running = getRunning();
+        if (running != null) {
+            return running.findFailure();
+        }
+        String suffix = pendingDiscard == null
+                ? ""
+                : "; the damaged data is kept until another replica proves an intact copy that is as current";
+        return stopped ? Optional.empty() : Optional.of(failureReason + suffix);
+    }
+
+    /** See {@link RaftGroup#rebuildFromPeers}. */
+    void rebuildFromPeers(String reason) {
+        diverged = true;
+        fail(RecoveryAction.REBUILD_FROM_PEERS, new IOException(reason));
     }
 
     /** Takes the replica out of service; never blocks. */
@@ -78,11 +118,12 @@ final class ReplicaSupervisor<A, R> {
         }
     }
 
-    private void recordFailure(RecoveryAction action, Throwable cause) {
+    private void recordFailure(RecoveryAction requested, Throwable cause) {
+        RecoveryAction action = cause instanceof HaltException ? RecoveryAction.HALT : requested;
         RecoveryAction previous =
                 neededAction.getAndUpdate(old -> old == null || action.compareTo(old) > 0 ? action : old);
         if (previous == null || action.compareTo(previous) > 0) {
-            peerHasData = false;
+            failureReason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
             context.registry()
                     .counter("mailrewind.raft.failures", "repair", action.name())
                     .increment();
@@ -99,8 +140,9 @@ final class ReplicaSupervisor<A, R> {
             restartDelayTicks = ticksInState > STABLE_TICKS ? 0 : restartDelayTicks;
             return running.onTick();
         }
+        PendingDiscard pending = pendingDiscard;
         if (neededAction.get() != null
-                && ticksInState > restartDelayTicks
+                && (ticksInState > restartDelayTicks || (pending != null && pending.isProven()))
                 && restartScheduled.compareAndSet(false, true)) {
             ticksInState = 0;
             restartDelayTicks = Math.min(2 * restartDelayTicks + 1, MAX_RESTART_DELAY_TICKS);
@@ -123,6 +165,9 @@ final class ReplicaSupervisor<A, R> {
             if (stopped || !repairStorage()) {
                 return;
             }
+            if (storage.isEmpty()) {
+                directory.markStartedEmpty();
+            }
             Incarnation<A, R> next =
                     new Incarnation<>(context, groupId, log, directory, stateMachine, this::recordFailure);
             next.start(initialVoters);
@@ -142,80 +187,146 @@ final class ReplicaSupervisor<A, R> {
         }
     }
 
-    private void stopIncarnation() throws IOException, InterruptedException {
+    private void stopIncarnation() throws InterruptedException {
         Incarnation<A, R> current = incarnation;
         if (current != null) {
             current.stop();
-            long damagedIndex = current.storedEntries.getFirstDamagedIndex();
-            if (damagedIndex <= log.getLastIndex()) {
-                directory.markRolledBack();
-                log.truncateSuffix(damagedIndex - 1);
-            }
+            finalCommit = current.findFinalCommit().orElse(null);
             incarnation = null;
         }
     }
 
-    /** Returns false if the replica has to wait for a peer. */
+    /** Returns false if the replica has to stay out of service. */
     private boolean repairStorage() throws IOException {
-        if (neededAction.get() == RecoveryAction.RESET_STATE) {
-            verifyCheckpoint();
-        } else if (neededAction.get() == null || neededAction.get() == RecoveryAction.RESTART) {
-            verifyCheckpointListing();
+        if (diverged) {
+            directory.markDiverged();
+            diverged = false;
+        }
+        if (directory.isDiverged()) {
+            recordFailure(
+                    RecoveryAction.REBUILD_FROM_PEERS, new IOException("its data differs from that of its peers"));
         }
         RecoveryAction action = neededAction.get();
-        if (action == RecoveryAction.REBUILD_FROM_PEERS && !peerHasData) {
-            LOG.error(
-                    "Group {} keeps its damaged data on {} until another replica is running",
-                    groupId,
-                    context.address());
+        if (action == RecoveryAction.HALT) {
+            pendingDiscard = null;
             return false;
         }
-        if (action == RecoveryAction.REBUILD_FROM_PEERS || action == RecoveryAction.ADOPT_NEW_HISTORY) {
-            directory.markRolledBack();
-            stateMachine.reset();
-            directory.deleteCheckpoints();
-            log.reset(1);
-        } else if (action == RecoveryAction.RESET_STATE
-                || (action == RecoveryAction.RESTART && stateMachine.getAppliedIndex() == 0)) {
-            // An in-memory state reports index 0 whatever it holds, so the log would apply to it a second time.
-            stateMachine.reset();
+        PendingDiscard pending = pendingDiscard;
+        if (pending != null
+                && (pending.isRequestInFlight() || System.nanoTime() - recheckNanos < 0)
+                && !pending.isProven()) {
+            return false;
         }
+        if (pending != null && pending.isProven()) {
+            // If the repair fails, the next attempt needs a new proof.
+            pendingDiscard = null;
+            pending.discardData();
+        } else if (!repairLocally(action == null ? RecoveryAction.RESTART : action, action == null)) {
+            return false;
+        }
+        pendingDiscard = null;
+        salvageFailed = false;
         return neededAction.compareAndSet(action, null);
     }
 
-    private void verifyCheckpointListing() throws IOException {
-        Optional<Checkpoint> checkpoint = directory.findLatestCheckpoint();
+    /** Returns false, with {@link #pendingDiscard} set, if the repair would destroy data. */
+    private boolean repairLocally(RecoveryAction action, boolean firstStart) throws IOException {
+        long startNanos = System.nanoTime();
         try {
-            if (checkpoint.isPresent()) {
-                checkpoint.get().verifyLibraryListing();
+            switch (action) {
+                case RESTART, HALT -> storage.verifyCheckpointListing();
+                case REPAIR_LOG -> {
+                    storage.verifyCheckpointListing();
+                    storage.dropCheckpointedEntries();
+                    storage.verifyLog();
+                }
+                case RESET_STATE -> {
+                    storage.checkLogCoversState();
+                    storage.verifyCheckpoint();
+                    storage.verifyLog();
+                    stateMachine.reset();
+                    return true;
+                }
+                case REBUILD_FROM_PEERS -> throw new Checkpoint.DamagedException(failureReason, null);
+                case ADOPT_NEW_HISTORY -> {
+                    storage.discardAll(LogPosition.EMPTY);
+                    return true;
+                }
             }
-        } catch (Checkpoint.DamagedException e) {
-            fail(RecoveryAction.REBUILD_FROM_PEERS, e);
+        } catch (Checkpoint.DamagedException | DamagedLogException e) {
+            recheckNanos = System.nanoTime() + RECHECK_DELAY_FACTOR * (System.nanoTime() - startNanos);
+            deferDiscard(action, e);
+            return false;
+        }
+        if (!firstStart) {
+            resetInMemoryState();
+        }
+        return true;
+    }
+
+    /** An in-memory state reports index 0 whatever it holds, so the log would apply to it a second time. */
+    private void resetInMemoryState() throws IOException {
+        if (stateMachine.getAppliedIndex() == 0) {
+            stateMachine.reset();
         }
     }
 
-    /** Reads the whole latest checkpoint, and fails the replica if it is damaged. Blocks. */
-    void verifyCheckpoint() throws IOException {
-        Optional<Checkpoint> checkpoint = directory.findLatestCheckpoint();
-        try {
-            if (checkpoint.isPresent()) {
-                checkpoint.get().verify();
-            }
-        } catch (Checkpoint.DamagedException e) {
-            // A newer checkpoint may have replaced this one meanwhile.
-            if (checkpoint.equals(directory.findLatestCheckpoint())) {
-                fail(RecoveryAction.REBUILD_FROM_PEERS, e);
-            }
+    private void deferDiscard(RecoveryAction action, IOException damage) throws IOException {
+        recordFailure(action, damage);
+        failureReason = String.valueOf(damage.getMessage());
+        // No peer may have received a failed leader's last entries, and no client was told of them.
+        LogPosition entry = finalCommit != null ? finalCommit : storage.getLastEntry();
+        if (pendingDiscard == null) {
+            LOG.error(
+                    "Group {} keeps its data on {} until a peer proves an intact copy up to {}",
+                    groupId,
+                    context.address(),
+                    entry,
+                    damage);
         }
+        pendingDiscard = new PendingDiscard(entry, () -> {
+            if (action == RecoveryAction.REPAIR_LOG
+                    && damage instanceof DamagedLogException logDamage
+                    && neededAction.get() == action) {
+                storage.discardLogSuffix(logDamage.getIndex(), entry);
+                resetInMemoryState();
+            } else {
+                storage.discardAll(entry);
+            }
+        });
     }
 
-    void scheduleCheckpointVerification() {
+    /** Reads the checkpoint and the log. Returns the running incarnation if both are intact, and fails it on damage. Blocks. */
+    @Nullable
+    Incarnation<A, R> verifyCopy() {
+        Incarnation<A, R> running = getRunning();
+        if (running == null) {
+            return null;
+        }
+        // While it is open, a newer checkpoint does not delete this one.
+        try (SnapshotReader checkpoint = running.openCheckpoint()) {
+            if (checkpoint != null) {
+                new Checkpoint(Path.of(checkpoint.getPath())).verify();
+            } else {
+                storage.verifyCheckpoint();
+            }
+            storage.verifyLog();
+        } catch (Checkpoint.DamagedException e) {
+            running.fail(RecoveryAction.RESET_STATE, e);
+        } catch (DamagedLogException e) {
+            running.fail(RecoveryAction.REPAIR_LOG, e);
+        } catch (IOException e) {
+            LOG.warn("Failed to verify the data of group {}", groupId, e);
+            return null;
+        }
+        return running.isInService() ? running : null;
+    }
+
+    void scheduleVerification() {
         if (verifying.compareAndSet(false, true)) {
             Workers.runBlocking(() -> {
                 try {
-                    verifyCheckpoint();
-                } catch (IOException e) {
-                    LOG.warn("Failed to verify the checkpoint of group {}", groupId, e);
+                    verifyCopy();
                 } finally {
                     verifying.set(false);
                 }
@@ -226,17 +337,30 @@ final class ReplicaSupervisor<A, R> {
     /** Returns the incarnation that campaigns as the only voter, or null if the local data is unusable. Blocks. */
     synchronized @Nullable Incarnation<A, R> forceElection() {
         Incarnation<A, R> running = getRunning();
-        if (running != null && running.isStateAheadOfLog()) {
-            running.fail(
-                    RecoveryAction.RESET_STATE,
-                    new IOException("the state is ahead of the log that is being recovered"));
-            restart();
+        if (!stopped && (running == null ? pendingDiscard != null : running.isStateAheadOfLog())) {
+            salvageStorage();
             running = getRunning();
         }
         if (running != null) {
             running.forceElection();
         }
         return running;
+    }
+
+    private void salvageStorage() {
+        LOG.warn("Salvaging the damaged data of group {} on {}", groupId, context.address());
+        try {
+            stopIncarnation();
+            storage.salvage(context.address());
+            pendingDiscard = null;
+            neededAction.set(null);
+            restart();
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            LOG.error("Failed to salvage the data of group {}", groupId, e);
+            recordFailure(RecoveryAction.RESET_STATE, e);
+            failureReason = "its damaged data cannot be salvaged: " + e.getMessage();
+            salvageFailed = true;
+        }
     }
 
     /** Hands over leadership and stops for good. Blocks. */

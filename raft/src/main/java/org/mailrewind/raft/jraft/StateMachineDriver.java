@@ -34,9 +34,6 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
         void onServingStart(long term);
 
         void onServingStop();
-
-        /** Called on the apply thread before a checkpoint that failed verification is discarded. */
-        void onDamagedCheckpoint();
     }
 
     private final StateMachine<A, R> stateMachine;
@@ -123,7 +120,8 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
 
     private void assembleCheckpoint(Path staging, SnapshotWriter writer, long includedIndex) {
         try {
-            Checkpoint.assemble(staging, writer, includedIndex, directory.findLatestCheckpoint());
+            Checkpoint.assemble(
+                    staging, writer, writer.getCurrentMeta(), includedIndex, directory.findLatestCheckpoint());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -158,9 +156,7 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
                 commandIndex = Math.max(manifest.getCommandIndex(), stateMachine.getAppliedIndex());
             }
             return true;
-        } catch (Checkpoint.DamagedException e) {
-            listener.onDamagedCheckpoint();
-            listener.fail(RecoveryAction.REBUILD_FROM_PEERS, e);
+
         } catch (IOException | RuntimeException e) {
             listener.fail(RecoveryAction.RESET_STATE, e);
         }

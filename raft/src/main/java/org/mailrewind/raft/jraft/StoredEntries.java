@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.GroupLog;
@@ -21,16 +20,10 @@ final class StoredEntries {
 
     private final GroupLog log;
     private final RecoveryAction.Trigger trigger;
-    private final AtomicLong firstDamagedIndex = new AtomicLong(Long.MAX_VALUE);
 
     StoredEntries(GroupLog log, RecoveryAction.Trigger trigger) {
         this.log = log;
         this.trigger = trigger;
-    }
-
-    /** Returns the lowest index that failed its checksum, or {@link Long#MAX_VALUE}. */
-    long getFirstDamagedIndex() {
-        return firstDamagedIndex.get();
     }
 
     /** Reads a durable entry from the disk, or returns null if the log does not hold {@code index}. */
@@ -47,10 +40,8 @@ final class StoredEntries {
     }
 
     void reportReadFailure(IOException failure) {
-        if (failure instanceof DamagedLogException damage) {
-            firstDamagedIndex.accumulateAndGet(damage.getIndex(), Math::min);
-        }
-        trigger.fail(RecoveryAction.RESTART, failure);
+        trigger.fail(
+                failure instanceof DamagedLogException ? RecoveryAction.REPAIR_LOG : RecoveryAction.RESTART, failure);
     }
 
     /** The entries are durable after the log's next sync. */

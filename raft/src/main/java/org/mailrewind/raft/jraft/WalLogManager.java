@@ -48,10 +48,6 @@ final class WalLogManager implements LogManager {
         }
     }
 
-    private interface DiskOperation {
-        void run() throws IOException;
-    }
-
     private final GroupLog log;
     private final StoredEntries stored;
     private final LogWriter writer;

@@ -83,18 +83,16 @@ public final class GroupLog {
     /**
      * Returns an entry that has been synced, or null if the log does not hold the index.
      *
-     * @throws DamagedLogException if the stored bytes fail their checksum
+     * @throws DamagedLogException if the stored bytes are unreadable or fail their checksum
      */
     public @Nullable WalEntry read(long entryIndex) throws IOException {
         for (Location location = index.find(entryIndex); location != null; ) {
             IOException failure;
             try {
-                LogRecord record = location.segment().read(location.offset(), location.size());
-                if (record != null && record.index() == entryIndex) {
-                    return new WalEntry(
-                            entryIndex, record.term(), record.type() == LogRecord.Type.COMMAND, record.payload());
-                }
-                failure = new DamagedLogException(groupId, entryIndex, location.segment());
+                LogRecord record =
+                        location.segment().readEntry(groupId, entryIndex, location.offset(), location.size());
+                return new WalEntry(
+                        entryIndex, record.term(), record.type() == LogRecord.Type.COMMAND, record.payload());
             } catch (IOException e) {
                 failure = e;
             }
@@ -106,6 +104,11 @@ public final class GroupLog {
             location = current;
         }
         return null;
+    }
+
+    /** Returns once every entry appended so far is durable, and therefore readable. */
+    public void sync() throws IOException {
+        log.sync();
     }
 
     public synchronized void storeVote(long term, String vote) throws IOException {

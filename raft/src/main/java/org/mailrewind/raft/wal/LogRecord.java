@@ -87,6 +87,10 @@ record LogRecord(Type type, String groupId, long index, long term, ByteBuffer pa
         return new LogRecord(type, new String(groupId, StandardCharsets.US_ASCII), index, term, fields.slice());
     }
 
+    static int readSalt(ByteBuffer input, int offset) {
+        return input.getInt(offset + SALT_OFFSET);
+    }
+
     static int readSyncedOffset(ByteBuffer input, int offset) {
         return input.getInt(offset + SYNCED_OFFSET);
     }

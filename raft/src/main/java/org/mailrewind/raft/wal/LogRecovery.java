@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.wal.GroupIndex.Location;
 
 /**
@@ -48,7 +49,8 @@ final class LogRecovery {
         }
         if (ending == Ending.DAMAGED || (!sequences.isEmpty() && sequence != sequences.getLast())) {
             damageListener.onDamage(
-                    files.getPath(sequence) + " is damaged or lacks its successor, at offset " + endOffset);
+                    files.getPath(sequence) + " is damaged or lacks its successor, at offset " + endOffset,
+                    findLostEntries(sequences, sequence));
             quarantineTail(sequences, sequence);
         }
         if (!segments.isEmpty() && segments.getLast().sequence == sequence) {
@@ -56,7 +58,30 @@ final class LogRecovery {
             LogRecord.SEAL.writeTo(seal, segments.getLast().salt, 0);
             segments.getLast().write(seal.flip(), endOffset);
             segments.getLast().sync();
+            segments.getLast().markSealed(endOffset + seal.limit());
         }
+    }
+
+    /** Returns each group's highest entry among the valid records that follow the damage. */
+    private Map<String, LogPosition> findLostEntries(List<Long> sequences, long damagedSequence) throws IOException {
+        Map<String, LogPosition> lostEntries = new HashMap<>();
+        for (long sequence : sequences.subList(sequences.indexOf(damagedSequence), sequences.size())) {
+            ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(files.getPath(sequence)));
+            if (content.limit() < Segment.HEADER_BYTES + LogRecord.HEADER_BYTES) {
+                continue;
+            }
+            int salt = Segment.readSalt(content);
+            for (int offset = sequence == damagedSequence ? endOffset : 0; offset < content.limit(); ) {
+                LogRecord record = LogRecord.readFrom(content, offset, salt);
+                if (record != null
+                        && (record.type() == LogRecord.Type.COMMAND || record.type() == LogRecord.Type.CONTROL)) {
+                    lostEntries.merge(
+                            record.groupId(), new LogPosition(record.term(), record.index()), LogPosition::max);
+                }
+                offset += record == null ? 1 : record.getSizeBytes();
+            }
+        }
+        return lostEntries;
     }
 
     private void quarantineTail(List<Long> sequences, long damagedSequence) throws IOException {
@@ -89,6 +114,7 @@ final class LogRecovery {
                     return wasSyncedBeyond(content, endOffset, segment.salt) ? Ending.DAMAGED : Ending.TORN;
                 }
                 if (record.type() == LogRecord.Type.SEAL) {
+                    segment.markSealed(endOffset + record.getSizeBytes());
                     return Ending.SEALED;
                 }
                 groups.computeIfAbsent(record.groupId(), GroupIndex::new)

@@ -3,6 +3,7 @@ package org.mailrewind.raft.wal;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -16,10 +17,13 @@ final class Segment implements Closeable {
     /** "MRW" and the format version. */
     private static final int FORMAT = 0x4D525701;
 
+    private static final int ERASE_STEP_BYTES = 64 << 10;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     final long sequence;
     final int salt;
+    /** When this process created or opened the segment. */
+    final long openNanos = System.nanoTime();
     /** The total size of the records that some group's index points to. */
     final AtomicLong liveBytes = new AtomicLong();
 
@@ -29,6 +33,7 @@ final class Segment implements Closeable {
     volatile long startBytes;
 
     private final FileChannel channel;
+    private volatile int unerasedOffset;
 
     private Segment(long sequence, int salt, FileChannel channel) {
         this.sequence = sequence;
@@ -53,8 +58,7 @@ final class Segment implements Closeable {
 
     /** Opens the segment whose bytes are {@code content}, or returns null if its header is damaged. */
     static @Nullable Segment open(Path file, long sequence, ByteBuffer content) throws IOException {
-        if (content.limit() < HEADER_BYTES
-                || content.getInt(0) != LogRecord.computeChecksum(content, 0, HEADER_BYTES)) {
+        if (!hasValidHeader(content)) {
             return null;
         }
         ByteBuffer header = content.slice(Integer.BYTES, HEADER_BYTES - Integer.BYTES);
@@ -63,6 +67,16 @@ final class Segment implements Closeable {
         }
         int salt = header.getInt();
         return header.getLong() == sequence ? new Segment(sequence, salt, openChannel(file)) : null;
+    }
+
+    private static boolean hasValidHeader(ByteBuffer content) {
+        return content.limit() >= HEADER_BYTES
+                && content.getInt(0) == LogRecord.computeChecksum(content, 0, HEADER_BYTES);
+    }
+
+    /** Returns the salt of a segment that has room for a record. Its first record repeats that of a damaged header. */
+    static int readSalt(ByteBuffer content) {
+        return hasValidHeader(content) ? content.getInt(2 * Integer.BYTES) : LogRecord.readSalt(content, HEADER_BYTES);
     }
 
     private static FileChannel openChannel(Path file) throws IOException {
@@ -76,16 +90,49 @@ final class Segment implements Closeable {
         }
     }
 
-    /** Returns the record at {@code offset}, or null if it is invalid. */
-    @Nullable
-    LogRecord read(int offset, int size) throws IOException {
+    /** Returns the entry at {@code offset}, which must be entry {@code index} of its group. */
+    LogRecord readEntry(String groupId, long index, int offset, int size) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(size);
-        while (bytes.hasRemaining()) {
-            if (channel.read(bytes, (long) offset + bytes.position()) < 0) {
-                return null;
+        try {
+            read(bytes, offset);
+        } catch (ClosedChannelException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new DamagedLogException(groupId, index, this, e);
+        }
+        LogRecord record = LogRecord.readFrom(bytes.flip(), 0, salt);
+        if (record == null || record.index() != index) {
+            throw new DamagedLogException(groupId, index, this, null);
+        }
+        return record;
+    }
+
+    /** Fills {@code bytes}, or stops at the end of the file. */
+    private void read(ByteBuffer bytes, int offset) throws IOException {
+        for (int count = 0; count >= 0 && bytes.hasRemaining(); ) {
+            count = channel.read(bytes, (long) offset + bytes.position());
+        }
+    }
+
+    /** Notes that the segment's seal ends at {@code endOffset}. */
+    void markSealed(int endOffset) {
+        unerasedOffset = endOffset;
+    }
+
+    /** Overwrites what earlier uses of the file have left behind the seal. Does nothing before the seal, or twice. */
+    void eraseUnusedSpace() throws IOException {
+        if (unerasedOffset == 0) {
+            return;
+        }
+        ByteBuffer bytes = ByteBuffer.allocate(ERASE_STEP_BYTES);
+        ByteBuffer zeros = ByteBuffer.allocate(ERASE_STEP_BYTES);
+        for (int offset = unerasedOffset; offset < channel.size(); offset += ERASE_STEP_BYTES) {
+            read(bytes.clear(), offset);
+            if (!bytes.flip().equals(zeros.clear().limit(bytes.limit()))) {
+                write(zeros, offset);
             }
         }
-        return LogRecord.readFrom(bytes, 0, salt);
+        unerasedOffset = 0;
     }
 
     void sync() throws IOException {

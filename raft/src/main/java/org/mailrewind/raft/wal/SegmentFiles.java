@@ -3,6 +3,7 @@ package org.mailrewind.raft.wal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  */
 final class SegmentFiles {
     private static final String SUFFIX = ".wal";
+    private static final String QUARANTINE_SUFFIX = ".damaged";
     private static final int ZERO_FILL_BYTES = 256 << 10;
     private static final int FILL_STEP_BYTES = 2 << 20;
     private static final int AMPLE_SEGMENT_COUNT = 16;
@@ -117,11 +119,25 @@ final class SegmentFiles {
 
     /** Returns the name under which a segment is kept for diagnosis after damage. It is never read again. */
     Path getQuarantinePath(long sequence) {
-        return Path.of(getPath(sequence) + ".damaged");
+        return Path.of(getPath(sequence) + QUARANTINE_SUFFIX);
     }
 
     void quarantine(long sequence) throws IOException {
         Files.move(getPath(sequence), getQuarantinePath(sequence), StandardCopyOption.REPLACE_EXISTING);
         DurableFiles.sync(directory);
+    }
+
+    void deleteQuarantined() throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + QUARANTINE_SUFFIX)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    synchronized void deleteRecycled() throws IOException {
+        while (!recycled.isEmpty()) {
+            Files.deleteIfExists(recycled.removeLast());
+        }
     }
 }

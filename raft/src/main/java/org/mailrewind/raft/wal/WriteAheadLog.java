@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.wal.GroupIndex.Location;
 
 /**
@@ -38,7 +40,8 @@ public final class WriteAheadLog implements Closeable {
     /** Told that synced records are lost, before the log is cut. */
     @FunctionalInterface
     public interface DamageListener {
-        void onDamage(String description) throws IOException;
+        /** {@code lostEntries} has the last lost entry of each group, as far as the readable records show it. */
+        void onDamage(String description, Map<String, LogPosition> lostEntries) throws IOException;
     }
 
     private final SegmentFiles files;
@@ -91,8 +94,13 @@ public final class WriteAheadLog implements Closeable {
         for (Map.Entry<String, GroupIndex> group : log.groups.entrySet()) {
             long lastIndex = group.getValue().getLastContiguousIndex();
             if (lastIndex != group.getValue().getLastIndex()) {
-                damageListener.onDamage("entry " + (lastIndex + 1) + " of group " + group.getKey() + " is missing");
-                log.openGroup(group.getKey()).truncateSuffix(lastIndex);
+                GroupLog groupLog = log.openGroup(group.getKey());
+                LogPosition lostEntry =
+                        new LogPosition(groupLog.getEntryTerm(groupLog.getLastIndex()), groupLog.getLastIndex());
+                damageListener.onDamage(
+                        "entry " + (lastIndex + 1) + " of group " + group.getKey() + " is missing",
+                        Map.of(group.getKey(), lostEntry));
+                groupLog.truncateSuffix(lastIndex);
             }
         }
         registry.gauge("mailrewind.raft.log.bytes", log, WriteAheadLog::getTotalBytes);
@@ -166,15 +174,21 @@ public final class WriteAheadLog implements Closeable {
                 checkUsable();
                 continue;
             }
-            files.reserveSpace();
-            try {
-                append(LogRecord.SEAL);
-                flushBuffer();
-                segments.getLast().sync();
-                startSegment();
-            } catch (IOException e) {
-                throw recordFailure(e);
-            }
+            rollSegment();
+        }
+    }
+
+    /** The caller holds the lock, and no sync is in progress. */
+    private void rollSegment() throws IOException {
+        files.reserveSpace();
+        try {
+            append(LogRecord.SEAL);
+            flushBuffer();
+            segments.getLast().sync();
+            segments.getLast().markSealed(writtenOffset);
+            startSegment();
+        } catch (IOException e) {
+            throw recordFailure(e);
         }
     }
 
@@ -316,6 +330,38 @@ public final class WriteAheadLog implements Closeable {
             files.recycle(oldest);
         }
         files.extendSpare();
+        for (Segment segment : segments) {
+            segment.eraseUnusedSpace();
+        }
+    }
+
+    /**
+     * Bounds the time for which removed entries stay in the files, however little is logged. It ends the current
+     * segment, deletes the recycled files, and copies the live entries out of the segments older than {@code
+     * maxSegmentAge}. Call it at a fixed interval, from the thread that calls {@link #reclaimSegments}.
+     */
+    public void expireSegments(Duration maxSegmentAge) throws IOException {
+        lock.lock();
+        try {
+            while (syncInProgress) {
+                currentSyncEnded.awaitUninterruptibly();
+            }
+            checkUsable();
+            rollSegment();
+        } finally {
+            lock.unlock();
+        }
+        files.deleteRecycled();
+        for (Segment segment : List.copyOf(segments)) {
+            if (segment.liveBytes.get() > 0 && System.nanoTime() - segment.openNanos > maxSegmentAge.toNanos()) {
+                relocateEntries(segment);
+            }
+        }
+    }
+
+    /** Deletes the files that were set aside when the log was cut at a damaged record. */
+    public void deleteDamagedSegments() throws IOException {
+        files.deleteQuarantined();
     }
 
     private boolean isMostlyGarbage() {
@@ -336,10 +382,7 @@ public final class WriteAheadLog implements Closeable {
     }
 
     private void relocateEntry(GroupIndex index, long entryIndex, Location location) throws IOException {
-        LogRecord record = location.segment().read(location.offset(), location.size());
-        if (record == null) {
-            throw new DamagedLogException(index.groupId, entryIndex, location.segment());
-        }
+        LogRecord record = location.segment().readEntry(index.groupId, entryIndex, location.offset(), location.size());
         lock.lock();
         try {
             ensureSpace(record.getSizeBytes());

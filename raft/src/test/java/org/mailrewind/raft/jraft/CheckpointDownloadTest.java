@@ -3,7 +3,6 @@ package org.mailrewind.raft.jraft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -22,23 +21,34 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class CheckpointDownloadTest {
+class CheckpointDownloadTest implements CheckpointDownload.Listener {
+    private static final long RESERVE_BYTES = 1000;
+    private static final int FILE_BYTES = "state.a".length();
+
+    @TempDir
+    Path root;
+
+    private volatile long freeBytes = Long.MAX_VALUE;
+    private final DownloadLimiter limiter = new DownloadLimiter(new DiskMonitor(() -> freeBytes, RESERVE_BYTES));
+    private final List<String> events = new CopyOnWriteArrayList<>();
     private final List<String> requestedFiles = new CopyOnWriteArrayList<>();
     private CheckpointDownload.Storage leader;
     private CheckpointDownload.Storage follower;
 
     @BeforeEach
-    void createStorages(@TempDir Path root) {
+    void createStorages() {
         LibrarySetup.initialize();
-        leader = new CheckpointDownload.Storage(root.resolve("leader"), new RaftOptions());
-        follower = new CheckpointDownload.Storage(root.resolve("follower"), new RaftOptions());
+        leader = new CheckpointDownload.Storage(root.resolve("leader"), new RaftOptions(), limiter, this);
+        follower = new CheckpointDownload.Storage(root.resolve("follower"), new RaftOptions(), limiter, this);
         leader.setServerAddr(new Endpoint("leader", 1));
         assertThat(leader.init(null) && follower.init(null)).isTrue();
     }
@@ -48,6 +58,8 @@ class CheckpointDownloadTest {
         writeCheckpoint(1, "state.a", "state.b", "state.c", "state.d");
         assertThat(download(2).isOk()).isFalse();
         assertThat(requestedFiles).hasSize(3);
+        assertThat(root.resolve("follower/temp").resolve(requestedFiles.getLast()))
+                .doesNotExist();
 
         assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.b", "state.c", "state.d");
         assertThat(requestedFiles).hasSize(2);
@@ -72,17 +84,77 @@ class CheckpointDownloadTest {
         assertThat(requestedFiles).containsExactly("state.b");
     }
 
+    @Test
+    void waitsWhileOtherDownloadsHoldAllPermits() throws Exception {
+        writeCheckpoint(1, "state.a");
+        List<DownloadLimiter.Permit> permits = Stream.generate(limiter::tryAcquire)
+                .limit(DownloadLimiter.MAX_DOWNLOAD_COUNT)
+                .toList();
+        assertThat(download(Integer.MAX_VALUE).getRaftError()).isEqualTo(RaftError.EBUSY);
+        assertThat(requestedFiles).isEmpty();
+
+        permits.getFirst().close();
+        assertHoldsFiles(download(Integer.MAX_VALUE), "state.a");
+    }
+
+    @Test
+    void waitsWhileAnotherDownloadHasReservedTheSpace() throws Exception {
+        writeCheckpoint(1, "state.a", "state.b");
+        freeBytes = RESERVE_BYTES + 2L * FILE_BYTES;
+        try (DownloadLimiter.Permit other = limiter.tryAcquire()) {
+            assertThat(other.tryReserve(1)).isTrue();
+            assertThat(download(Integer.MAX_VALUE).getRaftError()).isEqualTo(RaftError.EBUSY);
+            assertThat(requestedFiles).isEmpty();
+            assertThat(events).isEmpty();
+        }
+        assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.b");
+    }
+
+    @Test
+    void removesKeptFilesIfTheRestCannotFit() throws Exception {
+        writeCheckpoint(1, "state.a", "state.b", "state.c");
+        assertThat(download(1).isOk()).isFalse();
+        freeBytes = RESERVE_BYTES + FILE_BYTES;
+
+        assertThat(download(Integer.MAX_VALUE).isOk()).isFalse();
+        assertThat(root.resolve("follower/temp")).doesNotExist();
+        assertThat(events).containsExactly("shortage of " + FILE_BYTES);
+    }
+
+    @Test
+    void damagedDownloadDoesNotReplaceTheLocalCheckpoint() throws Exception {
+        writeCheckpoint(1, "state.a");
+        assertHoldsFiles(download(Integer.MAX_VALUE), "state.a");
+        writeCheckpoint(2, "state.b");
+        Files.writeString(root.resolve("leader/snapshot_2/state.b"), "damaged");
+
+        assertThat(download(Integer.MAX_VALUE).isOk()).isFalse();
+        assertThat(events).containsExactly("damage");
+        assertThat(root.resolve("follower/snapshot_1/state.a")).exists();
+    }
+
+    @Override
+    public void onDamagedDownload() {
+        events.add("damage");
+    }
+
+    @Override
+    public void onSpaceShortage(long shortageBytes, boolean fitsWithoutLocalCopy) {
+        events.add("shortage of " + shortageBytes);
+    }
+
     private void writeCheckpoint(long index, String... names) throws IOException {
+        Path staging = Files.createDirectory(root.resolve("staging"));
+        for (String name : names) {
+            Files.writeString(staging.resolve(name.substring("state.".length())), name);
+        }
         try (SnapshotWriter writer = leader.create()) {
-            writer.saveMeta(SnapshotMeta.newBuilder()
+            SnapshotMeta metadata = SnapshotMeta.newBuilder()
                     .setLastIncludedIndex(index)
                     .setLastIncludedTerm(1)
-                    .build());
-            for (String name : names) {
-                Files.writeString(Path.of(writer.getPath(), name), name);
-                writer.addFile(
-                        name, LocalFileMeta.newBuilder().setChecksum(name).build());
-            }
+                    .build();
+            writer.saveMeta(metadata);
+            Checkpoint.assemble(staging, writer, metadata, index, Optional.empty());
         }
     }
 

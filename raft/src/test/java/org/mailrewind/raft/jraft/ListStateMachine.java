@@ -66,4 +66,13 @@ final class ListStateMachine implements StateMachine<String, Integer> {
         appliedIndex = 0;
         resetCount.incrementAndGet();
     }
+
+    /** Drops the values that contain a zero byte. */
+    @Override
+    public void salvage(Path checkpoint) throws IOException {
+        if (checkpoint != null) {
+            installCheckpoint(checkpoint);
+        }
+        values.removeIf(value -> value.contains("\0"));
+    }
 }

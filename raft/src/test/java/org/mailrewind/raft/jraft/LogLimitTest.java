@@ -8,9 +8,13 @@ import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.raft.RaftGroup;
@@ -84,6 +88,41 @@ class LogLimitTest {
             lagging.start();
             cluster.waitForValues(values);
             assertThat(lagging.state.installCount).hasPositiveValue();
+        }
+    }
+
+    @Test
+    void idleNodeErasesEntriesFromEveryLogFile() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1, NO_DEMOTION)) {
+            Node node = cluster.waitForLeader();
+            String[] values = createValues(2 * LOG_BYTES);
+            cluster.append(values);
+            // A group that does not run again must not keep the segment that it shares.
+            startGroup(node, "stopped", new ListStateMachine());
+            node.stop();
+            Path logDirectory = node.directory.resolve("log");
+            assertThat(mayContainValue(logDirectory)).isTrue();
+            Files.writeString(logDirectory.resolve("0000000000000001.wal.damaged"), values[0]);
+
+            node.checkpointInterval = Duration.ofMillis(400);
+            node.start();
+            waitUntil("log files without a value", () -> !mayContainValue(logDirectory));
+            node.stop();
+            node.start();
+            cluster.waitForValues(values);
+        }
+    }
+
+    private static boolean mayContainValue(Path logDirectory) {
+        try (Stream<Path> files = Files.list(logDirectory)) {
+            for (Path file : files.toList()) {
+                if (Files.readString(file, StandardCharsets.ISO_8859_1).contains("x".repeat(16))) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException _) {
+            return true; // A file was renamed meanwhile.
         }
     }
 

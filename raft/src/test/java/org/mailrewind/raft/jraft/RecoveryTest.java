@@ -38,13 +38,13 @@ class RecoveryTest {
         return cluster;
     }
 
-    private static void assertNoLeader(List<Node> nodes) {
+    static void assertNoLeader(List<Node> nodes) {
         assertThat(LeaderHandOver.waitUntil(() -> nodes.stream().anyMatch(Node::passesReadBarrier), OBSERVATION_PERIOD))
                 .as("a leader exists")
                 .isFalse();
     }
 
-    private static void damageFile(Path file, String content) throws IOException {
+    static void damageFile(Path file, String content) throws IOException {
         int offset = Files.readString(file, StandardCharsets.ISO_8859_1).indexOf(content);
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             channel.write(ByteBuffer.allocate(1), offset);

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.mailrewind.raft.RaftException;
@@ -33,7 +34,7 @@ final class TestCluster implements AutoCloseable {
     static final int LOG_BYTES = 256 << 10;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final long DISK_RESERVE_BYTES = 1 << 20;
+    static final long DISK_RESERVE_BYTES = 1 << 20;
     /** The library keeps a process-wide registry by address, and tests run in parallel. */
     private static final AtomicInteger NEXT_CLUSTER_NUMBER = new AtomicInteger();
 
@@ -125,6 +126,8 @@ final class TestCluster implements AutoCloseable {
         final NodeAddress address;
         final Path directory;
         volatile long freeBytes = Long.MAX_VALUE;
+        volatile LongSupplier usedBytes = () -> 0;
+        Duration checkpointInterval = Duration.ofHours(1);
         volatile ListStateMachine state = new ListStateMachine();
         volatile RaftGroup<String, Integer> group;
         JRaftNode raft;
@@ -147,11 +150,18 @@ final class TestCluster implements AutoCloseable {
 
         void startWith(ListStateMachine initialState) throws IOException {
             RaftSettings settings = new RaftSettings(
-                    directory, Duration.ofMillis(500), demotionTimeout, LOG_BYTES, DISK_RESERVE_BYTES, 100 << 20);
+                    directory,
+                    Duration.ofMillis(500),
+                    demotionTimeout,
+                    LOG_BYTES,
+                    DISK_RESERVE_BYTES,
+                    100 << 20,
+                    checkpointInterval);
             state = initialState;
             server = network.newServer(address);
             client = network.newClient(address);
-            raft = JRaftNode.open(settings, server, client, new SimpleMeterRegistry(), () -> freeBytes);
+            raft = JRaftNode.open(
+                    settings, server, client, new SimpleMeterRegistry(), () -> freeBytes - usedBytes.getAsLong());
             group = raft.startGroup(GROUP, initialVoters.contains(address) ? initialVoters : List.of(), state);
         }
 

@@ -46,7 +46,7 @@ class WalLogManagerTest implements WalLogManager.Listener {
 
     @BeforeEach
     void openManager() throws IOException {
-        log = WriteAheadLog.open(directory, 64 << 10, _ -> {}, registry);
+        log = WriteAheadLog.open(directory, 64 << 10, (_, _) -> {}, registry);
         writer = new LogWriter(log);
         GroupLog group = log.openGroup("group");
         RecoveryAction.Trigger trigger = (repair, _) -> repairs.add(repair);

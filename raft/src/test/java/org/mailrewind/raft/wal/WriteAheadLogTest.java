@@ -38,7 +38,11 @@ class WriteAheadLogTest {
 
     @BeforeEach
     void openLog() throws IOException {
-        log = WriteAheadLog.open(directory, SEGMENT_BYTES, damageReports::add, new SimpleMeterRegistry());
+        log = WriteAheadLog.open(
+                directory,
+                SEGMENT_BYTES,
+                (description, _) -> damageReports.add(description),
+                new SimpleMeterRegistry());
     }
 
     @AfterEach

@@ -1,0 +1,72 @@
+package org.mailrewind.raft.jraft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.proto.ProbeRequest;
+import org.mailrewind.rpc.NodeAddress;
+
+/**
+ * A repair that destroys data, and therefore waits until a peer has proven an intact copy that is at least as current.
+ *
+ * <p>The proof answers a request sent after this replica left service, and only a replica in service gives one. So two
+ * damaged replicas cannot each discard their data on the strength of the other's.
+ */
+final class PendingDiscard {
+    /** The peer reads its whole copy before it answers. */
+    private static final Duration PROOF_TIMEOUT = Duration.ofHours(6);
+
+    private final LogPosition requiredEntry;
+    private final DiskOperation discard;
+    private final AtomicBoolean requestInFlight = new AtomicBoolean();
+    private volatile boolean proven;
+
+    PendingDiscard(LogPosition requiredEntry, DiskOperation discard) {
+        this.requiredEntry = requiredEntry;
+        this.discard = discard;
+    }
+
+    LogPosition getRequiredEntry() {
+        return requiredEntry;
+    }
+
+    boolean isProven() {
+        return proven;
+    }
+
+    boolean isRequestInFlight() {
+        return requestInFlight.get();
+    }
+
+    /** Asks {@code peer} for the proof, if its log, which ends at or before {@code peerEntry}, may suffice. */
+    void requestProof(NodeContext context, String groupId, NodeAddress peer, LogPosition peerEntry) {
+        if (proven || !peerEntry.isAtLeast(requiredEntry) || !requestInFlight.compareAndSet(false, true)) {
+            return;
+        }
+        ProbeRequest request = ProbeRequest.newBuilder()
+                .setGroupId(groupId)
+                .setSender(context.address().toString())
+                .setVerifyCopy(true)
+                .build();
+        context.client()
+                .call(peer, LibraryProtocol.PROBE, request, PROOF_TIMEOUT)
+                .whenComplete((response, _) -> {
+                    if (response != null
+                            && response.getRunning()
+                            && new LogPosition(response.getLastLogTerm(), response.getLastLogIndex())
+                                    .isAtLeast(requiredEntry)) {
+                        proven = true;
+                    }
+                    requestInFlight.set(false);
+                });
+    }
+
+    /** Performs the repair, which must be {@linkplain #isProven proven}. Blocks. */
+    void discardData() throws IOException {
+        if (!proven) {
+            throw new IllegalStateException("no peer has proven a copy up to " + requiredEntry);
+        }
+        discard.run();
+    }
+}

@@ -1,0 +1,190 @@
+package org.mailrewind.raft.jraft;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.StateMachine;
+import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.wal.DamagedLogException;
+import org.mailrewind.raft.wal.GroupLog;
+import org.mailrewind.rpc.NodeAddress;
+
+/**
+ * Checks and repairs what one replica stores: its state, checkpoint and log. All methods block. Only those whose names
+ * begin with {@code verify} may be called while the replica runs.
+ */
+record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirectory directory) {
+    boolean isEmpty() throws IOException {
+        return getLastIndex() == 0;
+    }
+
+    private long getCheckpointIndex() throws IOException {
+        return directory.findLatestCheckpoint().map(Checkpoint::getIndex).orElse(0L);
+    }
+
+    private long getLastIndex() throws IOException {
+        return Math.max(log.getLastIndex(), getCheckpointIndex());
+    }
+
+    /** Returns the last entry that the replica holds. */
+    LogPosition getLastEntry() throws IOException {
+        long index = Math.max(getLastIndex(), stateMachine.getAppliedIndex());
+        return new LogPosition(index == 0 ? 0 : findTerm(index), index);
+    }
+
+    /** Returns the term of entry {@code index} or, if damage has destroyed it, an upper bound. */
+    private long findTerm(long index) throws IOException {
+        if (log.getEntryTerm(index) != 0) {
+            return log.getEntryTerm(index);
+        }
+        long upperBound = log.getEntryTerm(index + 1) != 0
+                ? log.getEntryTerm(index + 1)
+                : Math.max(log.getTerm(), directory.readDiscardedEntry().term());
+        return directory
+                .findLatestCheckpoint()
+                .filter(checkpoint -> checkpoint.getIndex() == index)
+                .flatMap(Checkpoint::findTerm)
+                .orElse(upperBound);
+    }
+
+    /** Throws {@link Checkpoint.DamagedException} if the checkpoint's metadata is damaged. */
+    void verifyCheckpointListing() throws IOException {
+        Optional<Checkpoint> checkpoint = directory.findLatestCheckpoint();
+        if (checkpoint.isPresent()) {
+            checkpoint.get().verifyLibraryListing();
+        }
+    }
+
+    /** Reads the whole checkpoint, and throws {@link Checkpoint.DamagedException} if it is damaged. */
+    void verifyCheckpoint() throws IOException {
+        Optional<Checkpoint> checkpoint = directory.findLatestCheckpoint();
+        if (checkpoint.isPresent()) {
+            checkpoint.get().verify();
+        }
+    }
+
+    /** Reads the entries after the checkpoint, and throws {@link DamagedLogException} at the first damaged one. */
+    void verifyLog() throws IOException {
+        long lastIndex = log.getLastIndex();
+        log.sync();
+        for (long index = Math.max(getCheckpointIndex() + 1, log.getFirstIndex()); index <= lastIndex; index++) {
+            log.read(index);
+        }
+    }
+
+    /** Throws {@link Checkpoint.DamagedException} unless the checkpoint and the log cover all that the state holds. */
+    void checkLogCoversState() throws IOException {
+        if (getCheckpointIndex() + 1 < log.getFirstIndex() || stateMachine.getAppliedIndex() > getLastIndex()) {
+            throw new Checkpoint.DamagedException("the checkpoint and the log lack entries that were applied", null);
+        }
+    }
+
+    /** Removes the entries that the checkpoint includes, and any damage among them. */
+    void dropCheckpointedEntries() throws IOException {
+        log.truncatePrefix(getCheckpointIndex() + 1);
+    }
+
+    /** Cuts the log before {@code damagedIndex}. The fence then waits for a log that reaches {@code lastEntry}. */
+    void discardLogSuffix(long damagedIndex, LogPosition lastEntry) throws IOException {
+        directory.markRolledBack(lastEntry);
+        log.truncateSuffix(damagedIndex - 1);
+    }
+
+    /** Keeps only the term and the vote. The fence then waits for a log that reaches {@code lastEntry}. */
+    void discardAll(LogPosition lastEntry) throws IOException {
+        directory.markRolledBack(lastEntry);
+        stateMachine.reset();
+        directory.deleteCheckpoints();
+        directory.clearStagingDirectory();
+        log.reset(1);
+        directory.clearDivergedMarker();
+    }
+
+    /**
+     * Turns damaged data into a startable replica whose only voter is {@code self}: a new checkpoint of the readable
+     * state, followed by the log up to its first damaged entry.
+     */
+    void salvage(NodeAddress self) throws IOException {
+        if (stateMachine.getAppliedIndex() == 0 && canStartFromCheckpoint()) {
+            directory.markRolledBack(LogPosition.EMPTY);
+            stateMachine.reset();
+        } else {
+            salvageState(self);
+        }
+        try {
+            verifyLog();
+        } catch (DamagedLogException damage) {
+            log.truncateSuffix(damage.getIndex() - 1);
+        }
+        directory.clearDivergedMarker();
+    }
+
+    private boolean canStartFromCheckpoint() throws IOException {
+        try {
+            checkLogCoversState();
+            verifyCheckpoint();
+            return true;
+        } catch (Checkpoint.DamagedException _) {
+            return false;
+        }
+    }
+
+    private void salvageState(NodeAddress self) throws IOException {
+        stateMachine.salvage(stageCheckpointIfNewer());
+        if (stateMachine.getAppliedIndex() == 0 && log.getFirstIndex() > 1) {
+            throw new IOException("neither the state nor the checkpoint is readable");
+        }
+        directory.markRolledBack(LogPosition.EMPTY);
+        if (stateMachine.getAppliedIndex() == 0) {
+            stateMachine.reset();
+            directory.deleteCheckpoints();
+        } else {
+            long index = Math.max(stateMachine.getAppliedIndex(), getCheckpointIndex());
+            writeCheckpoint(SnapshotMeta.newBuilder()
+                    .setLastIncludedIndex(index)
+                    .setLastIncludedTerm(findTerm(index))
+                    .addPeers(Membership.toPeerId(self).toString())
+                    .build());
+            // A peer must copy the checkpoint: applying the earlier entries would give it other rows.
+            if (index + 1 < log.getFirstIndex()) {
+                log.reset(index + 1);
+            } else {
+                dropCheckpointedEntries();
+            }
+        }
+    }
+
+    private @Nullable Path stageCheckpointIfNewer() throws IOException {
+        Optional<Checkpoint> checkpoint = directory.findLatestCheckpoint();
+        try {
+            if (checkpoint.isEmpty()
+                    || checkpoint.get().readManifest().getCommandIndex() <= stateMachine.getAppliedIndex()) {
+                return null;
+            }
+        } catch (Checkpoint.DamagedException _) {
+            return null; // Without the manifest, the checkpoint's files are unknown.
+        }
+        Path staging = directory.clearStagingDirectory();
+        checkpoint.get().linkFilesInto(staging);
+        return staging;
+    }
+
+    private void writeCheckpoint(SnapshotMeta metadata) throws IOException {
+        Path staging = directory.clearStagingDirectory();
+        stateMachine.writeCheckpoint(staging).join();
+        SnapshotWriter writer =
+                new LocalSnapshotStorage(directory.getCheckpointRoot().toString(), null, new RaftOptions()).create();
+        if (writer == null) {
+            throw new IOException("cannot create a checkpoint in " + directory.getCheckpointRoot());
+        }
+
+        Checkpoint.assemble(staging, writer, metadata, stateMachine.getAppliedIndex(), Optional.empty());
+        writer.saveMeta(metadata);
+        writer.close();
+    }
+}

@@ -1,0 +1,232 @@
+package org.mailrewind.raft.jraft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.raft.jraft.RecoveryTest.assertNoLeader;
+import static org.mailrewind.raft.jraft.RecoveryTest.damageFile;
+import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.raft.jraft.TestCluster.Node;
+
+/** Two or three faults at once, and the operator's ways out of them. */
+class MultipleFaultTest {
+    enum SecondFault {
+        EMPTY_DISK,
+        DAMAGED_CHECKPOINT
+    }
+
+    @TempDir
+    Path root;
+
+    @AutoClose
+    private TestCluster cluster;
+
+    private Node first;
+    private Node second;
+    private Node third;
+
+    private void startCluster(Duration demotionTimeout) throws IOException {
+        cluster = new TestCluster(root, 3, demotionTimeout);
+        first = cluster.nodes.get(0);
+        second = cluster.nodes.get(1);
+        third = cluster.nodes.get(2);
+        cluster.append("old");
+        cluster.waitForValues("old");
+        waitUntil(
+                "the removal of the markers",
+                () -> cluster.nodes.stream()
+                        .noneMatch(node -> getDirectory(node).hasStartedEmpty()));
+    }
+
+    private static GroupDirectory getDirectory(Node node) {
+        return new GroupDirectory(node.directory.resolve("groups").resolve(TestCluster.GROUP));
+    }
+
+    private void appendAfterDemotion() throws IOException {
+        startCluster(Duration.ofSeconds(1));
+        third.kill();
+        waitUntil(
+                "the demotion",
+                () -> cluster.waitForLeader().group.getStatus().learners().equals(List.of(third.address)));
+        cluster.append("acknowledged");
+        cluster.waitForValues("old", "acknowledged");
+    }
+
+    private static void killWithDamagedCheckpoint(Node node) throws IOException {
+        node.group.writeCheckpoint().join();
+        node.kill();
+        damageFile(node.findFile("state.values"), "old");
+    }
+
+    private void startAll() throws IOException {
+        for (Node node : cluster.nodes) {
+            node.start();
+        }
+    }
+
+    private static void waitForFailure(Node node, String text) {
+        waitUntil(
+                "a failure with: " + text,
+                () -> node.group.findFailure().orElse("").contains(text));
+    }
+
+    private void waitForReports(Node missing) {
+        waitUntil(
+                "the reports of the running voters",
+                () -> cluster.listOthers(missing).stream()
+                        .allMatch(node -> node.group.getStatus().awaitedVoters().equals(List.of(missing.address))));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void lastCurrentCopyIsKeptAndSalvaged(SecondFault fault) throws IOException {
+        appendAfterDemotion();
+        killWithDamagedCheckpoint(first);
+        killWithDamagedCheckpoint(second);
+        if (fault == SecondFault.EMPTY_DISK) {
+            second.wipeDisk();
+        }
+        startAll();
+        waitForFailure(first, "the damaged data is kept");
+        cluster.nodes.forEach(
+                node -> assertThat(node.group.resumeFromMajority()).isPresent());
+        assertNoLeader(cluster.nodes);
+        assertThat(first.findFile("state.values")).content().contains("acknowledged");
+        assertThat(first.group.getStatus().lastLogIndex())
+                .isGreaterThan(third.group.getStatus().lastLogIndex());
+
+        first.group.forceRecover().join();
+        first.group
+                .changeReplicas(List.of(first.address, second.address, third.address))
+                .join();
+        cluster.append("new");
+        cluster.waitForValues("acknowledged", "new");
+    }
+
+    @Test
+    void logThatWasCutKeepsAStalePeerFromLeading() throws IOException {
+        appendAfterDemotion();
+        cluster.nodes.forEach(Node::kill);
+        damageFile(first.findFile("0000000000000001.wal"), "old");
+        second.wipeDisk();
+        first.start();
+        first.kill();
+        startAll();
+        assertNoLeader(cluster.nodes);
+        waitForFailure(first, "lost log entries");
+    }
+
+    @Test
+    void peerWithUndetectedDamageIsNoProof() throws IOException {
+        appendAfterDemotion();
+        for (Node node : List.of(first, second)) {
+            node.group.writeCheckpoint().join();
+            damageFile(node.findFile("state.values"), "old");
+        }
+        first.group.reportCorruption(new IOException("a read failed"));
+        waitForFailure(second, "the damaged data is kept");
+        assertThat(first.state.copyValues()).containsExactly("old", "acknowledged");
+        assertThat(second.state.copyValues()).containsExactly("old", "acknowledged");
+    }
+
+    @Test
+    void majorityResumesFromItsMostCurrentLog() throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        first.kill();
+        cluster.append("acknowledged");
+        cluster.waitForValues("old", "acknowledged");
+        cluster.nodes.forEach(Node::kill);
+        first.start();
+        second.start();
+        waitForReports(third);
+
+        assertThat(first.group.resumeFromMajority()).isEmpty();
+        assertThat(second.group.resumeFromMajority()).isEmpty();
+        cluster.append("new");
+        third.start();
+        cluster.waitForValues("old", "acknowledged", "new");
+        cluster.nodes.forEach(node -> assertThat(node.state.resetCount).hasValue(0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rolled-back", "started-empty"})
+    void replicaWithAMarkerIsNoPartOfAMajority(String marker) throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        cluster.nodes.forEach(Node::kill);
+        Files.createFile(second.findFile("checkpoints").resolveSibling(marker));
+        first.start();
+        second.start();
+        waitForReports(third);
+
+        assertThat(first.group.resumeFromMajority().orElseThrow()).contains("no intact majority");
+        assertThat(second.group.resumeFromMajority()).hasValue("it is empty or has lost data");
+        assertNoLeader(List.of(first, second));
+    }
+
+    @Test
+    void divergedReplicaIsRebuiltAfterARestartOnceItsPeersRun() throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        first.state.values.add("diverged");
+        first.group.writeCheckpoint().join();
+        cluster.listOthers(first).forEach(Node::kill);
+        first.group.rebuildFromPeers("its checksum differs");
+        waitForFailure(first, "its checksum differs; the damaged data is kept");
+        first.kill();
+        startAll();
+        cluster.append("new");
+        cluster.waitForValues("old", "new");
+    }
+
+    @Test
+    void haltedReplicaKeepsItsDataUntilItsProcessRestarts() throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        first.group.halt("unknown command");
+        cluster.append("new");
+        assertNoLeader(List.of(first));
+        assertThat(first.group.findFailure()).hasValue("unknown command");
+        assertThat(first.state.copyValues()).containsExactly("old");
+
+        first.kill();
+        first.startWith(first.state);
+        cluster.waitForValues("old", "new");
+        assertThat(first.state.resetCount).hasValue(0);
+    }
+
+    @Test
+    void outdatedCopyIsDiscardedIfTheCheckpointDoesNotFitBesideIt() throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        String large = "x".repeat(10_000);
+        cluster.append(large);
+        cluster.waitForValues("old", large);
+        third.group.writeCheckpoint().join();
+        Path outdatedFile = third.findFile("state.values");
+        third.kill();
+        List<String> expected = new ArrayList<>(List.of("old", large));
+        for (String value : List.of("b", "c")) {
+            cluster.append(value);
+            expected.add(value);
+            cluster.waitForValues(expected.toArray(String[]::new));
+            cluster.listOthers(third)
+                    .forEach(node -> node.group.writeCheckpoint().join());
+        }
+        third.usedBytes = outdatedFile.toFile()::length;
+        third.freeBytes = TestCluster.DISK_RESERVE_BYTES + 5_000;
+        third.start();
+        waitForFailure(third, "more free disk space");
+        assertThat(outdatedFile).exists();
+
+        third.freeBytes = TestCluster.DISK_RESERVE_BYTES + 15_000;
+        cluster.waitForValues("old", large, "b", "c");
+    }
+}
