@@ -1,5 +1,10 @@
 package org.mailrewind.mime;
 
+import java.nio.charset.CodingErrorAction;
+import java.util.function.Consumer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,15 +19,44 @@ final class Charsets {
     /** {@link Charset#forName} searches the class path, under a lock, for every unknown name; a table does not. */
     private static final Map<String, Charset> BY_NAME = indexCharsets();
 
+    /** A conversion through a String is faster, but needs up to seven times the size of the text. */
+    private static final int MAX_STRING_CONVERSION_BYTES = 256 * 1024;
+
     private Charsets() {}
+
+    /** An absent or unknown charset counts as UTF-8, and so does its subset US-ASCII. */
+    static Charset resolveName(@Nullable String charsetName) {
+        Charset charset = charsetName == null ? null : BY_NAME.get(charsetName.toLowerCase(Locale.ROOT));
+        return charset == null || charset.equals(US_ASCII) ? UTF_8 : charset;
+    }
 
     /** Text in an absent or unknown charset is returned unchanged, so its ASCII and UTF-8 content stays searchable. */
     static ByteRange convertToUtf8(ByteRange text, @Nullable String charsetName) {
-        Charset charset = charsetName == null ? null : BY_NAME.get(charsetName.toLowerCase(Locale.ROOT));
-        if (charset == null || charset.equals(UTF_8) || charset.equals(US_ASCII)) {
+        Charset charset = resolveName(charsetName);
+        if (charset.equals(UTF_8)) {
             return text;
         }
-        return ByteRange.of(new String(text.getArray(), text.getStart(), text.getLength(), charset));
+        if (text.getLength() <= MAX_STRING_CONVERSION_BYTES) {
+            return ByteRange.of(new String(text.getArray(), text.getStart(), text.getLength(), charset));
+        }
+        int[] sizeBytes = {0};
+        convertInPieces(text, charset, piece -> sizeBytes[0] += piece.remaining());
+        ByteBuffer converted = ByteBuffer.allocate(sizeBytes[0]);
+        convertInPieces(text, charset, converted::put);
+        return ByteRange.of(converted.array());
+    }
+
+    /** A decoder writes both halves of a surrogate pair or neither, so each piece can be encoded alone. */
+    private static void convertInPieces(ByteRange text, Charset charset, Consumer<ByteBuffer> consumer) {
+        CharsetDecoder decoder = charset.newDecoder()
+                .onMalformedInput(CodingErrorAction.REPLACE)
+                .onUnmappableCharacter(CodingErrorAction.REPLACE);
+        ByteBuffer input = text.toBuffer();
+        CharBuffer chars = CharBuffer.allocate(ContentStream.MAX_PIECE_BYTES);
+        while (input.hasRemaining()) {
+            decoder.decode(input, chars.clear(), true);
+            consumer.accept(UTF_8.encode(chars.flip()));
+        }
     }
 
     private static Map<String, Charset> indexCharsets() {

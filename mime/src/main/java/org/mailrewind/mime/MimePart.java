@@ -1,5 +1,9 @@
 package org.mailrewind.mime;
 
+import java.util.function.IntConsumer;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +48,12 @@ public final class MimePart {
 
     /** Scans the remaining bytes of {@code email} once. Bodies are not copied, and the position does not change. */
     public static MimePart parse(ByteBuffer email) {
-        return new MimeScanner(email.duplicate()).scanEmail();
+        return parse(email, _ -> {});
+    }
+
+    /** @param headerListener receives the size of each part's header block before it is parsed, and may throw */
+    public static MimePart parse(ByteBuffer email, IntConsumer headerListener) {
+        return new MimeScanner(email.duplicate(), headerListener).scanEmail();
     }
 
     public Kind getKind() {
@@ -142,13 +151,21 @@ public final class MimePart {
 
     /** Returns the body without its transfer encoding. A container, or an unknown encoding, gives {@link #getBody}. */
     public ByteBuffer decodeContent() {
-        return switch (getKind() == Kind.LEAF ? getTransferEncoding() : "binary") {
-            case "base64" ->
-                TransferDecoder.decodeBase64(ByteRange.of(getBody())).toBuffer();
-            case "quoted-printable" ->
-                TransferDecoder.decodeQuotedPrintable(ByteRange.of(getBody())).toBuffer();
-            default -> getBody();
-        };
+        return createContentStream().decodeUntil(end - getBodyStart());
+    }
+
+    /** Streams the result of {@link #decodeContent} in constant memory. */
+    public InputStream openContent() {
+        return createContentStream();
+    }
+
+    /** Streams the characters of {@link #decodeText} in constant memory. */
+    public Reader openText() {
+        return new InputStreamReader(openContent(), Charsets.resolveName(header.contentType().findParameter("charset")));
+    }
+
+    private ContentStream createContentStream() {
+        return new ContentStream(getBody(), getKind() == Kind.LEAF ? getTransferEncoding() : "binary");
     }
 
     /** Returns the decoded content as UTF-8. Content in an absent or unknown charset is not converted. */

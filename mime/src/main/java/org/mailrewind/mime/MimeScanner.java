@@ -1,5 +1,6 @@
 package org.mailrewind.mime;
 
+import java.util.function.IntConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -15,6 +16,7 @@ final class MimeScanner {
 
     private final ByteBuffer email;
     private final int limit;
+    private final IntConsumer headerListener;
 
     /** The boundaries of the open multiparts, outermost first. */
     private final List<byte[]> boundaries = new ArrayList<>();
@@ -27,7 +29,8 @@ final class MimeScanner {
     /** The index in {@code boundaries} of the delimiter at {@code stopIndex}, or {@link #NO_DELIMITER}. */
     private int stopLevel = NO_DELIMITER;
 
-    MimeScanner(ByteBuffer email) {
+    MimeScanner(ByteBuffer email, IntConsumer headerListener) {
+        this.headerListener = headerListener;
         this.email = email;
         this.limit = email.limit();
     }
@@ -39,7 +42,9 @@ final class MimeScanner {
     private MimePart scanPart(int start, int depth, boolean inDigest) {
         partCount++;
         boolean mayNest = depth < MimePart.MAX_DEPTH && partCount < MimePart.MAX_PART_COUNT;
-        PartHeader header = PartHeader.parse(email, start, findHeaderEnd(start), inDigest, mayNest);
+        int headerEnd = findHeaderEnd(start);
+        headerListener.accept(headerEnd - start);
+        PartHeader header = PartHeader.parse(email, start, headerEnd, inDigest, mayNest);
         return switch (header.kind()) {
             case MULTIPART -> scanMultipart(header, depth);
             case MESSAGE -> {

@@ -7,16 +7,24 @@ import java.util.HexFormat;
 final class TransferDecoder {
     private static final int[] BASE64_VALUES = buildBase64Values();
 
-    private TransferDecoder() {}
+    /** The base64 bits that the pieces so far have left over. */
+    private int carriedBits;
+
+    private int carriedBitCount;
 
     /** Skips characters outside the alphabet. Padding ends a group, so concatenated encodings decode too. */
     static ByteRange decodeBase64(ByteRange encoded) {
+        return new TransferDecoder().decodeBase64Piece(encoded);
+    }
+
+    /** Continues after the earlier pieces, which may have ended anywhere. */
+    ByteRange decodeBase64Piece(ByteRange encoded) {
         byte[] input = encoded.getArray();
         int end = encoded.getEnd();
-        byte[] output = new byte[encoded.getLength() / 4 * 3 + 2];
+        byte[] output = new byte[encoded.getLength() / 4 * 3 + 3];
         int length = 0;
-        int pendingBits = 0;
-        int pendingBitCount = 0;
+        int pendingBits = carriedBits;
+        int pendingBitCount = carriedBitCount;
         int index = encoded.getStart();
         while (index < end) {
             while (pendingBitCount == 0 && index < end - 3) {
@@ -49,6 +57,8 @@ final class TransferDecoder {
                 pendingBitCount = 0;
             }
         }
+        carriedBits = pendingBits;
+        carriedBitCount = pendingBitCount;
         return new ByteRange(output, 0, length);
     }
 

@@ -26,7 +26,7 @@ interface BodySource extends ValueSource {
             List<ByteRange> values = new ArrayList<>();
             for (MimePart part : evaluation.getParts(Text::isSearched)) {
                 if (isSearched(part)) {
-                    ByteRange text = ByteRange.of(part.decodeText());
+                    ByteRange text = evaluation.getText(part);
                     values.add(isHtml(part) ? HtmlText.extract(text) : text);
                 }
             }
@@ -52,7 +52,7 @@ interface BodySource extends ValueSource {
                     continue;
                 }
                 switch (part.getKind()) {
-                    case LEAF -> values.add(ByteRange.of(part.decodeText()));
+                    case LEAF -> values.add(evaluation.getText(part));
                     case MESSAGE ->
                         values.add(ByteRange.of(part.getChildren().getFirst().getHeaderBytes()));
                     case MULTIPART -> {

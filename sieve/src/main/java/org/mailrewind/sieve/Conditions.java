@@ -11,6 +11,8 @@ import org.mailrewind.sieve.MatchOptions.MatchType;
 
 /** Builds the conditions for logical operators and match types. */
 final class Conditions {
+    private static final int MAX_PREFILTERS_PER_KEY = 3;
+
     private Conditions() {}
 
     static Condition anyOf(List<Condition> operands) {
@@ -59,11 +61,24 @@ final class Conditions {
             if (!substrings.isEmpty()) {
                 conditions.add(plan.addSubstringTest(sourceId, options.getCollation(), substrings));
             }
-            if (!otherKeys.isEmpty()) {
+            if (options.getMatchType() == MatchType.MATCHES && sources.getFirst() instanceof BodySource) {
+                otherKeys.forEach(key -> conditions.add(matchBodyPattern(plan, sourceId, options.getCollation(), key)));
+            } else if (!otherKeys.isEmpty()) {
                 conditions.add(evaluation -> matchesAny(evaluation.getValues(sourceId), matcher));
             }
         }
         return anyOf(conditions);
+    }
+
+    /** The shared searches rule out most keys together, so that a body is not scanned once for each. */
+    private static Condition matchBodyPattern(ScanPlan.Builder plan, int sourceId, Collation collation, String key) {
+        WildcardPattern pattern = new WildcardPattern(key, collation);
+        List<Condition> steps = new ArrayList<>();
+        pattern.listLiterals().stream()
+                .limit(MAX_PREFILTERS_PER_KEY)
+                .forEach(literal -> steps.add(plan.addPrefilter(sourceId, collation, literal)));
+        steps.add(evaluation -> matchesAny(evaluation.getValues(sourceId), pattern::matches));
+        return allOf(steps);
     }
 
     /** {@code hasflag} reads state that commands change, so its values are never cached. */

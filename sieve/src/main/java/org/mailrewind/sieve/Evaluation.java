@@ -1,5 +1,7 @@
 package org.mailrewind.sieve;
 
+import java.util.Map;
+import java.util.HashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,7 @@ final class Evaluation {
     private @Nullable AbridgedEmail abridged;
     private @Nullable ByteBuffer wholeEmail;
     private @Nullable List<MimePart> wholeParts;
+    private @Nullable Map<MimePart, ByteRange> textsByPart;
 
     private final List<SieveTarget> targets = new ArrayList<>(1);
     private FlagSet flags = Flags.NONE;
@@ -166,6 +169,14 @@ final class Evaluation {
             abridged = input.email().readAbridged();
         }
         return abridged.isCompleteFor(isNeeded) ? abridged.getParts() : getWholeParts();
+    }
+
+    /** Body transforms that select the same part share one copy of its text. */
+    ByteRange getText(MimePart part) {
+        if (textsByPart == null) {
+            textsByPart = new HashMap<>();
+        }
+        return textsByPart.computeIfAbsent(part, key -> ByteRange.of(key.decodeText()));
     }
 
     ByteRange[] getValues(int sourceId) {

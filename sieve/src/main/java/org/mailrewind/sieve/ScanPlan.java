@@ -53,6 +53,8 @@ final class ScanPlan {
 
     /** Collects the plan while a script compiles. */
     static final class Builder {
+        private static final int MAX_PREFILTER_BYTES = 64 * 1024;
+
         private record Scope(int sourceId, Collation collation) {}
 
         private record PendingSearch(int id, Scope scope, List<List<ByteRange>> keysByTest) {}
@@ -62,6 +64,7 @@ final class ScanPlan {
         private final List<PendingSearch> searches = new ArrayList<>();
         private final Map<Scope, PendingSearch> latestSearches = new HashMap<>();
         private long substringBytes;
+        private long prefilterBytes;
         private boolean readsFolders;
 
         int addHeader(String lowerCaseName) {
@@ -73,6 +76,17 @@ final class ScanPlan {
         }
 
         Condition addSubstringTest(int sourceId, Collation collation, List<ByteRange> keys) {
+            substringBytes += keys.stream().mapToLong(key -> key.getLength() + 1L).sum();
+            return joinSearch(sourceId, collation, keys);
+        }
+
+        /** Returns a test that holds if a value contains {@code literal}. It may hold otherwise too. */
+        Condition addPrefilter(int sourceId, Collation collation, ByteRange literal) {
+            prefilterBytes += literal.getLength() + 1L;
+            return prefilterBytes > MAX_PREFILTER_BYTES ? _ -> true : joinSearch(sourceId, collation, List.of(literal));
+        }
+
+        private Condition joinSearch(int sourceId, Collation collation, List<ByteRange> keys) {
             Scope scope = new Scope(sourceId, collation);
             PendingSearch search = latestSearches.get(scope);
             if (search == null || search.keysByTest().size() == SubstringSearch.MAX_TEST_COUNT) {
@@ -83,8 +97,6 @@ final class ScanPlan {
             int searchId = search.id();
             long testBit = 1L << search.keysByTest().size();
             search.keysByTest().add(keys);
-            substringBytes +=
-                    keys.stream().mapToLong(key -> key.getLength() + 1L).sum();
             return evaluation -> (evaluation.runSearch(searchId) & testBit) != 0;
         }
 

@@ -1,5 +1,6 @@
 package org.mailrewind.sieve;
 
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -13,6 +14,9 @@ import org.mailrewind.mime.ByteRange;
  */
 final class WildcardPattern {
     private static final int ANY_OCTET = -1;
+
+    /** In a longer value, a search repays building a table. */
+    private static final int MAX_DIRECT_SEARCH_BYTES = 1024;
 
     private final Collation collation;
     private final int[][] segments;
@@ -52,13 +56,75 @@ final class WildcardPattern {
             return false;
         }
         for (int index = 1; index < segments.length - 1 && start <= end; index++) {
-            int[] segment = segments[index];
-            while (start + segment.length <= end && !matchesAt(segment, bytes, start)) {
-                start++;
-            }
-            start += segment.length;
+            start = findSegment(segments[index], bytes, start, end) + segments[index].length;
         }
         return start <= end;
+    }
+
+    /** Returns the runs without wildcards, longest first. A value that matches contains all of them. */
+    List<ByteRange> listLiterals() {
+        List<ByteRange> literals = new ArrayList<>();
+        for (int[] segment : segments) {
+            byte[] octets = new byte[segment.length];
+            int runStart = 0;
+            for (int index = 0; index <= segment.length; index++) {
+                if (index < segment.length && segment[index] != ANY_OCTET) {
+                    octets[index] = (byte) segment[index];
+                } else {
+                    literals.add(new ByteRange(octets, runStart, index));
+                    runStart = index + 1;
+                }
+            }
+        }
+        return literals.stream()
+                .filter(literal -> literal.getLength() > 0)
+                .sorted(Comparator.comparingInt(ByteRange::getLength).reversed())
+                .toList();
+    }
+
+    /** Returns the index of the leftmost occurrence, or an index at which the segment would pass {@code end}. */
+    private int findSegment(int[] segment, byte[] bytes, int from, int end) {
+        if (end - from > MAX_DIRECT_SEARCH_BYTES && segment.length > 0) {
+            return findSegmentInLongValue(segment, bytes, from, end);
+        }
+        int start = from;
+        while (start + segment.length <= end && !matchesAt(segment, bytes, start)) {
+            start++;
+        }
+        return start;
+    }
+
+    /** Shift-And on the first 64 octets: bit {@code i} of the state says that the first {@code i + 1} end here. */
+    private int findSegmentInLongValue(int[] segment, byte[] bytes, int from, int end) {
+        int prefixLength = Math.min(segment.length, Long.SIZE);
+        long[] masks = createMasks(segment, prefixLength);
+        long lastBit = 1L << (prefixLength - 1);
+        long state = 0;
+        int limit = end - (segment.length - prefixLength);
+        for (int index = from; index < limit; index++) {
+            state = (state << 1 | 1) & masks[bytes[index] & 0xFF];
+            if ((state & lastBit) != 0 && matchesAt(segment, bytes, index + 1 - prefixLength)) {
+                return index + 1 - prefixLength;
+            }
+        }
+        return end;
+    }
+
+    /** Returns, for each octet, a bit for each index of the segment that it matches. */
+    private long[] createMasks(int[] segment, int prefixLength) {
+        long[] masks = new long[256];
+        long wildcardBits = 0;
+        for (int index = 0; index < prefixLength; index++) {
+            if (segment[index] == ANY_OCTET) {
+                wildcardBits |= 1L << index;
+            } else {
+                masks[segment[index]] |= 1L << index;
+            }
+        }
+        for (int octet = 0; octet < masks.length; octet++) {
+            masks[octet] = masks[collation.fold((byte) octet)] | wildcardBits;
+        }
+        return masks;
     }
 
     private boolean matchesAt(int[] segment, byte[] bytes, int start) {

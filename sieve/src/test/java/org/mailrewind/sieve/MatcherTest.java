@@ -1,5 +1,8 @@
 package org.mailrewind.sieve;
 
+import java.nio.ByteBuffer;
+import java.util.regex.Pattern;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -54,6 +57,22 @@ class MatcherTest {
             assertThat(new WildcardPattern(pattern, Collation.OCTET).matches(ByteRange.of(value)))
                     .as("%s against %s", pattern, value)
                     .isEqualTo(value.matches(pattern.replace("?", ".").replace("*", ".*")));
+        }
+    }
+
+    /** The values are long enough for Shift-And, and the body test adds the prefilters. */
+    @Test
+    void bodyPatternAgreesWithRegularExpression() throws SieveSyntaxException {
+        for (int round = 0; round < 5_000; round++) {
+            String pattern = "*" + generateString("aB", 1, 2) + generateString("aB?", 0, 3) + "*" + generateString("Ab?", 1, 4) + "?".repeat(round % 70) + "*";
+            String body = generateString("abA", 0, 8) + "x".repeat(1100) + generateString("abB", 0, 80);
+            ByteBuffer email = UTF_8.encode("\r\n" + body);
+            SieveScript script = SieveScript.compile("require \"body\"; if body :raw :matches \"" + pattern + "\" { discard; }");
+            String expression = pattern.substring(1, pattern.length() - 1).replace("?", ".").replace("*", ".*");
+
+            assertThat(script.evaluate(new SieveInput("", "a@example.org", email.limit(), email, () -> email, _ -> true)).isEmpty())
+                    .as("%s against %s", pattern, body)
+                    .isEqualTo(Pattern.compile(expression, Pattern.CASE_INSENSITIVE).matcher(body).find());
         }
     }
 

@@ -119,7 +119,13 @@ public final class EmailReader {
             sizeBytes = 0;
             gapIndexes.clear();
             reader.accept(this);
-            return ByteBuffer.wrap(bytes, 0, sizeBytes);
+            ByteBuffer email = ByteBuffer.wrap(bytes, 0, sizeBytes);
+            // A large buffer must not outlive the memory reservation of its email.
+            if (bytes.length > MAX_SPARE_CAPACITY_BYTES) {
+                bytes = Keys.EMPTY_VALUE;
+                maxCapacityBytes = MAX_SPARE_CAPACITY_BYTES;
+            }
+            return email;
         }
 
         void appendHeader(ByteBuffer header) {
