@@ -1,5 +1,6 @@
 package org.mailrewind.store.kv;
 
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -35,8 +36,8 @@ final class FlushScheduler implements AutoCloseable {
         generations.remove(generation);
     }
 
-    int getDatabaseCount() {
-        return generations.size();
+    List<Generation> listGenerations() {
+        return List.copyOf(generations);
     }
 
     void flushIfOverLimit() {

@@ -43,7 +43,7 @@ final class Generation {
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean retired;
     private volatile boolean deleteOnClose;
-    private volatile int openFileLimit = StorageEngine.MAX_OPEN_FILES_PER_DATABASE;
+    private volatile int openFileLimit;
 
     Generation(StorageEngine engine, Path directory) {
         this.engine = engine;
@@ -52,13 +52,14 @@ final class Generation {
                 .map(family -> new ColumnFamilyDescriptor(
                         family.getRocksName().getBytes(UTF_8), engine.getFamilyOptions(family)))
                 .toList();
-        try {
-            rocks = RocksDB.open(engine.getDatabaseOptions(), directory.toString(), descriptors, handles);
+        openFileLimit = engine.getOpenFileLimit();
+        try (DBOptions options = engine.createDatabaseOptions(openFileLimit)) {
+            rocks = RocksDB.open(options, directory.toString(), descriptors, handles);
         } catch (RocksDBException e) {
             throw StorageException.of(e);
         }
         spaceReclaimer = new SpaceReclaimer(this, directory.toFile());
-        engine.flushScheduler.add(this);
+        engine.addGeneration(this);
     }
 
     @SuppressWarnings("EnumOrdinal") // The handles are in declaration order; the ordinal is never stored.
@@ -180,10 +181,10 @@ final class Generation {
         });
     }
 
-    private void updateOpenFileLimit() throws RocksDBException {
+    synchronized void updateOpenFileLimit() {
         int limit = engine.getOpenFileLimit();
-        if (limit != openFileLimit) {
-            rocks.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(limit).build());
+        if (!retired && limit != openFileLimit) {
+            runWithReference(() -> rocks.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(limit).build()));
             openFileLimit = limit;
         }
     }

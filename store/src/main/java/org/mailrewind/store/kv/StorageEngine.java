@@ -1,5 +1,9 @@
 package org.mailrewind.store.kv;
 
+import org.slf4j.LoggerFactory;
+import com.sun.management.UnixOperatingSystemMXBean;
+import org.slf4j.Logger;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -23,16 +27,22 @@ import org.rocksdb.WriteBufferManager;
 
 /** The RocksDB options and memory that all databases of one node share. Close it after them. */
 public final class StorageEngine implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StorageEngine.class);
     private static final long KIB = 1024;
     private static final long MIB = 1024 * KIB;
 
-    static final int MAX_OPEN_FILES_PER_DATABASE = 2048;
+    private static final int MAX_OPEN_FILES_PER_DATABASE = 2048;
+
+    /** RocksDB raises a lower limit to this one. */
+    private static final int MIN_OPEN_FILES_PER_DATABASE = 20;
+
     private static final int MAX_OPEN_FILES_PER_NODE = 24 * MAX_OPEN_FILES_PER_DATABASE;
 
     final FlushScheduler flushScheduler;
 
     private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
     private final Map<Family, ColumnFamilyOptions> familyOptions = new EnumMap<>(Family.class);
+    private final long maxOpenFileCount;
     private final Cache blockCache;
     private final DBOptions databaseOptions;
 
@@ -42,6 +52,9 @@ public final class StorageEngine implements AutoCloseable {
      */
     public StorageEngine(long memoryBytes, int backgroundThreadCount) {
         NativeLibrary.loadLibrary();
+        // The other half of the descriptors is for sockets, the Raft log and the files that compactions write.
+        long descriptorLimit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
+        maxOpenFileCount = Math.min(MAX_OPEN_FILES_PER_NODE, descriptorLimit / 2);
         // RocksDB would give flushes a quarter of the jobs: one thread for all databases, which limits large mail.
         Env.getDefault().setBackgroundThreads(backgroundThreadCount, Priority.HIGH);
         blockCache = registerNativeObject(new LRUCache(memoryBytes, 4, false, 0.3));
@@ -61,7 +74,8 @@ public final class StorageEngine implements AutoCloseable {
                 .setBytesPerSync(MIB)
                 .setAllowFAllocate(false)
                 .setAvoidUnnecessaryBlockingIO(true)
-                .setMaxOpenFiles(MAX_OPEN_FILES_PER_DATABASE)
+                // Each shard of the table cache keeps at least one file open.
+                .setTableCacheNumshardbits(3)
                 .setMaxManifestFileSize(16 * MIB)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)
@@ -138,14 +152,27 @@ public final class StorageEngine implements AutoCloseable {
         return nativeObject;
     }
 
-    /** Returns each database's share of the node's open table and blob files. */
+    /** Returns each database's share of the node's open table and blob files, rounded so that it seldom changes. */
     int getOpenFileLimit() {
-        return Math.min(
-                MAX_OPEN_FILES_PER_DATABASE, MAX_OPEN_FILES_PER_NODE / Math.max(1, flushScheduler.getDatabaseCount()));
+        long share = Long.highestOneBit(maxOpenFileCount / Math.max(1, flushScheduler.listGenerations().size()));
+        return Math.clamp(share, MIN_OPEN_FILES_PER_DATABASE, MAX_OPEN_FILES_PER_DATABASE);
     }
 
-    DBOptions getDatabaseOptions() {
-        return databaseOptions;
+    /** Takes the new database's share of open files from the others. Shares grow again at checkpoints. */
+    void addGeneration(Generation generation) {
+        flushScheduler.add(generation);
+        for (Generation open : flushScheduler.listGenerations()) {
+            try {
+                open.updateOpenFileLimit();
+            } catch (StorageException e) {
+                LOG.warn("Cannot lower a database's limit of open files before its next checkpoint", e);
+            }
+        }
+    }
+
+    /** The caller closes the result. */
+    DBOptions createDatabaseOptions(int openFileLimit) {
+        return new DBOptions(databaseOptions).setMaxOpenFiles(openFileLimit);
     }
 
     ColumnFamilyOptions getFamilyOptions(Family family) {
