@@ -151,6 +151,12 @@ public final class MemoryBudget {
             }
         }
 
+        /** Grows to an estimate, which counts as at most {@link #getMaxReservationBytes}, as in {@link #reserve}. */
+        public boolean tryCover(long estimatedBytes) {
+            long missingBytes = Math.min(estimatedBytes, getMaxReservationBytes()) - sizeBytes;
+            return missingBytes <= 0 || tryGrow(missingBytes);
+        }
+
         /** Releases the bytes above {@code maxBytes}. */
         public void shrinkTo(long maxBytes) {
             if (sizeBytes <= maxBytes) {

@@ -1,5 +1,6 @@
 package org.mailrewind.admin.http;
 
+import org.mailrewind.model.OverloadedException;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -65,7 +66,7 @@ public final class ApiException extends RuntimeException {
             case CompletionException wrapper
             when wrapper.getCause() != null -> classify(requireNonNull(wrapper.getCause()));
             case RefusedException refusal -> new ApiException(toCode(refusal.getCode()), message);
-            case UnavailableException _, RpcException _ -> new ApiException(Code.UNAVAILABLE, message);
+            case UnavailableException _, OverloadedException _, RpcException _ -> new ApiException(Code.UNAVAILABLE, message);
             case IllegalArgumentException _ -> invalid(message);
             default ->
                 new ApiException(Code.INTERNAL, "internal error (" + error + "); this node's log has the details");

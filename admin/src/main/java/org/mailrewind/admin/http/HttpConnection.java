@@ -1,5 +1,7 @@
 package org.mailrewind.admin.http;
 
+import org.mailrewind.model.MemoryBudget;
+import io.netty.buffer.ByteBuf;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -43,6 +45,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
     private final Router router;
     private final String clientAddress;
+    /** Covers the current request's body, from its first byte to the response. */
+    private final MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(HttpConnection.class);
+
     private Router.Admission admission = createRefusal(ApiException.invalid("the request has no head"));
     private ByteString body = ByteString.EMPTY;
     private boolean refused;
@@ -81,11 +86,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             receiveHead(head);
         }
         if (message instanceof HttpContent content && !refused) {
-            body = body.concat(ByteString.copyFrom(content.content().nioBuffer()));
-            if (body.size() > admission.maxBodyBytes()) {
-                refuse(new ApiException(
-                        ApiException.Code.TOO_LARGE, "the body exceeds " + admission.maxBodyBytes() + " bytes"));
-            }
+            receiveContent(content.content());
         }
         if (message instanceof LastHttpContent) {
             startExecution(context);
@@ -98,6 +99,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         if (!executing && (closing || event instanceof IdleStateEvent)) {
             context.close();
         }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (!executing) {
+            memory.close();
+        }
+        context.fireChannelInactive();
     }
 
     @Override
@@ -115,9 +124,25 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         }
     }
 
+    private void receiveContent(ByteBuf content) {
+        long bodyBytes = (long) body.size() + content.readableBytes();
+        // A handler copies the body once, as one array or as the text of a tree.
+        long requiredBytes = 2 * bodyBytes + Json.estimateTreeBytes(bodyBytes);
+        if (bodyBytes > admission.maxBodyBytes()) {
+            refuse(new ApiException(
+                    ApiException.Code.TOO_LARGE, "the body exceeds " + admission.maxBodyBytes() + " bytes"));
+        } else if (bodyBytes > 0 && !memory.tryCover(requiredBytes)) {
+            refuse(new ApiException(
+                    ApiException.Code.UNAVAILABLE, "the node has no free memory for the request's body; try again"));
+        } else {
+            body = body.concat(ByteString.copyFrom(content.nioBuffer()));
+        }
+    }
+
     /** Discards the rest of the body before answering, because a client that is still sending would miss the answer. */
     private void refuse(ApiException error) {
         refused = true;
+        memory.close();
         body = ByteString.EMPTY;
         admission = createRefusal(error);
     }
@@ -149,6 +174,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         }
         HttpUtil.setKeepAlive(message, !closing);
         executing = false;
+        memory.close();
         context.writeAndFlush(message).addListener(_ -> {
             if (closing) {
                 context.close();

@@ -1,5 +1,8 @@
 package org.mailrewind.admin.http;
 
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -17,7 +20,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds and parses JSON trees. */
 public final class Json {
-    private static final ObjectMapper MAPPER = new ObjectMapper()
+    /** Well above the 80,000 tokens of the largest batch of mailboxes. */
+    private static final int MAX_TOKEN_COUNT = 200_000;
+
+    private static final int MAX_DOCUMENT_BYTES = 16 << 20;
+    private static final int TREE_BYTES_PER_TOKEN = 64;
+
+    private static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxTokenCount(MAX_TOKEN_COUNT)
+                            .maxDocumentLength(MAX_DOCUMENT_BYTES)
+                            .build())
+                    .build())
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
 
@@ -67,12 +81,22 @@ public final class Json {
         }
     }
 
+    /** Returns a bound on the heap that the nodes of a parsed body take, without the text in them. */
+    static long estimateTreeBytes(long bodyBytes) {
+        return Math.min(bodyBytes, MAX_TOKEN_COUNT) * TREE_BYTES_PER_TOKEN;
+    }
+
     public static ObjectNode parseObject(ByteString text) {
         try {
             if (MAPPER.readTree(text.newInput()) instanceof ObjectNode object) {
                 return object;
             }
             throw ApiException.invalid("the body must be a JSON object");
+        } catch (StreamConstraintsException e) {
+            throw new ApiException(
+                    ApiException.Code.TOO_LARGE,
+                    "a JSON body may have " + MAX_DOCUMENT_BYTES + " bytes and " + MAX_TOKEN_COUNT + " tokens, nested "
+                            + StreamReadConstraints.DEFAULT_MAX_DEPTH + " deep; send smaller requests");
         } catch (IOException e) {
             // Jackson's own message quotes the input, which may hold a password.
             String position = e instanceof JsonProcessingException syntax && syntax.getLocation() != null
