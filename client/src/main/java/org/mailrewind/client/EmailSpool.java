@@ -1,5 +1,6 @@
 package org.mailrewind.client;
 
+import org.mailrewind.model.MemoryBudget;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -15,12 +16,15 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds one email that passes through a front-end: in the heap up to one upload chunk, and beyond that in an unlinked
- * file. The file is never synced, so its writes go to the page cache. Not thread-safe. File errors are thrown as {@link
- * UncheckedIOException}.
+ * Holds one email that passes through a front-end: in the heap up to one upload chunk, and in an unlinked file beyond
+ * that or if the memory budget is spent. The file is never synced, so its writes go to the page cache. Not thread-safe.
+ * File errors are thrown as {@link UncheckedIOException}.
  */
 public final class EmailSpool implements AutoCloseable {
     private final Path directory;
+    /** All spools have one owner, because slow clients decide how long they are held. */
+    private final MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(EmailSpool.class);
+
     private byte[] heapBytes = new byte[0];
     private int sizeBytes;
     private @Nullable FileChannel file;
@@ -33,10 +37,7 @@ public final class EmailSpool implements AutoCloseable {
     /** Appends and consumes the remaining bytes of {@code data}. */
     public void append(ByteBuffer data) {
         int newSize = Math.addExact(sizeBytes, data.remaining());
-        if (file == null && newSize <= EmailUploader.CHUNK_SIZE_BYTES) {
-            if (newSize > heapBytes.length) {
-                heapBytes = Arrays.copyOf(heapBytes, Math.max(newSize, 2 * heapBytes.length));
-            }
+        if (file == null && (newSize <= heapBytes.length || tryGrowHeapBytes(newSize))) {
             data.get(heapBytes, sizeBytes, data.remaining());
         } else {
             try {
@@ -46,6 +47,15 @@ public final class EmailSpool implements AutoCloseable {
             }
         }
         sizeBytes = newSize;
+    }
+
+    private boolean tryGrowHeapBytes(int minBytes) {
+        int capacityBytes = Math.min(Math.max(minBytes, 2 * heapBytes.length), EmailUploader.CHUNK_SIZE_BYTES);
+        if (minBytes > capacityBytes || !memory.tryGrow(capacityBytes - heapBytes.length)) {
+            return false;
+        }
+        heapBytes = Arrays.copyOf(heapBytes, capacityBytes);
+        return true;
     }
 
     /** Frees the heap: the bytes so far and all later ones go to the file. */
@@ -84,6 +94,7 @@ public final class EmailSpool implements AutoCloseable {
 
     @Override
     public void close() {
+        memory.close();
         if (mappings != null) {
             mappings.close();
             mappings = null;
@@ -102,6 +113,7 @@ public final class EmailSpool implements AutoCloseable {
             file = FileChannel.open(Files.createTempFile(directory, "spool", ".eml"), READ, WRITE, DELETE_ON_CLOSE);
             writeFully(file, ByteBuffer.wrap(heapBytes, 0, sizeBytes));
             heapBytes = new byte[0];
+            memory.close();
         }
         return file;
     }

@@ -1,5 +1,9 @@
 package org.mailrewind.client;
 
+import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.client.proto.MailboxResponse;
+import java.util.List;
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
@@ -17,17 +21,21 @@ public final class EmailUploader {
     public static final int CHUNK_SIZE_BYTES = 192 * 1024;
 
     private static final int MAX_CHUNKS_IN_FLIGHT = 4;
+    private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(30);
     private static final SecureRandom UPLOAD_IDS = new SecureRandom();
 
     private final MailboxClient client;
     private final String address;
-    private final ByteString email;
+    private final List<ByteBuffer> parts;
+    private final int sizeBytes;
     private final long uploadId = UPLOAD_IDS.nextLong();
+    private volatile boolean hasFailed;
 
-    private EmailUploader(MailboxClient client, String address, ByteString email) {
+    private EmailUploader(MailboxClient client, String address, List<ByteBuffer> parts) {
         this.client = client;
         this.address = address;
-        this.email = email;
+        this.parts = parts;
+        this.sizeBytes = parts.stream().mapToInt(ByteBuffer::remaining).sum();
     }
 
     /**
@@ -36,39 +44,59 @@ public final class EmailUploader {
      * so after any failure nothing has been stored.
      */
     public static CompletableFuture<EmailContent> upload(MailboxClient client, String address, ByteBuffer... parts) {
-        ByteString email =
-                Arrays.stream(parts).map(UnsafeByteOperations::unsafeWrap).reduce(ByteString.EMPTY, ByteString::concat);
-        EmailContent.Builder content = EmailContent.newBuilder().setSizeBytes(email.size());
-        if (email.size() <= CHUNK_SIZE_BYTES) {
+        EmailUploader uploader = new EmailUploader(client, address, List.of(parts));
+        EmailContent.Builder content = EmailContent.newBuilder().setSizeBytes(uploader.sizeBytes);
+        if (uploader.sizeBytes <= CHUNK_SIZE_BYTES) {
             return CompletableFuture.completedFuture(
-                    content.setData(copyOf(email)).build());
+                    content.setData(uploader.copyChunk(0)).build());
         }
-        EmailUploader uploader = new EmailUploader(client, address, email);
-        return CompletableFuture.allOf(IntStream.range(0, MAX_CHUNKS_IN_FLIGHT)
-                        .mapToObj(uploader::uploadChunksFrom)
-                        .toArray(CompletableFuture[]::new))
+        return MemoryBudget.PROCESS
+                .reserve(address, Math.min(uploader.sizeBytes, MAX_CHUNKS_IN_FLIGHT * CHUNK_SIZE_BYTES), MEMORY_TIMEOUT)
+                .exceptionally(refusal -> {
+                    throw new UnavailableException(String.valueOf(refusal.getMessage()), false);
+                })
+                .thenCompose(memory -> uploader.uploadChunks().whenComplete((_, _) -> memory.close()))
                 .thenApply(_ -> content.setUploadId(uploader.uploadId).build());
+    }
+
+    /** The first chunk goes alone, because it is the one that an overloaded cluster refuses. */
+    private CompletableFuture<Void> uploadChunks() {
+        return CompletableFuture.completedFuture(0)
+                .thenCompose(this::uploadChunk)
+                .thenCompose(_ -> CompletableFuture.allOf(IntStream.rangeClosed(1, MAX_CHUNKS_IN_FLIGHT)
+                        .mapToObj(this::uploadChunksFrom)
+                        .toArray(CompletableFuture[]::new)));
     }
 
     /** Uploads the chunk at {@code index} and every {@link #MAX_CHUNKS_IN_FLIGHT}-th after it, one at a time. */
     private CompletableFuture<Void> uploadChunksFrom(int index) {
-        int offset = index * CHUNK_SIZE_BYTES;
-        if (offset >= email.size()) {
+        if (hasFailed || index * CHUNK_SIZE_BYTES >= sizeBytes) {
             return CompletableFuture.completedFuture(null);
         }
-        UploadChunk.Builder chunk = UploadChunk.newBuilder()
-                .setUploadId(uploadId)
-                .setIndex(index)
-                .setData(copyOf(email.substring(offset, Math.min(email.size(), offset + CHUNK_SIZE_BYTES))));
-        return client.call(MailboxRequest.newBuilder()
-                        .setAddress(address)
-                        .setUploadChunk(chunk)
-                        .build())
+        return uploadChunk(index)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        hasFailed = true;
+                    }
+                })
                 .thenCompose(_ -> uploadChunksFrom(index + MAX_CHUNKS_IN_FLIGHT));
     }
 
+    private CompletableFuture<MailboxResponse> uploadChunk(int index) {
+        UploadChunk.Builder chunk =
+                UploadChunk.newBuilder().setUploadId(uploadId).setIndex(index).setData(copyChunk(index));
+        return client.call(MailboxRequest.newBuilder().setAddress(address).setUploadChunk(chunk).build());
+    }
+
     /** A request can outlive its caller's buffer in a send queue, so it holds its own bytes. */
-    private static ByteString copyOf(ByteString bytes) {
-        return UnsafeByteOperations.unsafeWrap(bytes.toByteArray());
+    private ByteString copyChunk(int index) {
+        int skippedBytes = index * CHUNK_SIZE_BYTES;
+        ByteBuffer chunk = ByteBuffer.allocate(Math.min(CHUNK_SIZE_BYTES, sizeBytes - skippedBytes));
+        for (ByteBuffer part : parts) {
+            int offset = Math.min(skippedBytes, part.remaining());
+            chunk.put(part.slice(part.position() + offset, Math.min(chunk.remaining(), part.remaining() - offset)));
+            skippedBytes -= offset;
+        }
+        return UnsafeByteOperations.unsafeWrap(chunk.array());
     }
 }

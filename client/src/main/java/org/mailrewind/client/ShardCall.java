@@ -13,7 +13,16 @@ import org.mailrewind.rpc.RpcMethod;
 /** One request and the state of its attempts. The mutable fields are guarded by the {@link ShardRoute}'s lock. */
 final class ShardCall<Q extends MessageLite, R extends MessageLite> {
     final CompletableFuture<R> result = new CompletableFuture<>();
+    /** No attempt starts after this time. */
     final long deadlineNanos;
+
+    /** An attempt that has started may be answered until this time. */
+    long answerDeadlineNanos;
+
+    /** Null if attempts are sent at once. */
+    @Nullable
+    Transfer transfer;
+
 
     /** After this time without an answer, the route checks whether another replica leads. */
     final long suspectNanos;
@@ -47,10 +56,11 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
         this.sequence = sequence;
         this.suspectNanos = suspectNanos;
         this.deadlineNanos = deadlineNanos;
+        this.answerDeadlineNanos = deadlineNanos;
     }
 
     CompletableFuture<R> send(RpcClient rpc, NodeAddress node, long nowNanos) {
-        return rpc.call(node, method, request, Duration.ofNanos(Math.max(1, deadlineNanos - nowNanos)));
+        return rpc.call(node, method, request, Duration.ofNanos(Math.max(1, answerDeadlineNanos - nowNanos)));
     }
 
     @Nullable

@@ -27,6 +27,9 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     /** How long a mailbox request waits for its shard, retries included. */
     public static final Duration MAILBOX_TIMEOUT = Duration.ofSeconds(2);
 
+    /** Covers the wait for a turn or for memory, and the filtering of the largest email. */
+    private static final Duration LARGE_EMAIL_TIMEOUT = Duration.ofSeconds(60);
+
     public static final String REQUEST_TIMER_NAME = "mailrewind.shard.requests";
 
     static final Duration MAILBOX_SUSPECT_DELAY = Duration.ofMillis(200);
@@ -38,6 +41,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
 
     private final long clientId = new SecureRandom().nextLong();
     private final RpcClient rpc;
+    private final AdmissionControl admission = new AdmissionControl(System::nanoTime);
     private final WatchSender watchSender;
     private final Timer readTimer;
     private final Timer writeTimer;
@@ -69,7 +73,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
             if (shard < updated.size()) {
                 updated.get(shard).setReplicas(replicas);
             } else {
-                updated.add(new ShardRoute(shard, replicas, rpc, System::nanoTime));
+                updated.add(new ShardRoute(shard, replicas, rpc, admission, System::nanoTime));
             }
         }
         mapEpoch = map.getEpoch();
@@ -82,6 +86,17 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         return featureLevel;
     }
 
+    /**
+     * Returns how long a caller waits for a reachable leader's answer. It is longer for the later steps with a large email,
+     * whose failure would waste the earlier ones. The search for a leader always ends at {@link #MAILBOX_TIMEOUT}.
+     */
+    public static Duration getAnswerTimeout(MailboxRequest request) {
+        boolean continuesLargeEmail = request.hasReadEmail()
+                || request.getUploadChunk().getIndex() > 0
+                || request.getDeliver().getContent().hasUploadId();
+        return continuesLargeEmail ? LARGE_EMAIL_TIMEOUT : MAILBOX_TIMEOUT;
+    }
+
     public boolean hasShardMap() {
         return !routes.isEmpty();
     }
@@ -92,7 +107,8 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         if (knownRoutes.isEmpty()) {
             return failWithoutShardMap();
         }
-        int shard = MailboxId.of(new Address(request.getAddress())).getShardIndex(knownRoutes.size());
+        MailboxId mailbox = MailboxId.of(new Address(request.getAddress()));
+        int shard = mailbox.getShardIndex(knownRoutes.size());
         ShardRoute route = knownRoutes.get(shard);
         MailboxRequest.Builder routed =
                 request.toBuilder().setShard(shard).setFeatureLevel(featureLevel.getFieldValue());
@@ -110,6 +126,8 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                 requestId.getSequence(),
                 start + MAILBOX_SUSPECT_DELAY.toNanos(),
                 start + MAILBOX_TIMEOUT.toNanos());
+        call.answerDeadlineNanos = start + getAnswerTimeout(request).toNanos();
+        call.transfer = Transfer.of(mailbox, request);
         Timer timer = write ? writeTimer : readTimer;
         call.result.whenComplete((_, _) -> timer.record(System.nanoTime() - start, TimeUnit.NANOSECONDS));
         route.start(call);

@@ -35,6 +35,7 @@ final class ShardRoute {
 
     private final int shard;
     private final RpcClient rpc;
+    private final AdmissionControl admission;
     private final LongSupplier nanoClock;
 
     private final Set<ShardCall<?, ?>> pendingCalls = new LinkedHashSet<>();
@@ -49,10 +50,11 @@ final class ShardRoute {
     /** The latest leader that a replica named; it may be missing from a stale shard map. */
     private @Nullable NodeAddress hintedLeader;
 
-    ShardRoute(int shard, List<NodeAddress> replicas, RpcClient rpc, LongSupplier nanoClock) {
+    ShardRoute(int shard, List<NodeAddress> replicas, RpcClient rpc, AdmissionControl admission, LongSupplier nanoClock) {
         this.shard = shard;
         this.replicas = replicas;
         this.rpc = rpc;
+        this.admission = admission;
         this.nanoClock = nanoClock;
         this.leader = replicas.getFirst();
     }
@@ -112,10 +114,9 @@ final class ShardRoute {
             }
             boolean leaderSuspect = leader == null;
             for (ShardCall<?, ?> call : List.copyOf(pendingCalls)) {
-                if (now - call.deadlineNanos >= 0) {
-                    remove(call);
-                    UnavailableException failure = new UnavailableException(
-                            "shard " + shard + " is unavailable: " + call.lastError, call.unresolvedAttemptCount > 0);
+                boolean awaitsLeader = leader != null && leader.equals(call.target);
+                if (now - (awaitsLeader ? call.answerDeadlineNanos : call.deadlineNanos) >= 0) {
+                    UnavailableException failure = abandon(call, call.lastError);
                     actions.add(() -> call.result.completeExceptionally(failure));
                 } else {
                     leaderSuspect |= now - call.suspectNanos >= 0;
@@ -134,8 +135,9 @@ final class ShardRoute {
         if (node == null) {
             return;
         }
+        long now = nanoClock.getAsLong();
         for (ShardCall<?, ?> call : pendingCalls) {
-            if (!node.equals(call.target)) {
+            if (!node.equals(call.target) && now - call.deadlineNanos < 0) {
                 beginAttempt(call, node);
                 actions.add(() -> send(call, node));
             }
@@ -186,12 +188,35 @@ final class ShardRoute {
 
     private static void beginAttempt(ShardCall<?, ?> call, NodeAddress node) {
         call.target = node;
-        call.unresolvedAttemptCount++;
+        // A transfer may wait for its turn, and counts only once it is sent.
+        call.unresolvedAttemptCount += call.transfer == null ? 1 : 0;
         call.lastError = "no answer from " + node;
     }
 
-    private <Q extends MessageLite, R extends MessageLite> void send(ShardCall<Q, R> call, NodeAddress node) {
-        call.send(rpc, node, nanoClock.getAsLong()).whenComplete((response, error) -> {
+    private void send(ShardCall<?, ?> call, NodeAddress node) {
+        if (call.transfer == null) {
+            transmit(call, node);
+        } else if (!admission.trySubmit(
+                node, call.transfer, () -> confirmAttempt(call, node) ? transmit(call, node) : null)) {
+            call.result.completeExceptionally(abandon(call, node + " is overloaded"));
+        }
+    }
+
+    private synchronized boolean confirmAttempt(ShardCall<?, ?> call, NodeAddress node) {
+        boolean current = node.equals(call.target) && pendingCalls.contains(call);
+        call.unresolvedAttemptCount += current ? 1 : 0;
+        return current;
+    }
+
+    private synchronized UnavailableException abandon(ShardCall<?, ?> call, String cause) {
+        remove(call);
+        return new UnavailableException(
+                "shard " + shard + " is unavailable: " + cause, call.unresolvedAttemptCount > 0);
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> transmit(
+            ShardCall<Q, R> call, NodeAddress node) {
+        return call.send(rpc, node, nanoClock.getAsLong()).whenComplete((response, error) -> {
             Failure failure = error != null ? toFailure(error) : call.findFailure(response);
             if (failure == null) {
                 remove(call);

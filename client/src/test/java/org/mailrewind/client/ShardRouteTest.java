@@ -1,5 +1,7 @@
 package org.mailrewind.client;
 
+import org.mailrewind.model.MailboxId;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -24,7 +26,7 @@ class ShardRouteTest {
     private long nowNanos;
 
     private final RecordingRpcClient rpc = new RecordingRpcClient();
-    private final ShardRoute route = new ShardRoute(0, List.of(FIRST, SECOND), rpc, () -> nowNanos);
+    private final ShardRoute route = new ShardRoute(0, List.of(FIRST, SECOND), rpc, new AdmissionControl(() -> nowNanos), () -> nowNanos);
 
     @Test
     void resendsTheSameRequestToTheNewLeaderWhileTheOldOneIsFrozen() {
@@ -91,7 +93,39 @@ class ShardRouteTest {
         assertThat(route.allocateRequestId(7).getCompletedBelow()).isEqualTo(3);
     }
 
+    @Test
+    void transferThatExpiresBeforeItsTurnIsNeverSent() {
+        Transfer transfer =
+                new Transfer(new MailboxId(1), Transfer.Direction.WRITE, Transfer.Step.FIRST, RequestWindow.WINDOW_BYTES);
+        startWrite(call -> call.transfer = transfer);
+        CompletableFuture<MailboxResponse> waiting = startWrite(call -> call.transfer = transfer);
+        SentCall first = rpc.takeCall(FIRST);
+
+        tickAt(DEADLINE_NANOS);
+        first.response().complete(MailboxResponse.getDefaultInstance());
+
+        assertThat(((UnavailableException) waiting.exceptionNow()).isOutcomeUnknown()).isFalse();
+        assertThat(rpc.sentCalls).isEmpty();
+    }
+
+    @Test
+    void longerAnswerDeadlineHoldsOnlyWhileTheLeaderHasTheRequest() {
+        CompletableFuture<MailboxResponse> result = startWrite(call -> call.answerDeadlineNanos = 10 * DEADLINE_NANOS);
+        tickAt(2 * DEADLINE_NANOS);
+        assertThat(result).isNotDone();
+
+        rpc.takeCall(SECOND).response().complete(ControlResponse.getDefaultInstance());
+        tickAt(2 * DEADLINE_NANOS + 1);
+
+        assertThat(((UnavailableException) result.exceptionNow()).isOutcomeUnknown()).isTrue();
+        assertThat(rpc.sentCalls).extracting(SentCall::node).containsExactly(FIRST);
+    }
+
     private CompletableFuture<MailboxResponse> startWrite() {
+        return startWrite(_ -> {});
+    }
+
+    private CompletableFuture<MailboxResponse> startWrite(Consumer<ShardCall<?, ?>> configurer) {
         RequestId id = route.allocateRequestId(7);
         var call = new ShardCall<>(
                 ShardMethods.MAILBOX,
@@ -100,6 +134,7 @@ class ShardRouteTest {
                 id.getSequence(),
                 SUSPECT_NANOS,
                 DEADLINE_NANOS);
+        configurer.accept(call);
         route.start(call);
         return call.result;
     }

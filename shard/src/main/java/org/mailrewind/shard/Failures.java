@@ -1,5 +1,6 @@
 package org.mailrewind.shard;
 
+import org.mailrewind.model.OverloadedException;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import org.mailrewind.client.RefusedException;
@@ -31,6 +32,9 @@ final class Failures {
                     Failure.Builder result = create(toCode(raft.getReason()), message).toBuilder();
                     raft.getLeaderHint().ifPresent(leader -> result.setLeader(leader.toString()));
                     return result.build();
+                }
+                case OverloadedException _ -> {
+                    return create(FailureCode.FAILURE_CODE_OVERLOADED, message);
                 }
                 case IllegalArgumentException _ -> {
                     return create(FailureCode.FAILURE_CODE_INVALID_ARGUMENT, message);

@@ -1,5 +1,6 @@
 package org.mailrewind.shard;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
@@ -61,20 +62,28 @@ final class MailboxService {
     }
 
     private CompletableFuture<MailboxResponse> read(MailboxId id, MailboxRequest request) {
-        return readAfter(replica.getGroup().confirmLeadership(), view -> MailboxQueries.answer(view, id, request));
+        return readConfirmed(id, RequestDeadline.of(request), view -> MailboxQueries.answer(view, id, request));
+    }
+
+    private <T> CompletableFuture<T> readConfirmed(MailboxId id, RequestDeadline deadline, Function<ShardView, T> reader) {
+        return replica.getGroup()
+                .confirmLeadership()
+                .thenCompose(_ -> readCachedFirst(reader, task -> pool.submit(id, deadline, task)));
+    }
+
+    /** Reads without a deadline, for a long poll or after a write has applied. */
+    private <T> CompletableFuture<T> readLocal(Function<ShardView, T> reader) {
+        return readCachedFirst(reader, task -> CompletableFuture.supplyAsync(task, pool));
     }
 
     /**
-     * Runs {@code reader} on the thread that completes {@code condition}, and again on the pool if it reads a row that
+     * Runs {@code reader} on the calling thread, and again on the pool if it reads a row that
      * is not cached. So it must have no side effect before its last read.
      */
-    private <T> CompletableFuture<T> readAfter(CompletableFuture<?> condition, Function<ShardView, T> reader) {
-        return condition.thenCompose(_ -> {
-            T result = replica.tryReadCached(reader);
-            return result != null
-                    ? completedFuture(result)
-                    : CompletableFuture.supplyAsync(() -> replica.read(reader), pool);
-        });
+    private <T> CompletableFuture<T> readCachedFirst(
+            Function<ShardView, T> reader, Function<Supplier<T>, CompletableFuture<T>> poolSubmitter) {
+        T result = replica.tryReadCached(reader);
+        return result != null ? completedFuture(result) : poolSubmitter.apply(() -> replica.read(reader));
     }
 
     private CompletableFuture<MailboxResponse> watch(MailboxId id, MailboxRequest request) {
@@ -82,7 +91,7 @@ final class MailboxService {
         // Registered before the state is read, so that no change falls between the two.
         CompletableFuture<Boolean> changed =
                 replica.getWatches().add(id, watch.getFolderId(), Integer.toUnsignedLong(watch.getTimeoutMs()));
-        readAfter(completedFuture(null), view -> hasChanged(view, id, request))
+        completedFuture(watch).thenCompose(_ -> readLocal(view -> hasChanged(view, id, request)))
                 .whenComplete((alreadyChanged, failure) -> {
                     if (failure != null) {
                         changed.completeExceptionally(failure);
@@ -108,17 +117,18 @@ final class MailboxService {
     }
 
     private CompletableFuture<MailboxResponse> fetch(MailboxId id, MailboxRequest request) {
-        return readAfter(replica.getGroup().confirmLeadership(), view -> {
+        RequestDeadline deadline = RequestDeadline.of(request);
+        return readConfirmed(id, deadline, view -> {
                     StoredMailbox mailbox = Refusals.requireMailbox(view.findMailbox(id), request);
                     FetchPage page = FetchPage.select(mailbox, request.getFetchMessages());
                     return page.getUnshownUids().isEmpty()
                             ? completedFuture(answerFetch(mailbox, page, request))
-                            : logFetch(id, page, request);
+                            : logFetch(id, deadline, page, request);
                 })
                 .thenCompose(Function.identity());
     }
 
-    private CompletableFuture<MailboxResponse> logFetch(MailboxId id, FetchPage page, MailboxRequest request) {
+    private CompletableFuture<MailboxResponse> logFetch(MailboxId id, RequestDeadline deadline, FetchPage page, MailboxRequest request) {
         MailboxRequest logged = MailboxRequest.newBuilder()
                 .setAddress(request.getAddress())
                 .setClientAddress(request.getClientAddress())
@@ -128,14 +138,14 @@ final class MailboxService {
                         .setUids(page.getUnshownUids().toProto()))
                 .build();
         return write(id, logged, Priority.ESSENTIAL)
-                .thenApplyAsync(
+                .thenCompose(
                         result -> result.hasFailure()
-                                ? result
-                                : replica.read(view -> {
-                                    StoredMailbox mailbox = Refusals.requireMailbox(view.findMailbox(id), request);
+                                ? completedFuture(result)
+                                : pool.submit(id, deadline, () -> replica.read(view -> {
+                                    StoredMailbox mailbox =
+                                            Refusals.requireMailbox(view.findMailbox(id), request);
                                     return answerFetch(mailbox, page.reread(mailbox), request);
-                                }),
-                        pool);
+                                })));
     }
 
     private static MailboxResponse answerFetch(StoredMailbox mailbox, FetchPage page, MailboxRequest request) {
@@ -163,8 +173,7 @@ final class MailboxService {
         }
         return result.thenCompose(response -> response.hasFailure() || response.hasChanges()
                 ? completedFuture(response)
-                : readAfter(
-                        result,
+                : readLocal(
                         view -> response.toBuilder()
                                 .setChanges(ChangeQuery.read(view.findMailbox(id), request.getSync()))
                                 .build()));

@@ -1,5 +1,8 @@
 package org.mailrewind.shard;
 
+import java.util.concurrent.CompletableFuture;
+import org.mailrewind.client.FairQueue;
+import java.util.function.Supplier;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -7,13 +10,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.mailrewind.raft.RaftException;
 
 /**
- * Threads for work that may block on the disk. The queue is bounded at admission, so that work which follows a commit
- * is never refused.
+ * Threads for work that may block on the disk. Owners take turns, so one mailbox's backlog does not delay another. The
+ * queue is bounded at admission, so that work which follows a commit is never refused.
  */
 final class WorkerPool implements Executor, AutoCloseable {
     private final ExecutorService threads;
     private final int maxQueuedTaskCount;
-    private final AtomicInteger taskCount = new AtomicInteger();
+    private final FairQueue<Runnable> tasks = new FairQueue<>();
+    private volatile int taskCount;
 
     WorkerPool(String name, int threadCount, int maxQueuedTaskCount) {
         this.threads = Executors.newFixedThreadPool(
@@ -23,23 +27,42 @@ final class WorkerPool implements Executor, AutoCloseable {
 
     /** @throws RaftException with OVERLOADED if a new request must not start */
     void checkCapacity() {
-        int count = taskCount.get();
+        int count = taskCount;
         if (count > maxQueuedTaskCount) {
             throw new RaftException(RaftException.Reason.OVERLOADED, "the node has " + count + " queued requests");
         }
     }
 
     int getTaskCount() {
-        return taskCount.get();
+        return taskCount;
+    }
+
+    /** Runs {@code task} in the turn of {@code owner}, unless {@code deadline} has passed by then. */
+    <T> CompletableFuture<T> submit(Object owner, RequestDeadline deadline, Supplier<T> task) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    deadline.checkNotExpired();
+                    return task.get();
+                },
+                runnable -> enqueue(owner, runnable));
     }
 
     @Override
     public void execute(Runnable task) {
-        taskCount.incrementAndGet();
-        threads.execute(() -> {
-            taskCount.decrementAndGet();
-            task.run();
-        });
+        enqueue(this, task);
+    }
+
+    private void enqueue(Object owner, Runnable task) {
+        synchronized (this) {
+            tasks.add(owner, task);
+            taskCount = tasks.size();
+        }
+        threads.execute(() -> takeTask().run());
+    }
+
+    private synchronized Runnable takeTask() {
+        taskCount = tasks.size() - 1;
+        return tasks.remove();
     }
 
     @Override

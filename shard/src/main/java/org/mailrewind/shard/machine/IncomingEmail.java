@@ -41,16 +41,32 @@ public final class IncomingEmail {
         this.content = content;
         this.emails = emails;
         int sizeBytes = getSizeBytes(content);
+        int maxLength = Math.min(sizeBytes, EmailTable.MAX_STORED_HEADER_BYTES);
         int length = Math.min(sizeBytes, TYPICAL_MAX_HEADER_BYTES);
-        byte[] prefix = read(length).toByteArray();
+        byte[] prefix = read(0, length).toByteArray();
         int end = HeaderBlock.findEnd(ByteBuffer.wrap(prefix));
-        while (end == length && length < sizeBytes) {
-            length = (int) Math.min(sizeBytes, 4L * length);
-            prefix = read(length).toByteArray();
+        while (end == length && length < maxLength) {
+            length = Math.min(maxLength, 4 * length);
+            prefix = read(0, length).toByteArray();
             end = HeaderBlock.findEnd(ByteBuffer.wrap(prefix));
         }
-        headerSizeBytes = end;
-        header = Arrays.copyOf(prefix, Math.min(end, EmailTable.MAX_STORED_HEADER_BYTES));
+        headerSizeBytes = end == length ? findHeaderEndAfter(length, sizeBytes) : end;
+        header = Arrays.copyOf(prefix, end);
+    }
+
+    /** Scans a header block that has at least {@code knownBytes} bytes, holding one chunk of it at a time. */
+    private int findHeaderEndAfter(int knownBytes, int sizeBytes) {
+        for (int offset = knownBytes; offset < sizeBytes; offset += CHUNK_SIZE_BYTES) {
+            // The overlap holds a line feed and a blank line. The byte before them must not read as a line's start.
+            int start = offset - "-\n\r\n".length();
+            byte[] window = read(start, Math.min(sizeBytes, offset + CHUNK_SIZE_BYTES)).toByteArray();
+            window[0] = '-';
+            int end = HeaderBlock.findEnd(ByteBuffer.wrap(window));
+            if (end < window.length) {
+                return start + end;
+            }
+        }
+        return sizeBytes;
     }
 
     public static int getSizeBytes(EmailContent content) {
@@ -147,10 +163,10 @@ public final class IncomingEmail {
                 "the upload is incomplete, expired or used; send the email again");
     }
 
-    private ByteString read(int length) {
+    private ByteString read(int start, int end) {
         return content.hasUploadId()
-                ? emails.get().readUpload(content.getUploadId(), CHUNK_SIZE_BYTES, 0, length)
-                : content.getData().substring(0, length);
+                ? emails.get().readUpload(content.getUploadId(), CHUNK_SIZE_BYTES, start, end)
+                : content.getData().substring(start, end);
     }
 
     private static long hashText(String text) {

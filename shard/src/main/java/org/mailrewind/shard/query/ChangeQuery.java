@@ -105,12 +105,14 @@ public final class ChangeQuery {
             FolderChanges.Builder changes) {
         UidSet candidates = (changedUids == null ? UidSet.ALL : changedUids).startingAt(firstUid);
         UidSet.Builder present = new UidSet.Builder();
+        int[] pageBytes = {0};
         long resumeUid = MessageScan.run(mailbox, folder.getId(), candidates, message -> {
-            if (changes.getMessagesCount() == PAGE_MESSAGE_COUNT) {
+            if (changes.getMessagesCount() == PAGE_MESSAGE_COUNT || pageBytes[0] > MailboxQueries.MAX_CONTENT_BYTES) {
                 return false;
             }
             present.add(message.uid());
             if (message.modseq() > modseq) {
+                pageBytes[0] += MailboxQueries.estimateInfoBytes(message);
                 changes.addMessages(Responses.toInfo(message));
             }
             return true;

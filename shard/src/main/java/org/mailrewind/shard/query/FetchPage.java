@@ -31,11 +31,16 @@ public final class FetchPage {
     private final List<StoredMessage> messages = new ArrayList<>();
     private final UidSet.Builder unshownUids = new UidSet.Builder();
     private int unshownCount;
-    private long contentBytes;
+    private final int maxPageBytes;
+    private long pageBytes;
     private long resumeUid;
 
     private FetchPage(FetchMessages request) {
         this.request = request;
+        int requestedBytes = request.getMaxPageBytes();
+        maxPageBytes = requestedBytes <= 0
+                ? MailboxQueries.MAX_CONTENT_BYTES
+                : Math.min(requestedBytes, MailboxQueries.MAX_CONTENT_BYTES);
     }
 
     /** Selects the page without reading any content. */
@@ -57,10 +62,10 @@ public final class FetchPage {
         if (message.modseq() <= request.getChangedSince()) {
             return true;
         }
-        contentBytes += getContentLength(message);
+        pageBytes += getContentLength(message) + MailboxQueries.estimateInfoBytes(message);
         if (messages.size() == MAX_MESSAGE_COUNT
                 || unshownCount == MAX_UNSHOWN_COUNT
-                || contentBytes > MailboxQueries.MAX_CONTENT_BYTES) {
+                || (pageBytes > maxPageBytes && !messages.isEmpty())) {
             return false;
         }
         if (message.shown().getNumber() < request.getShowValue()) {
@@ -116,6 +121,6 @@ public final class FetchPage {
             case CONTENT_SCOPE_WHOLE -> message.sizeBytes();
             case CONTENT_SCOPE_NONE, UNRECOGNIZED -> 0;
         };
-        return Math.min(sizeBytes, MailboxQueries.MAX_CONTENT_BYTES / 2);
+        return Math.min(sizeBytes, maxPageBytes / 2);
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.query;
 
+import org.mailrewind.store.StoredMessage;
 import com.google.protobuf.ByteString;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -29,10 +30,22 @@ import org.mailrewind.store.UidIndex;
 
 /** The reads of the mailbox API, except FetchMessages. Each throws {@link RefusedException} for a refusal. */
 public final class MailboxQueries {
-    /** Bounds the email bytes of one response. */
+    /** Bounds the email bytes and the flags of one response. */
     static final int MAX_CONTENT_BYTES = 1 << 20;
 
+    private static final int INFO_OVERHEAD_BYTES = 128;
+    private static final int KEYWORD_OVERHEAD_BYTES = 48;
+
     private MailboxQueries() {}
+
+    /** Returns roughly the heap that the message takes in a response, without its content. */
+    static int estimateInfoBytes(StoredMessage message) {
+        int sizeBytes = INFO_OVERHEAD_BYTES;
+        for (int index = 0; index < message.flags().getKeywordsCount(); index++) {
+            sizeBytes += KEYWORD_OVERHEAD_BYTES + message.flags().getKeywords(index).length();
+        }
+        return sizeBytes;
+    }
 
     public static MailboxResponse answer(ShardReader shard, MailboxId id, MailboxRequest request) {
         MailboxResponse.Builder response = MailboxResponse.newBuilder();

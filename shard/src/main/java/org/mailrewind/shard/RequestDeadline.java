@@ -1,0 +1,25 @@
+package org.mailrewind.shard;
+
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.OverloadedException;
+import java.time.Duration;
+import org.mailrewind.client.ShardClient;
+
+/** The value of {@link System#nanoTime} after which a request's caller no longer waits for the answer. */
+record RequestDeadline(long nanos) {
+    /** Counts from now, which is no earlier than the caller's own start. */
+    static RequestDeadline of(MailboxRequest request) {
+        return new RequestDeadline(System.nanoTime() + ShardClient.getAnswerTimeout(request).toNanos());
+    }
+
+    Duration getRemainingTime() {
+        return Duration.ofNanos(nanos - System.nanoTime());
+    }
+
+    /** Call it only before the request has had an effect, which is what {@link OverloadedException} promises. */
+    void checkNotExpired() {
+        if (System.nanoTime() - nanos > 0) {
+            throw new OverloadedException("the request expired before the node could execute it");
+        }
+    }
+}
