@@ -25,38 +25,32 @@ import org.mailrewind.store.StoredMailbox;
 
 /** Prepares deliveries, appends and chunks on the leader, off the apply thread: it parses the header, runs the filter and packs the body. */
 final class EmailIntake {
-    private static final long RETRY_DELAY_MS = 5;
+    private static final Executor RETRY_DELAY = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS);
     private static final int MAX_ATTEMPT_COUNT = 200;
 
     private final ShardReplica replica;
     private final NodeResources resources;
-    private final Executor delayedPool;
 
     EmailIntake(ShardReplica replica, NodeResources resources) {
         this.replica = replica;
         this.resources = resources;
-        delayedPool = CompletableFuture.delayedExecutor(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, resources.requestPool);
     }
 
     CompletableFuture<MailboxResponse> submit(MailboxId id, MailboxRequest request) {
         if (resources.availableWriteBytes.get() < 0) {
             throw new RaftException(RaftException.Reason.OVERLOADED, "the node has too many pending writes");
         }
-        return runAttempt(id, request, 1, resources.requestPool);
+        return runAttempt(id, request, RequestDeadline.of(request), 1);
     }
 
     private CompletableFuture<MailboxResponse> runAttempt(
-            MailboxId id, MailboxRequest request, int attemptNumber, Executor executor) {
-        int queuedBytes = getContent(request).getData().size()
-                + request.getUploadChunk().getData().size();
-        resources.availableWriteBytes.addAndGet(-queuedBytes);
-        return CompletableFuture.supplyAsync(
-                        () -> {
-                            resources.availableWriteBytes.addAndGet(queuedBytes);
-                            return propose(id, request);
-                        },
-                        executor)
-                .thenCompose(Function.identity())
+            MailboxId id, MailboxRequest request, RequestDeadline deadline, int attemptNumber) {
+        return prepareCommand(id, request, deadline)
+                .thenCompose(command -> {
+                    // The caller would not learn that the email is stored, and would send it again.
+                    deadline.checkNotExpired();
+                    return replica.getProposer().submit(command, Proposer.Priority.WRITE, id);
+                })
                 .thenCompose(result -> {
                     if (result instanceof MailboxResponse response) {
                         return CompletableFuture.completedFuture(response);
@@ -66,13 +60,34 @@ final class EmailIntake {
                                 RaftException.Reason.OVERLOADED,
                                 "an identical email is being delivered to this mailbox");
                     }
-                    Executor next = result == Retry.FILTER_SUPERSEDED ? resources.requestPool : delayedPool;
-                    return runAttempt(id, request, attemptNumber + 1, next);
+                    return CompletableFuture.completedFuture(attemptNumber + 1)
+                            .thenComposeAsync(
+                                    nextNumber -> runAttempt(id, request, deadline, nextNumber),
+                                    result == Retry.FILTER_SUPERSEDED ? Runnable::run : RETRY_DELAY);
                 });
     }
 
-    private CompletableFuture<Object> propose(MailboxId id, MailboxRequest request) {
+    /** An upload waits for its memory before it takes a thread, so that smaller emails pass it. */
+    private CompletableFuture<Command> prepareCommand(MailboxId id, MailboxRequest request, RequestDeadline deadline) {
         ActiveFilter filter = replica.getActiveFilter();
+        EmailContent content = getContent(request);
+        Supplier<Command> task = () -> createCommand(id, request, filter);
+        if (!content.hasUploadId()) {
+            int queuedBytes = content.getData().size() + request.getUploadChunk().getData().size();
+            resources.availableWriteBytes.addAndGet(-queuedBytes);
+            return resources.requestPool.submit(id, deadline, task)
+                    .whenComplete((_, _) -> resources.availableWriteBytes.addAndGet(queuedBytes));
+        }
+        // The first use of a filter compiles it, which must not happen on the caller's thread.
+        return resources.requestPool
+                .submit(id, deadline, () -> request.hasDeliver() && filter.getScript().readsBody())
+                .thenCompose(readsBody -> readsBody
+                        ? FilterEvaluator.reserveMemory(id, content.getSizeBytes(), deadline.getRemainingTime())
+                                .thenCompose(memory -> resources.largeEmailPool.submit(id, deadline, task).whenComplete((_, _) -> memory.close()))
+                        : CompletableFuture.completedFuture(task.get()));
+    }
+
+    private Command createCommand(MailboxId id, MailboxRequest request, ActiveFilter filter) {
         MailboxCommand.Builder command =
                 MailboxCommand.newBuilder().setMailboxId(id.value()).setRequest(request);
         boolean needsStore = getContent(request).hasUploadId()
@@ -94,8 +109,7 @@ final class EmailIntake {
         if (command.hasVerdict()) {
             resources.verdicts.recordVerdict(command.getVerdict());
         }
-        return replica.getProposer()
-                .submit(Command.newBuilder().setMailbox(command).build(), Proposer.Priority.WRITE, id);
+        return Command.newBuilder().setMailbox(command).build();
     }
 
     private static void describeEmail(
@@ -107,7 +121,7 @@ final class EmailIntake {
         if (command.getRequest().hasDeliver()) {
             DeliverEmail deliver = command.getRequest().getDeliver();
             command.setFilterVersion(filter.getVersion())
-                    .setVerdict(FilterEvaluator.evaluate(
+                    .setVerdict(FilterEvaluator.evaluateReserved(
                             filter.getScript(),
                             deliver.getEnvelope(),
                             IncomingEmail.getSizeBytes(content),

@@ -20,7 +20,7 @@ final class NodeResources implements AutoCloseable {
     final StorageEngine engine;
     /** Serves reads and runs the filter. */
     final WorkerPool requestPool;
-    /** Parses and filters uploaded emails, each of which can take seconds. */
+    /** Runs body tests on uploaded emails, each of which can take seconds. */
     final WorkerPool largeEmailPool;
 
     /** Serves operators' scans and maintenance, which must not delay clients. */

@@ -19,6 +19,9 @@ import org.mailrewind.mime.HeaderCursor;
  * @param anonymous whether it has neither a Received field nor a Message-ID
  */
 record EmailIdentity(ByteString exactFingerprint, ByteString stableFingerprint, boolean relayed, boolean anonymous) {
+    /** The header block is copied to the heap, so later fields count as body. */
+    private static final int MAX_HEADER_BYTES = 1 << 20;
+
     private static final List<String> PER_ATTEMPT_FIELDS = List.of("Delivery-date", "Envelope-to", "Return-path");
 
     /** Returns the digest that yields a fingerprint once it has been given the received bytes. */
@@ -30,7 +33,7 @@ record EmailIdentity(ByteString exactFingerprint, ByteString stableFingerprint, 
     }
 
     static EmailIdentity of(String sender, ByteBuffer content, ByteString exactFingerprint) {
-        HeaderBlock headers = HeaderBlock.of(content);
+        HeaderBlock headers = HeaderBlock.of(content.slice(content.position(), Math.min(content.remaining(), MAX_HEADER_BYTES)));
         MessageDigest digest = null;
         int hashedEnd = 0;
         boolean relayed = false;

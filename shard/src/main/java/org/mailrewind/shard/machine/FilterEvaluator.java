@@ -1,5 +1,9 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.client.EmailUploader;
+import org.mailrewind.model.MemoryBudget;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 import org.mailrewind.client.RefusedException;
@@ -16,6 +20,11 @@ import org.mailrewind.sieve.SieveTarget;
 
 /** Runs a filter in the one way that live delivery, replay and {@code filter test} share. */
 public final class FilterEvaluator {
+    /** The email with and without attachments, its text in UTF-8, and that text without HTML markup. */
+    private static final int MEMORY_PER_EMAIL_BYTE = 8;
+
+    private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
+
     private FilterEvaluator() {}
 
     /** Compiles a script, or throws {@link RefusedException} with INVALID_ARGUMENT. */
@@ -27,8 +36,15 @@ public final class FilterEvaluator {
         }
     }
 
+    /** Reserves what body tests need for an email. At half of the budget it already excludes a second such email. */
+    public static CompletableFuture<MemoryBudget.Reservation> reserveMemory(Object owner, int sizeBytes, Duration timeout) {
+        MemoryBudget budget = MemoryBudget.PROCESS;
+        return budget.reserve(owner, Math.min((long) sizeBytes * MEMORY_PER_EMAIL_BYTE, budget.getCapacityBytes() / 2), timeout);
+    }
+
     /**
-     * Returns the verdict for one delivery.
+     * Returns the verdict for one delivery. For a large email it blocks until there is memory, and fails with {@link
+     * OverloadedException} as the cause if there is none within a minute.
      *
      * @param header the header block as the store keeps it
      * @param email read only if a {@code body} test is reached
@@ -40,6 +56,18 @@ public final class FilterEvaluator {
             ByteBuffer header,
             EmailSource email,
             Predicate<String> folderExists) {
+        if (sizeBytes <= EmailUploader.CHUNK_SIZE_BYTES || !script.readsBody()) {
+            return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists);
+        }
+        MemoryBudget.Reservation memory = reserveMemory(FilterEvaluator.class, sizeBytes, MEMORY_TIMEOUT).join();
+        try (memory) {
+            return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists);
+        }
+    }
+
+    /** Like {@link #evaluate}, for a caller that has used {@link #reserveMemory} if the email needs it. */
+    public static Verdict evaluateReserved(
+            SieveScript script, Envelope envelope, int sizeBytes, ByteBuffer header, EmailSource email, Predicate<String> folderExists) {
         SieveInput input =
                 new SieveInput(envelope.getSender(), envelope.getRecipient(), sizeBytes, header, email, folderExists);
         Verdict.Builder verdict = Verdict.newBuilder();

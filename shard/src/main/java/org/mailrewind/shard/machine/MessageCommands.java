@@ -25,6 +25,7 @@ import org.mailrewind.model.proto.Purge;
 import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.machine.Selector.Page;
+import org.mailrewind.shard.machine.Selector.KeywordLimit;
 import org.mailrewind.shard.proto.PurgeMessages;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.LiveMailbox;
@@ -47,7 +48,7 @@ final class MessageCommands {
     }
 
     MailboxResponse fetch(FetchMessages request) {
-        Page page = Selector.selectPresent(mailbox, request.getFolderId(), UidSet.fromProto(request.getUids()));
+        Page page = Selector.selectPresent(mailbox, request.getFolderId(), UidSet.fromProto(request.getUids()), KeywordLimit.NONE);
         List<Selected> unshown = page.messages().stream()
                 .filter(selected -> selected.message().shown().getNumber() < request.getShowValue())
                 .toList();
@@ -58,7 +59,7 @@ final class MessageCommands {
     }
 
     MailboxResponse storeFlags(StoreFlags request) {
-        Page page = Selector.select(mailbox, request.getSelection(), truncationUid);
+        Page page = Selector.select(mailbox, request.getSelection(), truncationUid, KeywordLimit.of(log, request.getFlags()));
         List<Selected> named = new ArrayList<>();
         UidSet.Builder modified = new UidSet.Builder();
         for (Selected selected : page.messages()) {
@@ -131,7 +132,7 @@ final class MessageCommands {
 
     MailboxResponse copy(TransferMessages request) {
         Folder destination = Refusals.requireDestination(mailbox, request.getDestination());
-        Page page = Selector.select(mailbox, request.getSelection(), truncationUid);
+        Page page = Selector.select(mailbox, request.getSelection(), truncationUid, KeywordLimit.of(log));
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) destination.getUidValidity());
         // A later page has no reservation if the mailbox had no quota when its COPY began.
         if (mailbox.getQuotaBytes() != 0
@@ -166,7 +167,7 @@ final class MessageCommands {
 
     MailboxResponse move(TransferMessages request) {
         Folder destination = Refusals.requireDestination(mailbox, request.getDestination());
-        return move(Selector.select(mailbox, request.getSelection(), truncationUid), destination);
+        return move(Selector.select(mailbox, request.getSelection(), truncationUid, KeywordLimit.of(log)), destination);
     }
 
     MailboxResponse move(Page page, Folder destination) {
@@ -187,7 +188,7 @@ final class MessageCommands {
 
     MailboxResponse expunge(ExpungeMessages request) {
         Page page = Selector.selectDeleted(
-                mailbox, request.getSelection(), Integer.toUnsignedLong(request.getFirstUid()), truncationUid);
+                mailbox, request.getSelection(), Integer.toUnsignedLong(request.getFirstUid()), truncationUid, KeywordLimit.of(log));
         if (!page.messages().isEmpty()) {
             log.apply(Verb.newBuilder().setExpunge(Expunge.getDefaultInstance()), page.messages());
         }
@@ -196,7 +197,7 @@ final class MessageCommands {
 
     /** Returns the number of removed messages. */
     int purge(PurgeMessages command) {
-        Page page = Selector.selectPresent(mailbox, command.getFolderId(), UidSet.fromProto(command.getUids()));
+        Page page = Selector.selectPresent(mailbox, command.getFolderId(), UidSet.fromProto(command.getUids()), KeywordLimit.NONE);
         if (!page.messages().isEmpty()) {
             log.apply(Verb.newBuilder().setPurge(Purge.getDefaultInstance()), page.messages());
         }

@@ -1,5 +1,7 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.FeatureLevel;
 import static org.mailrewind.client.MailboxClient.PAGE_MESSAGE_COUNT;
 
 import java.util.ArrayList;
@@ -38,13 +40,40 @@ public final class Selector {
         }
     }
 
+    /**
+     * Ends a page early if its messages have many keywords, which a write holds in rows, history and its response.
+     *
+     * @param addedBytes what the write may add to each message
+     */
+    record KeywordLimit(long maxPageBytes, int addedBytes) {
+        static final KeywordLimit NONE = new KeywordLimit(Long.MAX_VALUE, 0);
+        private static final int MAX_PAGE_BYTES = 1 << 20;
+
+        static KeywordLimit of(VerbLog log) {
+            return of(log, Flags.NONE);
+        }
+
+        static KeywordLimit of(VerbLog log, FlagSet addedFlags) {
+            return log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)
+                    ? new KeywordLimit(MAX_PAGE_BYTES, addedFlags.getSerializedSize())
+                    : NONE;
+        }
+    }
+
+    private final KeywordLimit keywordLimit;
     private final StoredMailbox mailbox;
     private final long folderId;
     private final @Nullable Folder folder;
     /** A null value is a retired UID that selects nothing, and counts against the page so that the work is bounded. */
     private final NavigableMap<Long, @Nullable Selected> candidates = new TreeMap<>();
 
-    private Selector(StoredMailbox mailbox, long folderId) {
+    private long keywordBytes;
+
+    /** The first UID that the keyword limit leaves for the next page. */
+    private long keywordLimitUid = Long.MAX_VALUE;
+
+    private Selector(StoredMailbox mailbox, long folderId, KeywordLimit keywordLimit) {
+        this.keywordLimit = keywordLimit;
         this.mailbox = mailbox;
         this.folderId = folderId;
         this.folder = mailbox.getFolders().find(folderId);
@@ -52,19 +81,19 @@ public final class Selector {
 
     /** Answers {@code measure_messages}. */
     public static void measurePage(StoredMailbox mailbox, Selection selection, MailboxResponse.Builder response) {
-        Page page = select(mailbox, selection, 0);
+        Page page = select(mailbox, selection, 0, new KeywordLimit(KeywordLimit.MAX_PAGE_BYTES, 0));
         response.setSizeBytes(page.getSizeBytes()).setResumeUid((int) page.resumeUid());
     }
 
     /** Selects messages by their own UIDs only. */
-    static Page selectPresent(StoredMailbox mailbox, long folderId, UidSet uids) {
-        Selector selector = new Selector(mailbox, folderId);
+    static Page selectPresent(StoredMailbox mailbox, long folderId, UidSet uids, KeywordLimit limit) {
+        Selector selector = new Selector(mailbox, folderId, limit);
         selector.addPresent(uids);
         return selector.createPage(0);
     }
 
-    static Page select(StoredMailbox mailbox, Selection selection, long truncationUid) {
-        Selector selector = new Selector(mailbox, selection.getFolderId());
+    static Page select(StoredMailbox mailbox, Selection selection, long truncationUid, KeywordLimit limit) {
+        Selector selector = new Selector(mailbox, selection.getFolderId(), limit);
         UidSet uids = selector.getNamedUids(selection);
         selector.addPresent(uids);
         selector.addForwarded(uids, 0);
@@ -73,8 +102,8 @@ public final class Selector {
     }
 
     /** Selects the messages with \Deleted among the selection and, if {@code firstUid} is nonzero, from it on. */
-    static Page selectDeleted(StoredMailbox mailbox, Selection selection, long firstUid, long truncationUid) {
-        Selector selector = new Selector(mailbox, selection.getFolderId());
+    static Page selectDeleted(StoredMailbox mailbox, Selection selection, long firstUid, long truncationUid, KeywordLimit limit) {
+        Selector selector = new Selector(mailbox, selection.getFolderId(), limit);
         UidSet uids = selector.getNamedUids(selection);
         selector.addDeleted(firstUid == 0 ? uids : uids.union(UidSet.ALL.startingAt(firstUid)));
         selector.addForwarded(uids, Flags.DELETED);
@@ -148,10 +177,10 @@ public final class Selector {
             return;
         }
         String name = folder.getName();
-        for (int i = 0; i < uids.getRangeCount() && candidates.size() <= PAGE_MESSAGE_COUNT; i++) {
+        for (int i = 0; i < uids.getRangeCount() && candidates.size() <= PAGE_MESSAGE_COUNT && uids.getFirst(i) < keywordLimitUid; i++) {
             mailbox.getMessages().visit(folderId, uids.getFirst(i), uids.getLast(i), message -> {
                 candidates.put(message.uid(), new Selected(message, null, name));
-                return candidates.size() <= PAGE_MESSAGE_COUNT;
+                return countKeywords(message.uid(), message) && candidates.size() <= PAGE_MESSAGE_COUNT;
             });
         }
     }
@@ -181,7 +210,7 @@ public final class Selector {
         }
         int maxCount = candidates.size() + PAGE_MESSAGE_COUNT + 1;
         BooleanSupplier hasCapacity = () -> candidates.size() < maxCount;
-        for (int i = 0; i < uids.getRangeCount() && hasCapacity.getAsBoolean(); i++) {
+        for (int i = 0; i < uids.getRangeCount() && hasCapacity.getAsBoolean() && uids.getFirst(i) < keywordLimitUid; i++) {
             if (uids.getFirst(i) == uids.getLast(i) && candidates.containsKey(uids.getFirst(i))) {
                 continue;
             }
@@ -193,9 +222,19 @@ public final class Selector {
                         message != null && (message.flags().getSystem() & requiredFlags) == requiredFlags
                                 ? new Selected(message, forward, observedFolder)
                                 : null);
-                return hasCapacity.getAsBoolean();
+                return (message == null || countKeywords(forward.uid(), message)) && hasCapacity.getAsBoolean();
             });
         }
+    }
+
+    /** Returns false if the page must end after {@code uid}. */
+    private boolean countKeywords(long uid, StoredMessage message) {
+        keywordBytes += (long) message.flags().getSerializedSize() + keywordLimit.addedBytes();
+        if (keywordBytes <= keywordLimit.maxPageBytes()) {
+            return true;
+        }
+        keywordLimitUid = Math.min(keywordLimitUid, uid + 1);
+        return false;
     }
 
     private @Nullable StoredMessage follow(Forward forward) {
@@ -204,11 +243,12 @@ public final class Selector {
     }
 
     private Page createPage(long truncationUid) {
+        long endUid = truncationUid == 0 ? keywordLimitUid : Math.min(truncationUid, keywordLimitUid);
         List<Selected> messages = new ArrayList<>();
         Set<MessageId> ids = new HashSet<>();
         int count = 0;
         for (Map.Entry<Long, @Nullable Selected> candidate : candidates.entrySet()) {
-            if (truncationUid != 0 && candidate.getKey() >= truncationUid) {
+            if (candidate.getKey() >= endUid) {
                 break;
             }
             if (count++ == PAGE_MESSAGE_COUNT) {
@@ -219,6 +259,6 @@ public final class Selector {
                 messages.add(selected);
             }
         }
-        return new Page(messages, truncationUid);
+        return new Page(messages, endUid == Long.MAX_VALUE ? 0 : endUid);
     }
 }
