@@ -1,5 +1,7 @@
 package org.mailrewind.imap;
 
+import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.OverloadedException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
@@ -22,6 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.imap.command.CommandDispatcher;
 import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.PageMemory;
 import org.mailrewind.imap.session.Transport;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.security.Connection;
@@ -43,6 +46,15 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     /** How long input is discarded before a close, which would otherwise reset the connection and lose the BYE. */
     private static final Duration LINGER_TIME = Duration.ofSeconds(1);
 
+    private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** What a session holds while its client does not read: the smallest page, and the buffers of its output. */
+    private static final int BLOCKED_SESSION_BYTES = 192 * 1024;
+
+    private static final long UNRESERVED_BLOCK_MS = 1000;
+    private static final long MAX_BLOCK_WITH_SCARCE_MEMORY_MS = 60_000;
+
     private final Connection connection;
     private final Channel channel;
     private final ImapOptions options;
@@ -58,6 +70,9 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     private volatile boolean authenticated;
     private volatile boolean draining;
     private volatile long lastActivityNanos;
+    private volatile boolean inputEnded;
+    private long sliceStartNanos;
+    private long probeIntervalStartNanos;
     /** Accessed on the event loop only. */
     private @Nullable Future<?> timeoutTask;
 
@@ -113,12 +128,21 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
 
     @Override
     public byte[] readLine(int maxBytes) {
-        return input.readLine(maxBytes);
+        return input.readLine(maxBytes, this::reserveBytes);
     }
 
     @Override
     public void readBytes(long sizeBytes, Consumer<ByteBuffer> consumer) {
         input.readBytes(sizeBytes, consumer);
+    }
+
+    @Override
+    public void reserveBytes(int sizeBytes) {
+        try {
+            session.getResources().holdCommand(sizeBytes);
+        } catch (OverloadedException _) {
+            throw ImapException.bye("[UNAVAILABLE] Server has no free memory for so long a command; try again later");
+        }
     }
 
     @Override
@@ -162,11 +186,49 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         ChannelFuture written = channel.writeAndFlush(bytes);
         // The timeout check closes the channel of a client that stops reading, which completes the future.
         if (!channel.isWritable()) {
-            written.awaitUninterruptibly();
+            awaitWrite(written);
         }
         if (!session.getIdleWatcher().isIdling()) {
             lastActivityNanos = System.nanoTime();
         }
+    }
+
+    /** Disconnects a slow client only if the memory that it blocks is needed. */
+    private void awaitWrite(ChannelFuture written) {
+        if (written.awaitUninterruptibly(UNRESERVED_BLOCK_MS)) {
+            return;
+        }
+        try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(ImapConnection.class)) {
+            for (boolean mayWait = memory.tryGrow(BLOCKED_SESSION_BYTES); mayWait; mayWait = !PageMemory.isScarce()) {
+                if (written.awaitUninterruptibly(MAX_BLOCK_WITH_SCARCE_MEMORY_MS)) {
+                    return;
+                }
+            }
+        }
+        channel.close();
+        throw ImapException.bye("The client does not read, and memory is scarce");
+    }
+
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck") // A virtual thread gives up its carrier only by yielding or blocking.
+    public void yieldIfDue() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - sliceStartNanos < TIME_SLICE_NANOS) {
+            return;
+        }
+        if (!channel.isActive()) {
+            throw ImapException.bye("Connection closed");
+        }
+        // Only a write tells a client that has left from one that has shut down its output and still reads.
+        if (inputEnded
+                && nowNanos - probeIntervalStartNanos > PROBE_INTERVAL_NANOS
+                && !session.getWriter().isInsideResponse()) {
+            probeIntervalStartNanos = nowNanos;
+            session.getWriter().writeStatus("*", "OK", "Still working");
+            session.getWriter().flush();
+        }
+        Thread.yield();
+        sliceStartNanos = System.nanoTime();
     }
 
     @Override
@@ -199,6 +261,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         } finally {
             if (!open) {
                 closeAfterOutput();
+                session.getResources().close();
             }
         }
     }
@@ -206,7 +269,10 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     /** Throws a BYE if the session has ended. */
     private void handlePendingWork() {
         while (!session.isClosing() && !draining && input.isReadable()) {
+            sliceStartNanos = System.nanoTime();
+            probeIntervalStartNanos = sliceStartNanos;
             dispatcher.executeNextCommand(session);
+            session.getResources().endCommand();
             authenticated = session.isAuthenticated();
             session.getWriter().flush();
         }
@@ -239,6 +305,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     }
 
     private void endInput(String reason) {
+        inputEnded = true;
         input.end(reason);
         wakeUp();
     }

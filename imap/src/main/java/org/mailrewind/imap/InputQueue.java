@@ -1,5 +1,6 @@
 package org.mailrewind.imap;
 
+import java.util.function.IntConsumer;
 import io.netty.channel.Channel;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -58,12 +59,13 @@ final class InputQueue {
         return !chunks.isEmpty() || endReason != null;
     }
 
-    /** See {@link CommandSource#readLine}. */
-    byte[] readLine(int maxBytes) {
+    /** See {@link CommandSource#readLine}. {@code sizeListener} receives the size of the line as it grows. */
+    byte[] readLine(int maxBytes, IntConsumer sizeListener) {
         ByteArrayOutputStream line = new ByteArrayOutputStream();
         ByteBuffer piece;
         do {
             piece = take(maxBytes - line.size(), true);
+            sizeListener.accept(line.size() + piece.limit());
             line.write(piece.array(), piece.arrayOffset(), piece.limit());
         } while (piece.get(piece.limit() - 1) != '\n' && line.size() < maxBytes);
         return line.toByteArray();

@@ -68,6 +68,9 @@ public final class ImapFuzzTarget {
         }
 
         @Override
+        public void reserveBytes(int sizeBytes) {}
+
+        @Override
         public void requestLiteral() {}
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.mime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.function.IntConsumer;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -162,6 +163,11 @@ public final class MimePart {
     /** Streams the characters of {@link #decodeText} in constant memory. */
     public Reader openText() {
         return new InputStreamReader(openContent(), Charsets.resolveName(header.contentType().findParameter("charset")));
+    }
+
+    /** Streams the characters of a preamble or an epilogue. */
+    public static Reader openUtf8(ByteBuffer text) {
+        return new InputStreamReader(new ContentStream(text, "binary"), UTF_8);
     }
 
     private ContentStream createContentStream() {

@@ -81,10 +81,14 @@ public final class MemoryBudget {
      * budget fills, and end when half of it is in use.
      */
     public synchronized Reservation reserveSpare(Object owner, long maxBytes) {
-        long spareBytes = capacityBytes / 2 - reservedBytes - bytesByOwner.getLong(owner);
         Reservation reservation = new Reservation(owner);
-        reservation.addBytes(Math.clamp(spareBytes / SPARE_SHARE_DIVISOR, 0, maxBytes));
+        reservation.addBytes(Math.min(getSpareBytes(owner), maxBytes));
         return reservation;
+    }
+
+    /** Returns the most that {@link #reserveSpare} would grant now. */
+    public synchronized long getSpareBytes(Object owner) {
+        return Math.max(0, capacityBytes / 2 - reservedBytes - bytesByOwner.getLong(owner)) / SPARE_SHARE_DIVISOR;
     }
 
     private void expireWaiter(Waiter waiter) {

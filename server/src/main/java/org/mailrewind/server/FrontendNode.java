@@ -57,7 +57,7 @@ final class FrontendNode {
         MailSettings mail = configuration.mail();
         int maxEmailBytes = Math.toIntExact(mail.maxEmailSize().bytes());
         ImapOptions imapOptions =
-                new ImapOptions(spoolDirectory, maxEmailBytes, mail.imapLoginTimeout(), mail.imapIdleTimeout());
+                new ImapOptions(spoolDirectory, maxEmailBytes, mail.imapLoginTimeout(), mail.imapIdleTimeout(), mail.maxSessionsPerMailbox());
         Protocol imap = new ImapServer(shardClient, loginVerifier, imapOptions, context.registry);
         int maxSpoolHeapBytes =
                 SmtpOptions.defaults(mail.hostname(), spoolDirectory).maxSpoolHeapBytes();

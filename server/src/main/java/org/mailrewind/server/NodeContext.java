@@ -1,5 +1,7 @@
 package org.mailrewind.server;
 
+import io.micrometer.core.instrument.Gauge;
+import org.mailrewind.model.MemoryBudget;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -51,6 +53,14 @@ final class NodeContext implements AutoCloseable {
         this.credentials = credentials;
         registry.config().meterFilter(new LatencyBuckets());
         credentials.registerMetrics(registry);
+        Gauge.builder("mailrewind.memory.budget", MemoryBudget.PROCESS, MemoryBudget::getCapacityBytes)
+                .description("The heap that requests may reserve")
+                .baseUnit("bytes")
+                .register(registry);
+        Gauge.builder("mailrewind.memory.reserved", MemoryBudget.PROCESS, MemoryBudget::getReservedBytes)
+                .description("The heap that requests have reserved")
+                .baseUnit("bytes")
+                .register(registry);
         List.of(
                         new JvmMemoryMetrics(),
                         register(new JvmGcMetrics()),

@@ -1,5 +1,6 @@
 package org.mailrewind.imap.command;
 
+import org.mailrewind.model.OverloadedException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.Map;
@@ -154,6 +155,7 @@ public final class CommandDispatcher {
         ImapException failure = switch (exception) {
             case ImapException known -> known;
             case RefusedException refusal -> translateRefusal(refusal);
+            case OverloadedException _ -> ImapException.no("[UNAVAILABLE] Server is short of memory; try again");
             case UnavailableException _ -> ImapException.no("[UNAVAILABLE] The mailbox is not reachable; try again");
             default -> {
                 LOG.error("IMAP command from {} failed", session.getTransport().getClientAddress(), exception);

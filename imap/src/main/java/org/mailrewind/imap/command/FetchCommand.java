@@ -20,6 +20,7 @@ import org.mailrewind.imap.fetch.EmailReader;
 import org.mailrewind.imap.fetch.FetchItem;
 import org.mailrewind.imap.session.Extension;
 import org.mailrewind.imap.session.SelectedFolder;
+import org.mailrewind.imap.session.PageMemory;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.session.UidBitmap;
 import org.mailrewind.imap.syntax.CommandReader;
@@ -96,9 +97,13 @@ final class FetchCommand implements Command {
         FetchMessages.Builder request = FetchMessages.newBuilder()
                 .setShow(showsBody() ? ShownLevel.SHOWN_LEVEL_BODY : ShownLevel.SHOWN_LEVEL_METADATA)
                 .setContent(getScope())
+                .setMaxPageBytes(PageMemory.choosePageBytes())
                 .addAllHeaderFieldNames(listFieldNames())
                 .setChangedSince(changedSince.orElse(0));
-        folder.fetchPages(request, uids, (page, lastPage) -> sendPage(session, page, lastPage));
+        folder.fetchPages(request, uids, (page, lastPage) -> {
+            session.getResources().getPages().holdPage(request, page, lastPage);
+            sendPage(session, page, lastPage);
+        });
         markSeen(session, uidsToMarkSeen.toUidSet());
         return messages.describeCompletion(session, uids);
     }
@@ -140,7 +145,8 @@ final class FetchCommand implements Command {
                 && firstPage
                 && lastPage
                 && items.stream().noneMatch(FetchItem::decodes)
-                && page.stream().allMatch(this::hasRequiredContent);
+                && page.stream().allMatch(this::hasRequiredContent)
+&& !PageMemory.isScarce();
         firstPage = false;
         if (messages.byUid()) {
             folder.announceNewMessages();

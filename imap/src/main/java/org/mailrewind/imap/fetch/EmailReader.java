@@ -1,5 +1,6 @@
 package org.mailrewind.imap.fetch;
 
+import org.mailrewind.model.MemoryBudget;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -7,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailSpool;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.MemoryAccount;
+import org.mailrewind.imap.session.PageMemory;
+import org.mailrewind.imap.session.SectionCache;
+import org.mailrewind.imap.session.Transport;
+
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.MimePart;
 
@@ -15,10 +21,14 @@ import org.mailrewind.mime.MimePart;
  * parsing loads the email first, into a temporary file if it is large.
  */
 public final class EmailReader implements AutoCloseable {
-    private static final int MAX_READ_BYTES = 1 << 20;
+    /** A header block is copied, unfolded, decoded and parsed into parameters. */
+    private static final int MEMORY_PER_HEADER_BYTE = 8;
+
+    private static final int PART_OVERHEAD_BYTES = 512;
 
     private final Session session;
     private final MessageInfo message;
+    private final MemoryAccount memory;
     private @Nullable EmailSpool spool;
     private @Nullable HeaderBlock headers;
     private @Nullable MimePart structure;
@@ -26,6 +36,7 @@ public final class EmailReader implements AutoCloseable {
     public EmailReader(Session session, MessageInfo message) {
         this.session = session;
         this.message = message;
+        this.memory = session.getResources().openAccount();
     }
 
     public MessageInfo getMessage() {
@@ -35,6 +46,7 @@ public final class EmailReader implements AutoCloseable {
     /** Returns the header block, or only the fields that the request named. */
     public HeaderBlock getHeaders() {
         if (headers == null) {
+            reserveHeader(message.hasHeaderFields() ? message.getHeaderFields().size() : message.getHeaderSizeBytes());
             headers = message.hasHeaderFields()
                     ? HeaderBlock.of(message.getHeaderFields().toByteArray())
                     : HeaderBlock.of(loadPrefix(message.getHeaderSizeBytes()));
@@ -44,18 +56,36 @@ public final class EmailReader implements AutoCloseable {
 
     public MimePart getStructure() {
         if (structure == null) {
-            structure = MimePart.parse(loadPrefix(message.getSizeBytes()));
+            structure = MimePart.parse(loadPrefix(message.getSizeBytes()), this::reserveHeader);
         }
         return structure;
+    }
+
+    /** See {@link Transport#yieldIfDue}. */
+    public void yieldIfDue() {
+        session.getTransport().yieldIfDue();
+    }
+
+    private void reserveHeader(int sizeBytes) {
+        memory.addBytes(PART_OVERHEAD_BYTES + (long) sizeBytes * MEMORY_PER_HEADER_BYTE);
+    }
+
+    SectionCache getSectionCache() {
+        return session.getResources().getSectionCache();
+    }
+
+    EmailSpool createSpool() {
+        return new EmailSpool(session.getServices().spoolDirectory());
     }
 
     /** Returns the first {@code sizeBytes} bytes, valid until this reader is closed. */
     ByteBuffer loadPrefix(int sizeBytes) {
         if (sizeBytes <= message.getContent().size()) {
+            memory.addBytes(sizeBytes);
             return ByteBuffer.wrap(message.getContent().substring(0, sizeBytes).toByteArray());
         }
         if (spool == null) {
-            spool = new EmailSpool(session.getServices().spoolDirectory());
+            spool = createSpool();
         }
         streamRange(spool.getSizeBytes(), sizeBytes, spool::append);
         return spool.getBytes().slice(0, sizeBytes);
@@ -64,19 +94,23 @@ public final class EmailReader implements AutoCloseable {
     /** Passes on the bytes from {@code start} to {@code end} exclusive, in pieces. */
     void streamRange(int start, int end, Consumer<ByteBuffer> consumer) {
         ByteString prefix = message.getContent();
-        int offset = start;
+        int offset = Math.clamp(prefix.size(), start, Math.max(start, end));
+        if (start < offset) {
+            prefix.substring(start, offset).asReadOnlyByteBufferList().forEach(consumer);
+        }
         while (offset < end) {
-            ByteString piece = offset < prefix.size()
-                    ? prefix.substring(offset, Math.min(end, prefix.size()))
-                    : session.getMailbox()
-                            .readEmail(message.getEmailId(), offset, Math.min(end - offset, MAX_READ_BYTES));
-            piece.asReadOnlyByteBufferList().forEach(consumer);
-            offset += piece.size();
+            try (MemoryBudget.Reservation pieceMemory = PageMemory.reservePiece(end - offset)) {
+                int length = (int) Math.min(end - offset, Math.max(PageMemory.MIN_PAGE_BYTES, pieceMemory.getSizeBytes()));
+                ByteString piece = session.getMailbox().readEmail(message.getEmailId(), offset, length);
+                piece.asReadOnlyByteBufferList().forEach(consumer);
+                offset += piece.size();
+            }
         }
     }
 
     @Override
     public void close() {
+        memory.close();
         if (spool != null) {
             spool.close();
         }

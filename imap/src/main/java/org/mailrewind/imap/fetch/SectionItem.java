@@ -1,5 +1,10 @@
 package org.mailrewind.imap.fetch;
 
+import org.mailrewind.client.EmailUploader;
+import java.io.IOException;
+import org.mailrewind.client.EmailSpool;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +32,10 @@ record SectionItem(
     }
 
     record Partial(long offset, long length) {}
+
+    private record CacheKey(long emailId, Section section, boolean decoded) {}
+
+    private static final int DECODE_BUFFER_BYTES = 16 * 1024;
 
     static SectionItem ofRfc822(String name, Section.Kind kind, boolean setsSeen) {
         return new SectionItem(name, Form.RFC822, new Section(List.of(), kind, List.of()), null, setsSeen);
@@ -59,8 +68,7 @@ record SectionItem(
             return ContentScope.CONTENT_SCOPE_HEADER;
         }
         // A client that downloads in pieces must not cause the email's prefix to be transferred with each.
-        boolean skipsPrefix = isStreamed() && partial != null && partial.offset() > 0;
-        return skipsPrefix ? ContentScope.CONTENT_SCOPE_NONE : ContentScope.CONTENT_SCOPE_WHOLE;
+        return isLaterChunk() ? ContentScope.CONTENT_SCOPE_NONE : ContentScope.CONTENT_SCOPE_WHOLE;
     }
 
     @Override
@@ -77,7 +85,7 @@ record SectionItem(
 
     @Override
     public void prepare(EmailReader email) {
-        if (isStreamed()) {
+        if (isStreamed() || findCached(email) != null) {
             return;
         }
         if (section.isTopLevelHeader()) {
@@ -106,11 +114,48 @@ record SectionItem(
             streamRange(writer, email);
             return;
         }
-        switch (form) {
-            case RFC822, BODY -> writer.writeLiteral(slice(section.extract(email)));
-            case BINARY -> writer.writeBinaryLiteral(slice(decode(email)));
-            case BINARY_SIZE -> writer.write(decode(email).remaining());
+        ByteBuffer cached = findCached(email);
+        if (cached != null) {
+            writeValue(writer, cached);
+        } else if (isCacheable(email)) {
+            writeValue(writer, email.getSectionCache().load(createCacheKey(email), email.createSpool(), spool -> copyTo(spool, email)));
+        } else if (decodesPart()) {
+            try (EmailSpool decoded = email.createSpool()) {
+                copyTo(decoded, email);
+                writeValue(writer, decoded.getBytes());
+            }
+        } else {
+            writeValue(writer, extractEncoded(email));
         }
+    }
+
+    private void writeValue(ResponseWriter writer, ByteBuffer sectionBytes) {
+        switch (form) {
+            case RFC822, BODY -> writer.writeLiteral(slice(sectionBytes));
+            case BINARY -> writer.writeBinaryLiteral(slice(sectionBytes));
+            case BINARY_SIZE -> writer.write(sectionBytes.remaining());
+        }
+    }
+
+    private boolean isLaterChunk() {
+        return partial != null && partial.offset() > 0;
+    }
+
+    /** A first chunk is often only a preview, so a download is recognized by its second. */
+    private boolean isCacheable(EmailReader email) {
+        return isLaterChunk() && email.getMessage().getSizeBytes() > EmailUploader.CHUNK_SIZE_BYTES;
+    }
+
+    private @Nullable ByteBuffer findCached(EmailReader email) {
+        return isCacheable(email) ? email.getSectionCache().find(createCacheKey(email)) : null;
+    }
+
+    private CacheKey createCacheKey(EmailReader email) {
+        return new CacheKey(email.getMessage().getEmailId(), section, decodes());
+    }
+
+    private boolean decodesPart() {
+        return decodes() && !section.getPath().isEmpty();
     }
 
     private boolean isStreamed() {
@@ -128,12 +173,25 @@ record SectionItem(
         email.streamRange(start, start + length, writer::writeLiteralBytes);
     }
 
-    private ByteBuffer decode(EmailReader email) {
-        if (section.getPath().isEmpty()) {
-            return email.loadPrefix(email.getMessage().getSizeBytes());
+    private ByteBuffer extractEncoded(EmailReader email) {
+        return section.isPlainRange() ? email.loadPrefix(email.getMessage().getSizeBytes()) : section.extract(email);
+    }
+
+    private void copyTo(EmailSpool spool, EmailReader email) {
+        if (!decodesPart()) {
+            spool.append(extractEncoded(email));
+            return;
         }
         MimePart part = section.findPart(email.getStructure());
-        return part == null ? ByteBuffer.allocate(0) : part.decodeContent();
+        try (InputStream content = part == null ? InputStream.nullInputStream() : part.openContent()) {
+            byte[] buffer = new byte[DECODE_BUFFER_BYTES];
+            for (int length = content.read(buffer); length >= 0; length = content.read(buffer)) {
+                spool.append(ByteBuffer.wrap(buffer, 0, length));
+                email.yieldIfDue();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private ByteBuffer slice(ByteBuffer bytes) {

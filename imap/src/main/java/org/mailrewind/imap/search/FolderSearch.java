@@ -1,5 +1,6 @@
 package org.mailrewind.imap.search;
 
+import java.util.concurrent.Semaphore;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.imap.fetch.EmailReader;
 import org.mailrewind.imap.session.FolderView;
 import org.mailrewind.imap.session.SelectedFolder;
+import org.mailrewind.imap.session.PageMemory;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.session.UidBitmap;
 import org.mailrewind.model.proto.ShownLevel;
@@ -76,7 +78,8 @@ public final class FolderSearch {
         }
         for (Pass pass : passes) {
             UidSet.Builder matches = new UidSet.Builder();
-            folder.fetchPages(pass.request().toBuilder(), candidates, (page, _) -> {
+            folder.fetchPages(pass.request().toBuilder(), candidates, (page, lastPage) -> {
+                session.getResources().getPages().holdPage(pass.request(), page, lastPage);
                 if (includeNewMessages) {
                     folder.announceNewMessages();
                 }
@@ -132,17 +135,30 @@ public final class FolderSearch {
             key.visitFieldNames(fieldNames::add);
         }
         FetchMessages request = FetchMessages.newBuilder()
+                .setMaxPageBytes(PageMemory.choosePageBytes())
                 .setContent(key.getScope())
                 .addAllHeaderFieldNames(fieldNames)
                 .build();
         passes.add(new Pass(request, key.bind(folder.getView())));
     }
 
+    /** However many sessions a mailbox has, its searches occupy few threads, and those give way to other commands. */
+    private boolean testInTurn(Pass pass, EmailReader email) {
+        Semaphore permits = session.getResources().getSearchPermits();
+        permits.acquireUninterruptibly();
+        try {
+            email.yieldIfDue();
+            return pass.test().test(email);
+        } finally {
+            permits.release();
+        }
+    }
+
     private boolean evaluate(Pass pass, MessageInfo fetched) {
         long uid = SelectedFolder.getUid(fetched);
         MessageInfo message = folder.getLatest(fetched);
         try (EmailReader email = new EmailReader(session, message)) {
-            if (!folder.isVisible(uid) || !pass.test().test(email)) {
+            if (!folder.isVisible(uid) || !testInTurn(pass, email)) {
                 return false;
             }
         }

@@ -123,7 +123,7 @@ public final class SearchKeyParser {
                 boolean includeHeaders = name.equals("TEXT");
                 yield new SearchKey.Condition(
                         ContentScope.CONTENT_SCOPE_WHOLE,
-                        email -> matcher.occursInEmail(email.getStructure(), includeHeaders));
+                        email -> matcher.occursInEmail(email, includeHeaders));
             }
             default -> throw ImapException.bad("Unknown search key " + name);
         };

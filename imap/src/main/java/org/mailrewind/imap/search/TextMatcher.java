@@ -1,12 +1,16 @@
 package org.mailrewind.imap.search;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.util.List;
+import org.mailrewind.imap.fetch.EmailReader;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderCursor;
 import org.mailrewind.mime.HeaderField;
@@ -14,7 +18,7 @@ import org.mailrewind.mime.MimePart;
 
 /** Finds a substring without regard to letter case, in linear time (Knuth-Morris-Pratt) and constant memory. */
 final class TextMatcher {
-    private static final int DECODE_BUFFER_CHARS = 4096;
+    private static final int DECODE_BUFFER_CHARS = 1024;
     private static final List<String> ADDRESS_FIELDS = List.of("From", "To", "Cc", "Bcc", "Sender", "Reply-To");
 
     private final char[] pattern;
@@ -49,29 +53,43 @@ final class TextMatcher {
     }
 
     /** Searches the decoded text parts and the headers of the inner parts. Binary attachments are skipped. */
-    boolean occursInEmail(MimePart root, boolean includeHeaders) {
+    boolean occursInEmail(EmailReader email, boolean includeHeaders) {
+        MimePart root = email.getStructure();
         if (includeHeaders && occursInHeaders(root)) {
             return true;
         }
         List<MimePart> parts = root.flatten();
         return pattern.length == 0
-                || parts.stream().anyMatch(this::occursInContent)
+                || parts.stream().anyMatch(part -> occursInContent(part, email::yieldIfDue))
                 || parts.stream().skip(1).anyMatch(this::occursInHeaders);
     }
 
     boolean occursIn(CharSequence text) {
-        return scan(0, text) == pattern.length;
-    }
-
-    boolean occursIn(ByteBuffer utf8) {
-        CharsetDecoder decoder = UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE);
-        CharBuffer chars = CharBuffer.allocate(Math.min(DECODE_BUFFER_CHARS, utf8.remaining()));
         int matchedLength = 0;
-        while (utf8.hasRemaining() && matchedLength < pattern.length) {
-            decoder.decode(utf8, chars.clear(), true);
-            matchedLength = scan(matchedLength, chars.flip());
+        for (int i = 0; i < text.length() && matchedLength < pattern.length; i++) {
+            matchedLength = advance(matchedLength, foldCase(text.charAt(i)));
         }
         return matchedLength == pattern.length;
+    }
+
+    /** @param pieceListener runs before each piece of {@code text} is read */
+    boolean occursIn(Reader text, Runnable pieceListener) {
+        char[] chars = new char[DECODE_BUFFER_CHARS];
+        try {
+            for (int matchedLength = 0; matchedLength < pattern.length; ) {
+                pieceListener.run();
+                int length = text.read(chars);
+                if (length < 0) {
+                    return false;
+                }
+                for (int i = 0; i < length && matchedLength < pattern.length; i++) {
+                    matchedLength = advance(matchedLength, foldCase(chars[i]));
+                }
+            }
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private boolean occursInHeaders(MimePart part) {
@@ -80,22 +98,13 @@ final class TextMatcher {
                 .anyMatch(field -> occursIn(field.getName() + ": " + field.decodeText()));
     }
 
-    private boolean occursInContent(MimePart part) {
+    private boolean occursInContent(MimePart part, Runnable pieceListener) {
         return switch (part.getKind()) {
             case LEAF ->
-                (part.getType().equals("text") || part.getType().equals("message")) && occursIn(part.decodeText());
-            case MULTIPART -> occursIn(part.getPreamble()) || occursIn(part.getEpilogue());
+                (part.getType().equals("text") || part.getType().equals("message")) && occursIn(part.openText(), pieceListener);
+            case MULTIPART -> occursIn(MimePart.openUtf8(part.getPreamble()), pieceListener) || occursIn(MimePart.openUtf8(part.getEpilogue()), pieceListener);
             case MESSAGE -> false;
         };
-    }
-
-    /** Returns the matched length after {@code text}, stopping at a complete match. */
-    private int scan(int initialLength, CharSequence text) {
-        int matchedLength = initialLength;
-        for (int i = 0; i < text.length() && matchedLength < pattern.length; i++) {
-            matchedLength = advance(matchedLength, foldCase(text.charAt(i)));
-        }
-        return matchedLength;
     }
 
     private int advance(int matchedLength, char next) {

@@ -19,11 +19,12 @@ public final class Session {
 
     /** What all sessions of a server share. */
     public record Services(
-            MailboxClient client, LoginVerifier loginVerifier, Path spoolDirectory, int maxAppendBytes) {}
+            MailboxClient client, LoginVerifier loginVerifier, MailboxShares mailboxShares, Path spoolDirectory, int maxAppendBytes) {}
 
     private final Services services;
     private final Transport transport;
     private final ResponseWriter writer;
+    private final SessionResources resources;
     private final Set<Extension> extensions = EnumSet.noneOf(Extension.class);
     private final IdleWatcher idleWatcher = new IdleWatcher(this);
     private final PendingMoves pendingMoves = new PendingMoves();
@@ -34,6 +35,7 @@ public final class Session {
     public Session(Services services, Transport transport) {
         this.services = services;
         this.transport = transport;
+        this.resources = new SessionResources(services.mailboxShares(), transport);
         this.writer = new ResponseWriter(transport::send);
     }
 
@@ -47,6 +49,10 @@ public final class Session {
 
     public ResponseWriter getWriter() {
         return writer;
+    }
+
+    public SessionResources getResources() {
+        return resources;
     }
 
     public IdleWatcher getIdleWatcher() {
@@ -73,6 +79,7 @@ public final class Session {
 
     /** Binds the session to the mailbox whose password has been verified. */
     public void authenticate(Login login) {
+        resources.joinMailbox(login.getAddress());
         mailbox = new MailboxAccess(
                 this, services.client(), login, transport.getClientAddress().getHostAddress());
     }

@@ -19,6 +19,12 @@ public interface Transport extends CommandSource {
     /** Takes ownership of {@code bytes}. Blocks while the client is slow to read. */
     void send(ByteBuf bytes);
 
+    /**
+     * Lets other sessions run if this one has used up its time slice, and throws a BYE if the client has left. A long
+     * computation must call it about every millisecond, because virtual threads are not preempted.
+     */
+    void yieldIfDue();
+
     /** Makes the session's thread run, without input, after {@code delay}. Any thread may call it. */
     void scheduleWakeUp(Duration delay);
 }

@@ -329,6 +329,7 @@ public final class CommandReader {
         if (literal.sizeBytes() > maxCommandBytes - usedBytes) {
             throw createTooBigError();
         }
+        source.reserveBytes(usedBytes + (int) literal.sizeBytes());
         ByteBuffer bytes = ByteBuffer.allocate((int) literal.sizeBytes());
         usedBytes += bytes.capacity();
         streamLiteral(literal, bytes::put);

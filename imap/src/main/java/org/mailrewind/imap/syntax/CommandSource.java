@@ -11,6 +11,9 @@ public interface CommandSource {
     /** Passes the next {@code sizeBytes} bytes to {@code consumer}, in pieces. */
     void readBytes(long sizeBytes, Consumer<ByteBuffer> consumer);
 
+    /** Announces that the command will hold at least {@code sizeBytes}. Throws a BYE if there is no memory for them. */
+    void reserveBytes(int sizeBytes);
+
     /** Sends the continuation request that a synchronizing literal waits for. */
     void requestLiteral();
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.imap.search;
 
+import org.mailrewind.mime.MimePart;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,6 @@ class TextMatcherTest {
     @Test
     void findsMatchAcrossDecodeBuffers() {
         ByteBuffer text = ByteBuffer.wrap(("é".repeat(4094) + "needle").getBytes(UTF_8));
-        assertThat(new TextMatcher("NEEDLE").occursIn(text)).isTrue();
+        assertThat(new TextMatcher("NEEDLE").occursIn(MimePart.openUtf8(text), () -> {})).isTrue();
     }
 }

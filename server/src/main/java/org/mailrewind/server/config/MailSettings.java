@@ -1,5 +1,6 @@
 package org.mailrewind.server.config;
 
+import org.mailrewind.imap.ImapOptions;
 import java.time.Duration;
 import org.mailrewind.smtp.SmtpOptions;
 
@@ -22,6 +23,11 @@ public record MailSettings(
         @Setting(value = "How long a logged-in IMAP client may be silent.", defaultValue = "31m")
         Duration imapIdleTimeout,
 
+        @Setting(
+                value = "The most IMAP sessions that one mailbox may have on this front-end.",
+                defaultValue = "" + ImapOptions.DEFAULT_MAX_SESSIONS_PER_MAILBOX)
+        int maxSessionsPerMailbox,
+
         @Setting(value = "How long an SMTP or LMTP client may be silent.", defaultValue = "5m")
         Duration smtpIdleTimeout) {
     public MailSettings {
@@ -29,6 +35,9 @@ public record MailSettings(
         if (maxEmailSize.bytes() > SmtpOptions.DEFAULT_MAX_EMAIL_BYTES) {
             throw new InvalidSettingException(
                     "max_email_size", "the maximum is " + new ByteSize(SmtpOptions.DEFAULT_MAX_EMAIL_BYTES));
+        }
+        if (maxSessionsPerMailbox <= 0) {
+            throw new InvalidSettingException("max_sessions_per_mailbox", "must be positive");
         }
         if (!hostname.matches("[A-Za-z0-9._-]{1,253}")) {
             throw new InvalidSettingException("hostname", "'" + hostname + "' is not a host name");

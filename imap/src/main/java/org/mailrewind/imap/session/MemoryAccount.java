@@ -1,0 +1,36 @@
+package org.mailrewind.imap.session;
+
+import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.OverloadedException;
+
+/** A running estimate of some memory. The process's budget covers it once it exceeds what any connection may use. */
+public final class MemoryAccount implements AutoCloseable {
+    private static final int UNRESERVED_BYTES = 64 * 1024;
+
+    private final MemoryBudget.Reservation reservation;
+    private long estimatedBytes;
+
+    public MemoryAccount(Object owner) {
+        reservation = MemoryBudget.PROCESS.openReservation(owner);
+    }
+
+    /** @throws OverloadedException if the budget is spent */
+    public void addBytes(long extraBytes) {
+        raiseTo(estimatedBytes + extraBytes);
+    }
+
+    /** @throws OverloadedException if the budget is spent */
+    void raiseTo(long totalBytes) {
+        estimatedBytes = Math.max(estimatedBytes, totalBytes);
+        if (!reservation.tryCover(estimatedBytes - UNRESERVED_BYTES)) {
+            throw new OverloadedException("the memory budget cannot cover " + estimatedBytes + " bytes");
+        }
+    }
+
+    /** Sets the estimate to zero. */
+    @Override
+    public void close() {
+        estimatedBytes = 0;
+        reservation.close();
+    }
+}

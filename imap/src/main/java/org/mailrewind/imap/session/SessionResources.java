@@ -1,0 +1,67 @@
+package org.mailrewind.imap.session;
+
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Semaphore;
+import java.util.Objects;
+
+/** What one session holds of its front-end's memory, spool space and per-mailbox limits. */
+public final class SessionResources implements AutoCloseable {
+    /** A command's bytes are held as a line, as strings, and as the tables of search keys. */
+    private static final int MEMORY_PER_COMMAND_BYTE = 8;
+
+    private final MailboxShares shares;
+    private final MemoryAccount commandMemory = new MemoryAccount(SessionResources.class);
+    private final PageMemory pages = new PageMemory();
+    private final SectionCache sectionCache;
+    private @Nullable String address;
+    private @Nullable Semaphore searchPermits;
+
+    SessionResources(MailboxShares shares, Transport transport) {
+        this.shares = shares;
+        this.sectionCache = new SectionCache(transport);
+    }
+
+    /** Counts the session towards its mailbox's limit, or throws NO. */
+    void joinMailbox(String mailboxAddress) {
+        searchPermits = shares.addSession(mailboxAddress);
+        address = mailboxAddress;
+    }
+
+    /** @throws OverloadedException if the budget cannot cover a command of {@code sizeBytes} */
+    public void holdCommand(int sizeBytes) {
+        commandMemory.raiseTo((long) sizeBytes * MEMORY_PER_COMMAND_BYTE);
+    }
+
+    /** Returns a new account that counts towards the mailbox's share of the budget. */
+    public MemoryAccount openAccount() {
+        return new MemoryAccount(Objects.requireNonNull(address, "the session is not authenticated"));
+    }
+
+    /** A search holds one permit while it examines an email. */
+    public Semaphore getSearchPermits() {
+        return Objects.requireNonNull(searchPermits, "the session is not authenticated");
+    }
+
+    public PageMemory getPages() {
+        return pages;
+    }
+
+    public SectionCache getSectionCache() {
+        return sectionCache;
+    }
+
+    public void endCommand() {
+        commandMemory.close();
+        pages.close();
+    }
+
+    /** Call it once, when the session ends. */
+    @Override
+    public void close() {
+        endCommand();
+        if (address != null) {
+            shares.removeSession(address);
+        }
+        sectionCache.close();
+    }
+}
