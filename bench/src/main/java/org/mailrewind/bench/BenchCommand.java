@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
             UndoCommand.class,
             MergeCommand.class,
             ServeCommand.class,
+            OverloadCommand.class,
             CommandsCommand.class,
             ReexecuteCommand.class,
             ExportCommand.class

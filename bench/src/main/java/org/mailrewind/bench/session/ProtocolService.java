@@ -1,5 +1,6 @@
 package org.mailrewind.bench.session;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,6 +36,10 @@ public final class ProtocolService implements MailService {
 
     public InetSocketAddress getNextImapServer() {
         return imapServers.get();
+    }
+
+    public SmtpConnection openSmtpConnection() throws IOException {
+        return new SmtpConnection(deliveryServers.get(), lmtp);
     }
 
     @Override
