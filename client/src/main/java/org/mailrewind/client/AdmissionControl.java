@@ -1,12 +1,12 @@
 package org.mailrewind.client;
 
-import org.mailrewind.rpc.NodeAddress;
-import java.util.concurrent.ConcurrentHashMap;
-import org.mailrewind.model.MailboxId;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.TimeUnit;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.rpc.NodeAddress;
 
 /**
  * Keeps the backlog of an overloaded cluster in the process that sends the requests, where it can be ordered fairly and

@@ -1,6 +1,5 @@
 package org.mailrewind.client;
 
-import org.mailrewind.model.MemoryBudget;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -14,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.MemoryBudget;
 
 /**
  * Holds one email that passes through a front-end: in the heap up to one upload chunk, and in an unlinked file beyond

@@ -1,19 +1,18 @@
 package org.mailrewind.client;
 
-import org.mailrewind.model.MemoryBudget;
-import org.mailrewind.client.proto.MailboxResponse;
-import java.util.List;
-import java.time.Duration;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
-import java.util.Arrays;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.UploadChunk;
+import org.mailrewind.model.MemoryBudget;
 
 /** Turns an email's bytes into the {@link EmailContent} of a delivery or an append. */
 public final class EmailUploader {
@@ -85,7 +84,10 @@ public final class EmailUploader {
     private CompletableFuture<MailboxResponse> uploadChunk(int index) {
         UploadChunk.Builder chunk =
                 UploadChunk.newBuilder().setUploadId(uploadId).setIndex(index).setData(copyChunk(index));
-        return client.call(MailboxRequest.newBuilder().setAddress(address).setUploadChunk(chunk).build());
+        return client.call(MailboxRequest.newBuilder()
+                .setAddress(address)
+                .setUploadChunk(chunk)
+                .build());
     }
 
     /** A request can outlive its caller's buffer in a send queue, so it holds its own bytes. */

@@ -1,11 +1,10 @@
 package org.mailrewind.client;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Map;
-import java.util.ArrayDeque;
-
 import java.util.SequencedMap;
 
 /** A queue that takes items from its owners in turn, and each owner's items in order. Not thread-safe. */

@@ -1,13 +1,12 @@
 package org.mailrewind.client;
 
 import com.google.protobuf.MessageLite;
-import org.mailrewind.model.MailboxId;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.MailboxId;
 
 /**
  * Bounds the bytes in flight to one storage node in one direction. Transfers that do not fit wait: light and heavy
@@ -99,7 +98,8 @@ final class RequestWindow {
     }
 
     private void send(Slot slot) {
-        CompletableFuture<? extends MessageLite> response = slot.submission().sender().send();
+        CompletableFuture<? extends MessageLite> response =
+                slot.submission().sender().send();
         if (response == null) {
             releaseSlot(slot, null);
         } else {

@@ -23,7 +23,6 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
     @Nullable
     Transfer transfer;
 
-
     /** After this time without an answer, the route checks whether another replica leads. */
     final long suspectNanos;
 

@@ -50,7 +50,8 @@ final class ShardRoute {
     /** The latest leader that a replica named; it may be missing from a stale shard map. */
     private @Nullable NodeAddress hintedLeader;
 
-    ShardRoute(int shard, List<NodeAddress> replicas, RpcClient rpc, AdmissionControl admission, LongSupplier nanoClock) {
+    ShardRoute(
+            int shard, List<NodeAddress> replicas, RpcClient rpc, AdmissionControl admission, LongSupplier nanoClock) {
         this.shard = shard;
         this.replicas = replicas;
         this.rpc = rpc;

@@ -1,9 +1,9 @@
 package org.mailrewind.client;
 
-import org.mailrewind.model.MailboxId;
-import org.mailrewind.client.proto.MailboxRequest;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.MailboxId;
 
 /**
  * A request that moves email bytes, or announces that it will, and is therefore subject to {@link AdmissionControl}.
@@ -47,6 +47,7 @@ record Transfer(MailboxId mailbox, Direction direction, Step step, int requestBy
     private static @Nullable Transfer ofContent(MailboxId mailbox, EmailContent content) {
         return content.hasUploadId()
                 ? null
-                : new Transfer(mailbox, Direction.WRITE, Step.FIRST, content.getData().size());
+                : new Transfer(
+                        mailbox, Direction.WRITE, Step.FIRST, content.getData().size());
     }
 }

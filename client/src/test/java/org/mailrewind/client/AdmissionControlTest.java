@@ -1,17 +1,18 @@
 package org.mailrewind.client;
 
-import org.mailrewind.client.proto.MailboxResponse;
-import org.mailrewind.rpc.NodeAddress;
-import java.util.stream.LongStream;
-import java.util.Queue;
-import org.mailrewind.model.MailboxId;
-import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
+
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.rpc.NodeAddress;
 
 class AdmissionControlTest {
     private static final NodeAddress NODE = new NodeAddress("node", 1);

@@ -1,11 +1,10 @@
 package org.mailrewind.client;
 
-import org.mailrewind.model.MailboxId;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.RecordingRpcClient.SentCall;
 import org.mailrewind.client.proto.ControlResponse;
@@ -14,6 +13,7 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.RequestId;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcException;
 
@@ -26,7 +26,8 @@ class ShardRouteTest {
     private long nowNanos;
 
     private final RecordingRpcClient rpc = new RecordingRpcClient();
-    private final ShardRoute route = new ShardRoute(0, List.of(FIRST, SECOND), rpc, new AdmissionControl(() -> nowNanos), () -> nowNanos);
+    private final ShardRoute route =
+            new ShardRoute(0, List.of(FIRST, SECOND), rpc, new AdmissionControl(() -> nowNanos), () -> nowNanos);
 
     @Test
     void resendsTheSameRequestToTheNewLeaderWhileTheOldOneIsFrozen() {
@@ -95,8 +96,8 @@ class ShardRouteTest {
 
     @Test
     void transferThatExpiresBeforeItsTurnIsNeverSent() {
-        Transfer transfer =
-                new Transfer(new MailboxId(1), Transfer.Direction.WRITE, Transfer.Step.FIRST, RequestWindow.WINDOW_BYTES);
+        Transfer transfer = new Transfer(
+                new MailboxId(1), Transfer.Direction.WRITE, Transfer.Step.FIRST, RequestWindow.WINDOW_BYTES);
         startWrite(call -> call.transfer = transfer);
         CompletableFuture<MailboxResponse> waiting = startWrite(call -> call.transfer = transfer);
         SentCall first = rpc.takeCall(FIRST);
@@ -104,7 +105,8 @@ class ShardRouteTest {
         tickAt(DEADLINE_NANOS);
         first.response().complete(MailboxResponse.getDefaultInstance());
 
-        assertThat(((UnavailableException) waiting.exceptionNow()).isOutcomeUnknown()).isFalse();
+        assertThat(((UnavailableException) waiting.exceptionNow()).isOutcomeUnknown())
+                .isFalse();
         assertThat(rpc.sentCalls).isEmpty();
     }
 
@@ -117,7 +119,8 @@ class ShardRouteTest {
         rpc.takeCall(SECOND).response().complete(ControlResponse.getDefaultInstance());
         tickAt(2 * DEADLINE_NANOS + 1);
 
-        assertThat(((UnavailableException) result.exceptionNow()).isOutcomeUnknown()).isTrue();
+        assertThat(((UnavailableException) result.exceptionNow()).isOutcomeUnknown())
+                .isTrue();
         assertThat(rpc.sentCalls).extracting(SentCall::node).containsExactly(FIRST);
     }
 

@@ -1,7 +1,5 @@
 package org.mailrewind.imap;
 
-import org.mailrewind.model.MemoryBudget;
-import org.mailrewind.model.OverloadedException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
@@ -23,10 +21,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.imap.command.CommandDispatcher;
-import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.session.PageMemory;
+import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.session.Transport;
 import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.OverloadedException;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.Protocol;
 import org.slf4j.Logger;

@@ -12,7 +12,12 @@ import java.time.Duration;
  * @param inactivityTimeout how long a logged-in client may neither send nor read; RFC 9051 requires 30 minutes
  * @param maxSessionsPerMailbox how many logged-in sessions one mailbox may have
  */
-public record ImapOptions(Path spoolDirectory, int maxAppendBytes, Duration loginTimeout, Duration inactivityTimeout, int maxSessionsPerMailbox) {
+public record ImapOptions(
+        Path spoolDirectory,
+        int maxAppendBytes,
+        Duration loginTimeout,
+        Duration inactivityTimeout,
+        int maxSessionsPerMailbox) {
     public static final int DEFAULT_MAX_SESSIONS_PER_MAILBOX = 500;
     public static final int DEFAULT_MAX_APPEND_BYTES = 50 * 1024 * 1024;
 
@@ -24,6 +29,11 @@ public record ImapOptions(Path spoolDirectory, int maxAppendBytes, Duration logi
     }
 
     public static ImapOptions defaults(Path spoolDirectory) {
-        return new ImapOptions(spoolDirectory, DEFAULT_MAX_APPEND_BYTES, Duration.ofMinutes(2), Duration.ofMinutes(31), DEFAULT_MAX_SESSIONS_PER_MAILBOX);
+        return new ImapOptions(
+                spoolDirectory,
+                DEFAULT_MAX_APPEND_BYTES,
+                Duration.ofMinutes(2),
+                Duration.ofMinutes(31),
+                DEFAULT_MAX_SESSIONS_PER_MAILBOX);
     }
 }

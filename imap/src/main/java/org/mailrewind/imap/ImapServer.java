@@ -3,8 +3,8 @@ package org.mailrewind.imap;
 import io.micrometer.core.instrument.MeterRegistry;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.imap.command.CommandDispatcher;
-import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.session.MailboxShares;
+import org.mailrewind.imap.session.Session;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.LoginVerifier;
 import org.mailrewind.security.Protocol;
@@ -17,7 +17,12 @@ public final class ImapServer implements Protocol {
 
     public ImapServer(MailboxClient client, LoginVerifier loginVerifier, ImapOptions options, MeterRegistry registry) {
         this.options = options;
-        this.services = new Session.Services(client, loginVerifier, new MailboxShares(options.maxSessionsPerMailbox()), options.spoolDirectory(), options.maxAppendBytes());
+        this.services = new Session.Services(
+                client,
+                loginVerifier,
+                new MailboxShares(options.maxSessionsPerMailbox()),
+                options.spoolDirectory(),
+                options.maxAppendBytes());
         this.dispatcher = new CommandDispatcher(registry);
     }
 

@@ -1,12 +1,12 @@
 package org.mailrewind.imap;
 
-import java.util.function.IntConsumer;
 import io.netty.channel.Channel;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.imap.syntax.CommandSource;
 import org.mailrewind.imap.syntax.ImapException;

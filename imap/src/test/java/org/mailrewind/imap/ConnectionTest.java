@@ -154,8 +154,8 @@ class ConnectionTest {
 
     @Test
     void clientWithoutLoginTimesOut() throws IOException {
-        ImapOptions options =
-                new ImapOptions(SERVER.getOptions().spoolDirectory(), 1000, Duration.ofMillis(50), Duration.ofHours(1), 10);
+        ImapOptions options = new ImapOptions(
+                SERVER.getOptions().spoolDirectory(), 1000, Duration.ofMillis(50), Duration.ofHours(1), 10);
         try (Listener listener = SERVER.bind(LOOPBACK, options);
                 TestClient client = new TestClient(listener.getLocalAddress())) {
             assertThat(client.readRemaining()).startsWith("* BYE No login within");
@@ -164,8 +164,8 @@ class ConnectionTest {
 
     @Test
     void silentClientIsLoggedOutAlsoWhileItIdles() throws IOException {
-        ImapOptions options =
-                new ImapOptions(SERVER.getOptions().spoolDirectory(), 1000, Duration.ofHours(1), Duration.ofSeconds(1), 10);
+        ImapOptions options = new ImapOptions(
+                SERVER.getOptions().spoolDirectory(), 1000, Duration.ofHours(1), Duration.ofSeconds(1), 10);
         try (Listener listener = SERVER.bind(LOOPBACK, options)) {
             for (String command : List.of("NOOP", "IDLE")) {
                 try (TestClient client = new TestClient(listener.getLocalAddress())) {

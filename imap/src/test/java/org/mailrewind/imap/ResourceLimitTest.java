@@ -1,19 +1,20 @@
 package org.mailrewind.imap;
 
-import java.util.Arrays;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.mailrewind.client.proto.ContentScope;
-import org.mailrewind.security.ListenerOptions;
-import org.mailrewind.security.Listener;
-import org.junit.jupiter.api.AutoClose;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.time.Duration;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.proto.ContentScope;
+import org.mailrewind.security.Listener;
+import org.mailrewind.security.ListenerOptions;
 
 /** What one session or mailbox can take from the others. */
 class ResourceLimitTest {
@@ -70,29 +71,40 @@ class ResourceLimitTest {
         String encoded = Base64.getMimeEncoder().encodeToString(attachment);
         byte[] expected = item.equals("BODY") ? encoded.getBytes(UTF_8) : attachment;
         try (TestClient client = SERVER.logIn(address)) {
-            client.append("INBOX", ("Content-Type: multipart/mixed; boundary=b\r\n\r\n--b\r\n\r\ntext\r\n--b\r\n"
-                    + "Content-Transfer-Encoding: base64\r\n\r\n" + encoded + "\r\n--b--\r\n").getBytes(UTF_8));
+            client.append(
+                    "INBOX",
+                    ("Content-Type: multipart/mixed; boundary=b\r\n\r\n--b\r\n\r\ntext\r\n--b\r\n"
+                                    + "Content-Transfer-Encoding: base64\r\n\r\n" + encoded + "\r\n--b--\r\n")
+                            .getBytes(UTF_8));
             client.run("SELECT INBOX");
             client.fetchLiteral("FETCH 1 " + item + ".PEEK[2]<1000.1000>");
             SERVER.takeRequests();
 
-            assertThat(client.fetchLiteral("FETCH 1 " + item + ".PEEK[2]<2000.65536>")).isEqualTo(Arrays.copyOfRange(expected, 2000, 67_536));
-            assertThat(SERVER.takeRequests()).singleElement()
-                    .matches(request -> request.hasFetchMessages() && request.getFetchMessages().getContent() == ContentScope.CONTENT_SCOPE_NONE);
-            assertThat(client.fetchLiteral("FETCH 1 " + item + ".PEEK[1]<1.2>")).asString(UTF_8).isEqualTo("ex");
+            assertThat(client.fetchLiteral("FETCH 1 " + item + ".PEEK[2]<2000.65536>"))
+                    .isEqualTo(Arrays.copyOfRange(expected, 2000, 67_536));
+            assertThat(SERVER.takeRequests())
+                    .singleElement()
+                    .matches(request -> request.hasFetchMessages()
+                            && request.getFetchMessages().getContent() == ContentScope.CONTENT_SCOPE_NONE);
+            assertThat(client.fetchLiteral("FETCH 1 " + item + ".PEEK[1]<1.2>"))
+                    .asString(UTF_8)
+                    .isEqualTo("ex");
         }
     }
 
     private static Listener bindWithOneSessionPerMailbox() throws IOException {
         return SERVER.bind(
                 ListenerOptions.onLoopback("imap", 0),
-                new ImapOptions(SERVER.getOptions().spoolDirectory(), 1 << 20, Duration.ofHours(1), Duration.ofHours(1), 1));
+                new ImapOptions(
+                        SERVER.getOptions().spoolDirectory(), 1 << 20, Duration.ofHours(1), Duration.ofHours(1), 1));
     }
 
     private void waitUntilLoginSucceeds(TestClient client) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (!client.exchange(login).getLast().startsWith("t OK")) {
-            assertThat(deadlineNanos - System.nanoTime()).as("time left for the other session to end").isPositive();
+            assertThat(deadlineNanos - System.nanoTime())
+                    .as("time left for the other session to end")
+                    .isPositive();
             Thread.sleep(100);
         }
     }

@@ -1,7 +1,7 @@
 package org.mailrewind.mime;
 
-import java.nio.ByteBuffer;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 
 /** Removes the transfer encoding of a body, holding one piece of it at a time. */
 final class ContentStream extends InputStream {
@@ -45,7 +45,8 @@ final class ContentStream extends InputStream {
         body.position(end);
         return switch (encoding) {
             case "base64" -> decoder.decodeBase64Piece(ByteRange.of(encoded)).toBuffer();
-            case "quoted-printable" -> TransferDecoder.decodeQuotedPrintable(ByteRange.of(encoded)).toBuffer();
+            case "quoted-printable" ->
+                TransferDecoder.decodeQuotedPrintable(ByteRange.of(encoded)).toBuffer();
             default -> encoded;
         };
     }

@@ -1,13 +1,14 @@
 package org.mailrewind.mime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.function.IntConsumer;
+
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * A node of an email's MIME tree (RFC 2045, RFC 2046). Offsets are indexes of the parsed buffer, which must not change
@@ -162,7 +163,8 @@ public final class MimePart {
 
     /** Streams the characters of {@link #decodeText} in constant memory. */
     public Reader openText() {
-        return new InputStreamReader(openContent(), Charsets.resolveName(header.contentType().findParameter("charset")));
+        return new InputStreamReader(
+                openContent(), Charsets.resolveName(header.contentType().findParameter("charset")));
     }
 
     /** Streams the characters of a preamble or an epilogue. */

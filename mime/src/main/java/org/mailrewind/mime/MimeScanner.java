@@ -1,11 +1,11 @@
 package org.mailrewind.mime;
 
-import java.util.function.IntConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * Finds the part boundaries of an email in one forward pass. A delimiter of any enclosing multipart ends a part

@@ -56,8 +56,12 @@ final class FrontendNode {
                 Files.createDirectories(configuration.dataDirectory().resolve("spool"));
         MailSettings mail = configuration.mail();
         int maxEmailBytes = Math.toIntExact(mail.maxEmailSize().bytes());
-        ImapOptions imapOptions =
-                new ImapOptions(spoolDirectory, maxEmailBytes, mail.imapLoginTimeout(), mail.imapIdleTimeout(), mail.maxSessionsPerMailbox());
+        ImapOptions imapOptions = new ImapOptions(
+                spoolDirectory,
+                maxEmailBytes,
+                mail.imapLoginTimeout(),
+                mail.imapIdleTimeout(),
+                mail.maxSessionsPerMailbox());
         Protocol imap = new ImapServer(shardClient, loginVerifier, imapOptions, context.registry);
         int maxSpoolHeapBytes =
                 SmtpOptions.defaults(mail.hostname(), spoolDirectory).maxSpoolHeapBytes();

@@ -1,7 +1,6 @@
 package org.mailrewind.server;
 
 import io.micrometer.core.instrument.Gauge;
-import org.mailrewind.model.MemoryBudget;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -22,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.rpc.NettyTransport;
 import org.mailrewind.security.Listener;
 import org.mailrewind.security.ListenerOptions;

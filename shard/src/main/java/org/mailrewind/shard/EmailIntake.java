@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.DeliverEmail;
@@ -73,17 +72,27 @@ final class EmailIntake {
         EmailContent content = getContent(request);
         Supplier<Command> task = () -> createCommand(id, request, filter);
         if (!content.hasUploadId()) {
-            int queuedBytes = content.getData().size() + request.getUploadChunk().getData().size();
+            int queuedBytes = content.getData().size()
+                    + request.getUploadChunk().getData().size();
             resources.availableWriteBytes.addAndGet(-queuedBytes);
-            return resources.requestPool.submit(id, deadline, task)
+            return resources
+                    .requestPool
+                    .submit(id, deadline, task)
                     .whenComplete((_, _) -> resources.availableWriteBytes.addAndGet(queuedBytes));
         }
         // The first use of a filter compiles it, which must not happen on the caller's thread.
-        return resources.requestPool
-                .submit(id, deadline, () -> request.hasDeliver() && filter.getScript().readsBody())
+        return resources
+                .requestPool
+                .submit(
+                        id,
+                        deadline,
+                        () -> request.hasDeliver() && filter.getScript().readsBody())
                 .thenCompose(readsBody -> readsBody
                         ? FilterEvaluator.reserveMemory(id, content.getSizeBytes(), deadline.getRemainingTime())
-                                .thenCompose(memory -> resources.largeEmailPool.submit(id, deadline, task).whenComplete((_, _) -> memory.close()))
+                                .thenCompose(memory -> resources
+                                        .largeEmailPool
+                                        .submit(id, deadline, task)
+                                        .whenComplete((_, _) -> memory.close()))
                         : CompletableFuture.completedFuture(task.get()));
     }
 

@@ -1,11 +1,11 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.model.OverloadedException;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.Failure;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.model.OverloadedException;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.store.kv.StorageException;
 import org.slf4j.Logger;

@@ -1,10 +1,10 @@
 package org.mailrewind.shard;
 
-import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
@@ -65,7 +65,8 @@ final class MailboxService {
         return readConfirmed(id, RequestDeadline.of(request), view -> MailboxQueries.answer(view, id, request));
     }
 
-    private <T> CompletableFuture<T> readConfirmed(MailboxId id, RequestDeadline deadline, Function<ShardView, T> reader) {
+    private <T> CompletableFuture<T> readConfirmed(
+            MailboxId id, RequestDeadline deadline, Function<ShardView, T> reader) {
         return replica.getGroup()
                 .confirmLeadership()
                 .thenCompose(_ -> readCachedFirst(reader, task -> pool.submit(id, deadline, task)));
@@ -91,7 +92,8 @@ final class MailboxService {
         // Registered before the state is read, so that no change falls between the two.
         CompletableFuture<Boolean> changed =
                 replica.getWatches().add(id, watch.getFolderId(), Integer.toUnsignedLong(watch.getTimeoutMs()));
-        completedFuture(watch).thenCompose(_ -> readLocal(view -> hasChanged(view, id, request)))
+        completedFuture(watch)
+                .thenCompose(_ -> readLocal(view -> hasChanged(view, id, request)))
                 .whenComplete((alreadyChanged, failure) -> {
                     if (failure != null) {
                         changed.completeExceptionally(failure);
@@ -128,7 +130,8 @@ final class MailboxService {
                 .thenCompose(Function.identity());
     }
 
-    private CompletableFuture<MailboxResponse> logFetch(MailboxId id, RequestDeadline deadline, FetchPage page, MailboxRequest request) {
+    private CompletableFuture<MailboxResponse> logFetch(
+            MailboxId id, RequestDeadline deadline, FetchPage page, MailboxRequest request) {
         MailboxRequest logged = MailboxRequest.newBuilder()
                 .setAddress(request.getAddress())
                 .setClientAddress(request.getClientAddress())
@@ -138,12 +141,13 @@ final class MailboxService {
                         .setUids(page.getUnshownUids().toProto()))
                 .build();
         return write(id, logged, Priority.ESSENTIAL)
-                .thenCompose(
-                        result -> result.hasFailure()
-                                ? completedFuture(result)
-                                : pool.submit(id, deadline, () -> replica.read(view -> {
-                                    StoredMailbox mailbox =
-                                            Refusals.requireMailbox(view.findMailbox(id), request);
+                .thenCompose(result -> result.hasFailure()
+                        ? completedFuture(result)
+                        : pool.submit(
+                                id,
+                                deadline,
+                                () -> replica.read(view -> {
+                                    StoredMailbox mailbox = Refusals.requireMailbox(view.findMailbox(id), request);
                                     return answerFetch(mailbox, page.reread(mailbox), request);
                                 })));
     }
@@ -173,10 +177,9 @@ final class MailboxService {
         }
         return result.thenCompose(response -> response.hasFailure() || response.hasChanges()
                 ? completedFuture(response)
-                : readLocal(
-                        view -> response.toBuilder()
-                                .setChanges(ChangeQuery.read(view.findMailbox(id), request.getSync()))
-                                .build()));
+                : readLocal(view -> response.toBuilder()
+                        .setChanges(ChangeQuery.read(view.findMailbox(id), request.getSync()))
+                        .build()));
     }
 
     private static void truncateSelection(MailboxCommand.Builder command) {

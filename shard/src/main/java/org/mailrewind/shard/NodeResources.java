@@ -45,7 +45,8 @@ final class NodeResources implements AutoCloseable {
         int coreCount = Runtime.getRuntime().availableProcessors();
         engine = new StorageEngine(options.memoryBytes(), Math.clamp(coreCount / 2, 2, 8));
         requestPool = new WorkerPool("shard-request", Math.clamp(coreCount, 4, 32), MAX_QUEUED_REQUEST_COUNT);
-        largeEmailPool = new WorkerPool("shard-large-email", Math.clamp(coreCount / 2, 2, 16), MAX_QUEUED_REQUEST_COUNT);
+        largeEmailPool =
+                new WorkerPool("shard-large-email", Math.clamp(coreCount / 2, 2, 16), MAX_QUEUED_REQUEST_COUNT);
         scanPool = new WorkerPool("shard-scan", Math.clamp(coreCount / 2, 2, 8), MAX_QUEUED_SCAN_COUNT);
         long writeBudgetBytes = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
         availableWriteBytes = new AtomicLong(writeBudgetBytes);

@@ -1,15 +1,16 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.client.proto.MailboxRequest;
-import org.mailrewind.model.OverloadedException;
 import java.time.Duration;
 import org.mailrewind.client.ShardClient;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.OverloadedException;
 
 /** The value of {@link System#nanoTime} after which a request's caller no longer waits for the answer. */
 record RequestDeadline(long nanos) {
     /** Counts from now, which is no earlier than the caller's own start. */
     static RequestDeadline of(MailboxRequest request) {
-        return new RequestDeadline(System.nanoTime() + ShardClient.getAnswerTimeout(request).toNanos());
+        return new RequestDeadline(
+                System.nanoTime() + ShardClient.getAnswerTimeout(request).toNanos());
     }
 
     Duration getRemainingTime() {

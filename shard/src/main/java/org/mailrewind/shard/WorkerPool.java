@@ -1,12 +1,11 @@
 package org.mailrewind.shard;
 
 import java.util.concurrent.CompletableFuture;
-import org.mailrewind.client.FairQueue;
-import java.util.function.Supplier;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.mailrewind.client.FairQueue;
 import org.mailrewind.raft.RaftException;
 
 /**

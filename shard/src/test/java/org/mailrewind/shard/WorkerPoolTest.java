@@ -1,12 +1,13 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.client.proto.FailureCode;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.client.proto.FailureCode;
 
 class WorkerPoolTest {
     @Test

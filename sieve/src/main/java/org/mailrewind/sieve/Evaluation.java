@@ -1,10 +1,10 @@
 package org.mailrewind.sieve;
 
-import java.util.Map;
-import java.util.HashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.AbridgedEmail;

@@ -76,7 +76,8 @@ final class ScanPlan {
         }
 
         Condition addSubstringTest(int sourceId, Collation collation, List<ByteRange> keys) {
-            substringBytes += keys.stream().mapToLong(key -> key.getLength() + 1L).sum();
+            substringBytes +=
+                    keys.stream().mapToLong(key -> key.getLength() + 1L).sum();
             return joinSearch(sourceId, collation, keys);
         }
 

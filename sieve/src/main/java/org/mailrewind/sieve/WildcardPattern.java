@@ -1,10 +1,10 @@
 package org.mailrewind.sieve;
 
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.mailrewind.mime.ByteRange;
 

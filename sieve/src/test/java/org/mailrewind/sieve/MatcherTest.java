@@ -1,13 +1,13 @@
 package org.mailrewind.sieve;
 
-import java.nio.ByteBuffer;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.mime.ByteRange;
@@ -64,15 +64,22 @@ class MatcherTest {
     @Test
     void bodyPatternAgreesWithRegularExpression() throws SieveSyntaxException {
         for (int round = 0; round < 5_000; round++) {
-            String pattern = "*" + generateString("aB", 1, 2) + generateString("aB?", 0, 3) + "*" + generateString("Ab?", 1, 4) + "?".repeat(round % 70) + "*";
+            String pattern = "*" + generateString("aB", 1, 2) + generateString("aB?", 0, 3) + "*"
+                    + generateString("Ab?", 1, 4) + "?".repeat(round % 70) + "*";
             String body = generateString("abA", 0, 8) + "x".repeat(1100) + generateString("abB", 0, 80);
             ByteBuffer email = UTF_8.encode("\r\n" + body);
-            SieveScript script = SieveScript.compile("require \"body\"; if body :raw :matches \"" + pattern + "\" { discard; }");
-            String expression = pattern.substring(1, pattern.length() - 1).replace("?", ".").replace("*", ".*");
+            SieveScript script =
+                    SieveScript.compile("require \"body\"; if body :raw :matches \"" + pattern + "\" { discard; }");
+            String expression =
+                    pattern.substring(1, pattern.length() - 1).replace("?", ".").replace("*", ".*");
 
-            assertThat(script.evaluate(new SieveInput("", "a@example.org", email.limit(), email, () -> email, _ -> true)).isEmpty())
+            assertThat(script.evaluate(
+                                    new SieveInput("", "a@example.org", email.limit(), email, () -> email, _ -> true))
+                            .isEmpty())
                     .as("%s against %s", pattern, body)
-                    .isEqualTo(Pattern.compile(expression, Pattern.CASE_INSENSITIVE).matcher(body).find());
+                    .isEqualTo(Pattern.compile(expression, Pattern.CASE_INSENSITIVE)
+                            .matcher(body)
+                            .find());
         }
     }
 

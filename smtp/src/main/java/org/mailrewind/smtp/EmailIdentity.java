@@ -33,7 +33,8 @@ record EmailIdentity(ByteString exactFingerprint, ByteString stableFingerprint, 
     }
 
     static EmailIdentity of(String sender, ByteBuffer content, ByteString exactFingerprint) {
-        HeaderBlock headers = HeaderBlock.of(content.slice(content.position(), Math.min(content.remaining(), MAX_HEADER_BYTES)));
+        HeaderBlock headers =
+                HeaderBlock.of(content.slice(content.position(), Math.min(content.remaining(), MAX_HEADER_BYTES)));
         MessageDigest digest = null;
         int hashedEnd = 0;
         boolean relayed = false;

@@ -59,7 +59,8 @@ class BenchIT {
 
     @Test
     void overloadMeasuresBothWorkloadsAndChecksTheirAnswers() throws IOException {
-        JsonNode result = run("bench overload --seed 15 --seconds 1 --mailboxes 4 --connections 100 --body-bytes 100000");
+        JsonNode result =
+                run("bench overload --seed 15 --seconds 1 --mailboxes 4 --connections 100 --body-bytes 100000");
 
         assertThat(result.fieldNames()).toIterable().containsExactly("reads", "deliveries");
         assertThat(result.findValues("successes_per_second")).hasSize(6).anyMatch(rate -> rate.asDouble() > 0);

@@ -1,6 +1,5 @@
 package org.mailrewind.admin.http;
 
-import org.mailrewind.model.OverloadedException;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletionException;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.model.OverloadedException;
 import org.mailrewind.rpc.RpcException;
 
 /** An error response. Its message names the cause and the next step. */
@@ -66,7 +66,8 @@ public final class ApiException extends RuntimeException {
             case CompletionException wrapper
             when wrapper.getCause() != null -> classify(requireNonNull(wrapper.getCause()));
             case RefusedException refusal -> new ApiException(toCode(refusal.getCode()), message);
-            case UnavailableException _, OverloadedException _, RpcException _ -> new ApiException(Code.UNAVAILABLE, message);
+            case UnavailableException _, OverloadedException _, RpcException _ ->
+                new ApiException(Code.UNAVAILABLE, message);
             case IllegalArgumentException _ -> invalid(message);
             default ->
                 new ApiException(Code.INTERNAL, "internal error (" + error + "); this node's log has the details");

@@ -1,8 +1,7 @@
 package org.mailrewind.admin.http;
 
-import org.mailrewind.model.MemoryBudget;
-import io.netty.buffer.ByteBuf;
 import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -25,6 +24,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.Protocol;
 import org.slf4j.Logger;

@@ -1,20 +1,20 @@
 package org.mailrewind.bench.overload;
 
-import java.io.IOException;
-import org.mailrewind.bench.session.ImapConnection;
-import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.mailrewind.bench.load.Workers;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.time.Duration;
-import org.mailrewind.bench.incident.Incident;
+
+import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
-import org.mailrewind.bench.session.ProtocolService;
-
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.mailrewind.bench.incident.Email;
+import org.mailrewind.bench.incident.Incident;
+import org.mailrewind.bench.load.Workers;
+import org.mailrewind.bench.session.ImapConnection;
+import org.mailrewind.bench.session.ProtocolService;
 import org.mailrewind.bench.session.SmtpConnection;
 
 /**
@@ -28,7 +28,8 @@ public final class OverloadBenchmark {
     private static final int LIGHT_CONNECTION_COUNT = 20;
     private static final int LIGHT_REQUESTS_PER_SECOND = 40;
     private static final int LIGHT_EMAIL_BYTES = 4096;
-    private static final String BODY_LINE = "Each email repeats this line, so that the benchmark needs little disk space.\r\n";
+    private static final String BODY_LINE =
+            "Each email repeats this line, so that the benchmark needs little disk space.\r\n";
 
     /** The requests that overload the server. */
     public enum Workload {
@@ -42,7 +43,10 @@ public final class OverloadBenchmark {
             return String.format(
                     Locale.ROOT,
                     "  Capacity    %s%n  Overload    %s; %.0f%% of capacity%n  Light user  %s",
-                    capacity.describe(), overload.describe(), capacityPercent, lightUser.describe());
+                    capacity.describe(),
+                    overload.describe(),
+                    capacityPercent,
+                    lightUser.describe());
         }
     }
 
@@ -69,19 +73,29 @@ public final class OverloadBenchmark {
     }
 
     /** Each of the two measurements lasts {@code duration}, after a warm-up of half of that. */
-    public Result measure(Workload workload, double loadFactor, int connectionCount, Duration duration) throws IOException {
+    public Result measure(Workload workload, double loadFactor, int connectionCount, Duration duration)
+            throws IOException {
         Duration warmup = duration.dividedBy(2);
-        try (RequestPool heavy = new RequestPool(connectionCount, index -> workload == Workload.READS
-                        ? connectReader(index % lightMailbox) : connectSender(index % lightMailbox));
+        try (RequestPool heavy = new RequestPool(
+                        connectionCount,
+                        index -> workload == Workload.READS
+                                ? connectReader(index % lightMailbox)
+                                : connectSender(index % lightMailbox));
                 RequestPool light = new RequestPool(LIGHT_CONNECTION_COUNT, this::connectLightUser)) {
             LoadOutcome capacity = heavy.runClosedLoop(CAPACITY_CONNECTION_COUNT, warmup, duration);
             double heavyRate = loadFactor * Math.max(1, capacity.successesPerSecond());
             LoadOutcome[] outcomes = new LoadOutcome[2];
-            Workers.runAll(outcomes.length, index -> outcomes[index] = index == 0
-                    ? heavy.runOpenLoop(heavyRate, warmup, duration)
-                    : light.runOpenLoop(LIGHT_REQUESTS_PER_SECOND, warmup, duration));
+            Workers.runAll(
+                    outcomes.length,
+                    index -> outcomes[index] = index == 0
+                            ? heavy.runOpenLoop(heavyRate, warmup, duration)
+                            : light.runOpenLoop(LIGHT_REQUESTS_PER_SECOND, warmup, duration));
             verifyMessageCounts();
-            return new Result(100 * loadFactor * outcomes[0].successesPerSecond() / heavyRate, capacity, outcomes[0], outcomes[1]);
+            return new Result(
+                    100 * loadFactor * outcomes[0].successesPerSecond() / heavyRate,
+                    capacity,
+                    outcomes[0],
+                    outcomes[1]);
         }
     }
 
@@ -98,7 +112,8 @@ public final class OverloadBenchmark {
         ImapConnection connection = selectInbox(mailbox);
         byte[] body = getBody(mailbox);
         return new RequestPool.Client(connection, () -> {
-            if (connection.execute("FETCH 1 BODY.PEEK[TEXT]").stream().noneMatch(response -> Arrays.equals(response.literal(), body))) {
+            if (connection.execute("FETCH 1 BODY.PEEK[TEXT]").stream()
+                    .noneMatch(response -> Arrays.equals(response.literal(), body))) {
                 throw new ProtocolException("FETCH returned a wrong body to " + incident.getAddress(mailbox));
             }
         });
@@ -106,13 +121,18 @@ public final class OverloadBenchmark {
 
     private RequestPool.Client connectSender(int mailbox) throws IOException {
         SmtpConnection connection = service.openSmtpConnection();
-        return new RequestPool.Client(connection, () -> deliverEmail(connection, mailbox, emailCounter.incrementAndGet()));
+        return new RequestPool.Client(
+                connection, () -> deliverEmail(connection, mailbox, emailCounter.incrementAndGet()));
     }
 
     private void deliverEmail(SmtpConnection connection, int mailbox, int index) throws IOException {
-        byte[] header = ("Message-ID: <" + index + "@" + incident.getDomain() + ">\r\nSubject: Overload\r\n\r\n").getBytes(US_ASCII);
+        byte[] header = ("Message-ID: <" + index + "@" + incident.getDomain() + ">\r\nSubject: Overload\r\n\r\n")
+                .getBytes(US_ASCII);
         byte[] body = getBody(mailbox);
-        ByteBuffer content = ByteBuffer.allocate(header.length + body.length).put(header).put(body).flip();
+        ByteBuffer content = ByteBuffer.allocate(header.length + body.length)
+                .put(header)
+                .put(body)
+                .flip();
         connection.deliver(new Email("sender@bench.example", incident.getAddress(mailbox), index, content));
         acknowledgedCounts.incrementAndGet(mailbox);
     }

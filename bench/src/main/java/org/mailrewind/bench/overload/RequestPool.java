@@ -1,20 +1,19 @@
 package org.mailrewind.bench.overload;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import org.HdrHistogram.Histogram;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.ExecutorService;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.ProtocolException;
 import java.time.Duration;
-import java.util.stream.IntStream;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.Queue;
-import java.io.IOException;
-import org.mailrewind.bench.load.Workers;
-import java.net.ProtocolException;
-import java.io.Closeable;
-
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+import org.mailrewind.bench.load.Workers;
 import org.mailrewind.bench.session.TemporaryRefusalException;
 
 /** Connections that each repeat one request. Nothing is retried, so a refusal is measured as such. */
@@ -55,7 +54,8 @@ final class RequestPool implements Closeable {
     /** Starts requests at a fixed rate, each on a connection that is idle. Latency counts from the scheduled time. */
     LoadOutcome runOpenLoop(double requestsPerSecond, Duration warmup, Duration duration) throws IOException {
         Measurement measurement = new Measurement(warmup, duration);
-        Queue<Integer> idleIndexes = new ConcurrentLinkedQueue<>(IntStream.range(0, clients.length).boxed().toList());
+        Queue<Integer> idleIndexes = new ConcurrentLinkedQueue<>(
+                IntStream.range(0, clients.length).boxed().toList());
         AtomicReference<IOException> failure = new AtomicReference<>();
         long intervalNanos = Math.max(1, Math.round(1e9 / requestsPerSecond));
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

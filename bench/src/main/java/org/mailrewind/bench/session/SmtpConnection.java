@@ -1,12 +1,13 @@
 package org.mailrewind.bench.session;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import org.mailrewind.bench.incident.Email;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.io.Closeable;
-import java.net.ProtocolException;
-import java.net.InetSocketAddress;
 
 /** A pipelined SMTP or LMTP connection that delivers one email at a time, without retries. */
 public final class SmtpConnection implements Closeable {

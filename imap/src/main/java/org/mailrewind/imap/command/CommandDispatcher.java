@@ -1,6 +1,5 @@
 package org.mailrewind.imap.command;
 
-import org.mailrewind.model.OverloadedException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.model.OverloadedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

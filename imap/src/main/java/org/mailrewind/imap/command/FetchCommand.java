@@ -19,8 +19,8 @@ import org.mailrewind.imap.fetch.Attribute;
 import org.mailrewind.imap.fetch.EmailReader;
 import org.mailrewind.imap.fetch.FetchItem;
 import org.mailrewind.imap.session.Extension;
-import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.PageMemory;
+import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.session.UidBitmap;
 import org.mailrewind.imap.syntax.CommandReader;
@@ -146,7 +146,7 @@ final class FetchCommand implements Command {
                 && lastPage
                 && items.stream().noneMatch(FetchItem::decodes)
                 && page.stream().allMatch(this::hasRequiredContent)
-&& !PageMemory.isScarce();
+                && !PageMemory.isScarce();
         firstPage = false;
         if (messages.byUid()) {
             folder.announceNewMessages();

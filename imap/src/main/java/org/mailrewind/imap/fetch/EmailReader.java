@@ -1,20 +1,19 @@
 package org.mailrewind.imap.fetch;
 
-import org.mailrewind.model.MemoryBudget;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailSpool;
 import org.mailrewind.client.proto.MessageInfo;
-import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.session.MemoryAccount;
 import org.mailrewind.imap.session.PageMemory;
 import org.mailrewind.imap.session.SectionCache;
+import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.session.Transport;
-
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.MimePart;
+import org.mailrewind.model.MemoryBudget;
 
 /**
  * The bytes of one message while a command reads it. A plain byte range streams from the shard. Anything that needs
@@ -100,7 +99,8 @@ public final class EmailReader implements AutoCloseable {
         }
         while (offset < end) {
             try (MemoryBudget.Reservation pieceMemory = PageMemory.reservePiece(end - offset)) {
-                int length = (int) Math.min(end - offset, Math.max(PageMemory.MIN_PAGE_BYTES, pieceMemory.getSizeBytes()));
+                int length =
+                        (int) Math.min(end - offset, Math.max(PageMemory.MIN_PAGE_BYTES, pieceMemory.getSizeBytes()));
                 ByteString piece = session.getMailbox().readEmail(message.getEmailId(), offset, length);
                 piece.asReadOnlyByteBufferList().forEach(consumer);
                 offset += piece.size();

@@ -1,13 +1,13 @@
 package org.mailrewind.imap.fetch;
 
-import org.mailrewind.client.EmailUploader;
 import java.io.IOException;
-import org.mailrewind.client.EmailSpool;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.EmailSpool;
+import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.imap.syntax.CommandReader;
@@ -118,7 +118,10 @@ record SectionItem(
         if (cached != null) {
             writeValue(writer, cached);
         } else if (isCacheable(email)) {
-            writeValue(writer, email.getSectionCache().load(createCacheKey(email), email.createSpool(), spool -> copyTo(spool, email)));
+            writeValue(
+                    writer,
+                    email.getSectionCache()
+                            .load(createCacheKey(email), email.createSpool(), spool -> copyTo(spool, email)));
         } else if (decodesPart()) {
             try (EmailSpool decoded = email.createSpool()) {
                 copyTo(decoded, email);

@@ -1,12 +1,12 @@
 package org.mailrewind.imap.search;
 
-import java.util.concurrent.Semaphore;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.mailrewind.client.UidSet;
@@ -16,8 +16,8 @@ import org.mailrewind.client.proto.FindMessages;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.imap.fetch.EmailReader;
 import org.mailrewind.imap.session.FolderView;
-import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.PageMemory;
+import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.session.UidBitmap;
 import org.mailrewind.model.proto.ShownLevel;

@@ -75,10 +75,11 @@ public sealed interface SearchKey {
             case Or or -> or.left().bind(view).or(or.right().bind(view));
             case Not not -> not.operand().bind(view).negate();
             case Condition condition -> condition.predicate();
-            case FieldCondition condition -> email -> {
-                email.yieldIfDue();
-                return condition.predicate().test(email);
-            };
+            case FieldCondition condition ->
+                email -> {
+                    email.yieldIfDue();
+                    return condition.predicate().test(email);
+                };
             case HasFlag key -> email -> Flags.hasAny(email.getMessage().getFlags(), key.flag());
             case Recent _ -> email -> view.isRecent(SelectedFolder.getUid(email.getMessage()));
             case InSet inSet -> {

@@ -122,8 +122,7 @@ public final class SearchKeyParser {
                 TextMatcher matcher = parseText();
                 boolean includeHeaders = name.equals("TEXT");
                 yield new SearchKey.Condition(
-                        ContentScope.CONTENT_SCOPE_WHOLE,
-                        email -> matcher.occursInEmail(email, includeHeaders));
+                        ContentScope.CONTENT_SCOPE_WHOLE, email -> matcher.occursInEmail(email, includeHeaders));
             }
             default -> throw ImapException.bad("Unknown search key " + name);
         };

@@ -1,14 +1,8 @@
 package org.mailrewind.imap.search;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.Reader;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.CodingErrorAction;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.mailrewind.imap.fetch.EmailReader;
 import org.mailrewind.mime.HeaderBlock;
@@ -101,8 +95,11 @@ final class TextMatcher {
     private boolean occursInContent(MimePart part, Runnable pieceListener) {
         return switch (part.getKind()) {
             case LEAF ->
-                (part.getType().equals("text") || part.getType().equals("message")) && occursIn(part.openText(), pieceListener);
-            case MULTIPART -> occursIn(MimePart.openUtf8(part.getPreamble()), pieceListener) || occursIn(MimePart.openUtf8(part.getEpilogue()), pieceListener);
+                (part.getType().equals("text") || part.getType().equals("message"))
+                        && occursIn(part.openText(), pieceListener);
+            case MULTIPART ->
+                occursIn(MimePart.openUtf8(part.getPreamble()), pieceListener)
+                        || occursIn(MimePart.openUtf8(part.getEpilogue()), pieceListener);
             case MESSAGE -> false;
         };
     }

@@ -1,7 +1,7 @@
 package org.mailrewind.imap.session;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.mailrewind.imap.syntax.ImapException;
 

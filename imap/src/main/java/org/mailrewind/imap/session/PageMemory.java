@@ -1,11 +1,10 @@
 package org.mailrewind.imap.session;
 
 import java.util.List;
-import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.client.proto.FetchMessagesOrBuilder;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.model.MemoryBudget;
-
-import org.mailrewind.client.proto.FetchMessagesOrBuilder;
+import org.mailrewind.model.proto.ShownLevel;
 
 /**
  * Sizes and accounts for the pages of messages that one session holds. A client decides how long they are held, so all
@@ -31,7 +30,9 @@ public final class PageMemory implements AutoCloseable {
     /** Returns the {@code max_page_bytes} of a fetch that starts now. */
     public static int choosePageBytes() {
         return Math.clamp(
-                MemoryBudget.PROCESS.getSpareBytes(PageMemory.class) / READ_AHEAD_PAGE_COUNT, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+                MemoryBudget.PROCESS.getSpareBytes(PageMemory.class) / READ_AHEAD_PAGE_COUNT,
+                MIN_PAGE_BYTES,
+                MAX_PAGE_BYTES);
     }
 
     /** Reserves memory for a piece of an email, which may have {@link #MIN_PAGE_BYTES} even if less is granted. */

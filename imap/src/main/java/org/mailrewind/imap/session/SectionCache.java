@@ -1,10 +1,10 @@
 package org.mailrewind.imap.session;
 
-import org.jspecify.annotations.Nullable;
-import org.mailrewind.client.EmailSpool;
-import java.util.function.Consumer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.EmailSpool;
 
 /** Keeps in a file the section that a session is downloading in chunks, so that a chunk does not load the email again. */
 public final class SectionCache implements AutoCloseable {

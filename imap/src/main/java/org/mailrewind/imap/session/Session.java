@@ -19,7 +19,11 @@ public final class Session {
 
     /** What all sessions of a server share. */
     public record Services(
-            MailboxClient client, LoginVerifier loginVerifier, MailboxShares mailboxShares, Path spoolDirectory, int maxAppendBytes) {}
+            MailboxClient client,
+            LoginVerifier loginVerifier,
+            MailboxShares mailboxShares,
+            Path spoolDirectory,
+            int maxAppendBytes) {}
 
     private final Services services;
     private final Transport transport;

@@ -1,8 +1,8 @@
 package org.mailrewind.imap.session;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Semaphore;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** What one session holds of its front-end's memory, spool space and per-mailbox limits. */
 public final class SessionResources implements AutoCloseable {

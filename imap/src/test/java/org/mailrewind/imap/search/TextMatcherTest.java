@@ -1,6 +1,5 @@
 package org.mailrewind.imap.search;
 
-import org.mailrewind.mime.MimePart;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.mime.MimePart;
 
 class TextMatcherTest {
     @ParameterizedTest
@@ -19,6 +19,7 @@ class TextMatcherTest {
     @Test
     void findsMatchAcrossDecodeBuffers() {
         ByteBuffer text = ByteBuffer.wrap(("é".repeat(4094) + "needle").getBytes(UTF_8));
-        assertThat(new TextMatcher("NEEDLE").occursIn(MimePart.openUtf8(text), () -> {})).isTrue();
+        assertThat(new TextMatcher("NEEDLE").occursIn(MimePart.openUtf8(text), () -> {}))
+                .isTrue();
     }
 }

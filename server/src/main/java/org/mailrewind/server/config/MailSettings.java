@@ -1,7 +1,7 @@
 package org.mailrewind.server.config;
 
-import org.mailrewind.imap.ImapOptions;
 import java.time.Duration;
+import org.mailrewind.imap.ImapOptions;
 import org.mailrewind.smtp.SmtpOptions;
 
 /** The {@code mail} section. */

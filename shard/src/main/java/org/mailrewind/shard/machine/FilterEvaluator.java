@@ -1,15 +1,15 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.client.EmailUploader;
-import org.mailrewind.model.MemoryBudget;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.mime.EmailSource;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verdict;
@@ -37,9 +37,11 @@ public final class FilterEvaluator {
     }
 
     /** Reserves what body tests need for an email. At half of the budget it already excludes a second such email. */
-    public static CompletableFuture<MemoryBudget.Reservation> reserveMemory(Object owner, int sizeBytes, Duration timeout) {
+    public static CompletableFuture<MemoryBudget.Reservation> reserveMemory(
+            Object owner, int sizeBytes, Duration timeout) {
         MemoryBudget budget = MemoryBudget.PROCESS;
-        return budget.reserve(owner, Math.min((long) sizeBytes * MEMORY_PER_EMAIL_BYTE, budget.getCapacityBytes() / 2), timeout);
+        return budget.reserve(
+                owner, Math.min((long) sizeBytes * MEMORY_PER_EMAIL_BYTE, budget.getCapacityBytes() / 2), timeout);
     }
 
     /**
@@ -59,7 +61,8 @@ public final class FilterEvaluator {
         if (sizeBytes <= EmailUploader.CHUNK_SIZE_BYTES || !script.readsBody()) {
             return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists);
         }
-        MemoryBudget.Reservation memory = reserveMemory(FilterEvaluator.class, sizeBytes, MEMORY_TIMEOUT).join();
+        MemoryBudget.Reservation memory =
+                reserveMemory(FilterEvaluator.class, sizeBytes, MEMORY_TIMEOUT).join();
         try (memory) {
             return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists);
         }
@@ -67,7 +70,12 @@ public final class FilterEvaluator {
 
     /** Like {@link #evaluate}, for a caller that has used {@link #reserveMemory} if the email needs it. */
     public static Verdict evaluateReserved(
-            SieveScript script, Envelope envelope, int sizeBytes, ByteBuffer header, EmailSource email, Predicate<String> folderExists) {
+            SieveScript script,
+            Envelope envelope,
+            int sizeBytes,
+            ByteBuffer header,
+            EmailSource email,
+            Predicate<String> folderExists) {
         SieveInput input =
                 new SieveInput(envelope.getSender(), envelope.getRecipient(), sizeBytes, header, email, folderExists);
         Verdict.Builder verdict = Verdict.newBuilder();

@@ -17,8 +17,8 @@ import org.mailrewind.model.proto.DeleteFolder;
 import org.mailrewind.model.proto.RenameFolder;
 import org.mailrewind.model.proto.Subscribe;
 import org.mailrewind.model.proto.Verb;
-import org.mailrewind.shard.machine.Selector.Page;
 import org.mailrewind.shard.machine.Selector.KeywordLimit;
+import org.mailrewind.shard.machine.Selector.Page;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.FolderTable;
 import org.mailrewind.store.UidIndex;
@@ -84,7 +84,8 @@ final class FolderCommands {
             createWithAncestors(destination);
         }
         long inboxId = folders.get(FolderNames.INBOX).getId();
-        Page page = Selector.selectPresent(log.mailbox(), inboxId, UidSet.ALL.startingAt(resumeUid), KeywordLimit.of(log));
+        Page page =
+                Selector.selectPresent(log.mailbox(), inboxId, UidSet.ALL.startingAt(resumeUid), KeywordLimit.of(log));
         return new MessageCommands(log, 0)
                 .move(page, Refusals.requireDestination(log.mailbox(), destination)).toBuilder()
                         .clearResult()
@@ -94,7 +95,8 @@ final class FolderCommands {
     MailboxResponse delete(DeleteFolderRequest request) {
         Folder folder = Refusals.requireFolder(folders.find(FolderNames.normalize(request.getName())));
         checkNotPermanent(folder.getName(), "deleted");
-        Page page = Selector.selectPresent(log.mailbox(), folder.getId(), UidSet.ALL.startingAt(findFirstUid(folder)), KeywordLimit.of(log));
+        Page page = Selector.selectPresent(
+                log.mailbox(), folder.getId(), UidSet.ALL.startingAt(findFirstUid(folder)), KeywordLimit.of(log));
         DeleteFolder.Builder delete =
                 DeleteFolder.newBuilder().setName(folder.getName()).setPartial(page.resumeUid() != 0);
         log.apply(Verb.newBuilder().setDeleteFolder(delete), page.messages());

@@ -59,7 +59,8 @@ public final class IncomingEmail {
         for (int offset = knownBytes; offset < sizeBytes; offset += CHUNK_SIZE_BYTES) {
             // The overlap holds a line feed and a blank line. The byte before them must not read as a line's start.
             int start = offset - "-\n\r\n".length();
-            byte[] window = read(start, Math.min(sizeBytes, offset + CHUNK_SIZE_BYTES)).toByteArray();
+            byte[] window =
+                    read(start, Math.min(sizeBytes, offset + CHUNK_SIZE_BYTES)).toByteArray();
             window[0] = '-';
             int end = HeaderBlock.findEnd(ByteBuffer.wrap(window));
             if (end < window.length) {

@@ -24,8 +24,8 @@ import org.mailrewind.model.proto.Move;
 import org.mailrewind.model.proto.Purge;
 import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
-import org.mailrewind.shard.machine.Selector.Page;
 import org.mailrewind.shard.machine.Selector.KeywordLimit;
+import org.mailrewind.shard.machine.Selector.Page;
 import org.mailrewind.shard.proto.PurgeMessages;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.LiveMailbox;
@@ -48,7 +48,8 @@ final class MessageCommands {
     }
 
     MailboxResponse fetch(FetchMessages request) {
-        Page page = Selector.selectPresent(mailbox, request.getFolderId(), UidSet.fromProto(request.getUids()), KeywordLimit.NONE);
+        Page page = Selector.selectPresent(
+                mailbox, request.getFolderId(), UidSet.fromProto(request.getUids()), KeywordLimit.NONE);
         List<Selected> unshown = page.messages().stream()
                 .filter(selected -> selected.message().shown().getNumber() < request.getShowValue())
                 .toList();
@@ -59,7 +60,8 @@ final class MessageCommands {
     }
 
     MailboxResponse storeFlags(StoreFlags request) {
-        Page page = Selector.select(mailbox, request.getSelection(), truncationUid, KeywordLimit.of(log, request.getFlags()));
+        Page page = Selector.select(
+                mailbox, request.getSelection(), truncationUid, KeywordLimit.of(log, request.getFlags()));
         List<Selected> named = new ArrayList<>();
         UidSet.Builder modified = new UidSet.Builder();
         for (Selected selected : page.messages()) {
@@ -188,7 +190,11 @@ final class MessageCommands {
 
     MailboxResponse expunge(ExpungeMessages request) {
         Page page = Selector.selectDeleted(
-                mailbox, request.getSelection(), Integer.toUnsignedLong(request.getFirstUid()), truncationUid, KeywordLimit.of(log));
+                mailbox,
+                request.getSelection(),
+                Integer.toUnsignedLong(request.getFirstUid()),
+                truncationUid,
+                KeywordLimit.of(log));
         if (!page.messages().isEmpty()) {
             log.apply(Verb.newBuilder().setExpunge(Expunge.getDefaultInstance()), page.messages());
         }
@@ -197,7 +203,8 @@ final class MessageCommands {
 
     /** Returns the number of removed messages. */
     int purge(PurgeMessages command) {
-        Page page = Selector.selectPresent(mailbox, command.getFolderId(), UidSet.fromProto(command.getUids()), KeywordLimit.NONE);
+        Page page = Selector.selectPresent(
+                mailbox, command.getFolderId(), UidSet.fromProto(command.getUids()), KeywordLimit.NONE);
         if (!page.messages().isEmpty()) {
             log.apply(Verb.newBuilder().setPurge(Purge.getDefaultInstance()), page.messages());
         }

@@ -1,7 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.model.proto.FlagSet;
-import org.mailrewind.model.FeatureLevel;
 import static org.mailrewind.client.MailboxClient.PAGE_MESSAGE_COUNT;
 
 import java.util.ArrayList;
@@ -17,8 +15,10 @@ import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.UidRanges;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.Forward;
 import org.mailrewind.store.StoredMailbox;
@@ -102,7 +102,8 @@ public final class Selector {
     }
 
     /** Selects the messages with \Deleted among the selection and, if {@code firstUid} is nonzero, from it on. */
-    static Page selectDeleted(StoredMailbox mailbox, Selection selection, long firstUid, long truncationUid, KeywordLimit limit) {
+    static Page selectDeleted(
+            StoredMailbox mailbox, Selection selection, long firstUid, long truncationUid, KeywordLimit limit) {
         Selector selector = new Selector(mailbox, selection.getFolderId(), limit);
         UidSet uids = selector.getNamedUids(selection);
         selector.addDeleted(firstUid == 0 ? uids : uids.union(UidSet.ALL.startingAt(firstUid)));
@@ -177,7 +178,11 @@ public final class Selector {
             return;
         }
         String name = folder.getName();
-        for (int i = 0; i < uids.getRangeCount() && candidates.size() <= PAGE_MESSAGE_COUNT && uids.getFirst(i) < keywordLimitUid; i++) {
+        for (int i = 0;
+                i < uids.getRangeCount()
+                        && candidates.size() <= PAGE_MESSAGE_COUNT
+                        && uids.getFirst(i) < keywordLimitUid;
+                i++) {
             mailbox.getMessages().visit(folderId, uids.getFirst(i), uids.getLast(i), message -> {
                 candidates.put(message.uid(), new Selected(message, null, name));
                 return countKeywords(message.uid(), message) && candidates.size() <= PAGE_MESSAGE_COUNT;
@@ -210,7 +215,9 @@ public final class Selector {
         }
         int maxCount = candidates.size() + PAGE_MESSAGE_COUNT + 1;
         BooleanSupplier hasCapacity = () -> candidates.size() < maxCount;
-        for (int i = 0; i < uids.getRangeCount() && hasCapacity.getAsBoolean() && uids.getFirst(i) < keywordLimitUid; i++) {
+        for (int i = 0;
+                i < uids.getRangeCount() && hasCapacity.getAsBoolean() && uids.getFirst(i) < keywordLimitUid;
+                i++) {
             if (uids.getFirst(i) == uids.getLast(i) && candidates.containsKey(uids.getFirst(i))) {
                 continue;
             }

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.query;
 
-import org.mailrewind.store.StoredMessage;
 import com.google.protobuf.ByteString;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -26,6 +25,7 @@ import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.UidIndex;
 
 /** The reads of the mailbox API, except FetchMessages. Each throws {@link RefusedException} for a refusal. */
@@ -42,7 +42,8 @@ public final class MailboxQueries {
     static int estimateInfoBytes(StoredMessage message) {
         int sizeBytes = INFO_OVERHEAD_BYTES;
         for (int index = 0; index < message.flags().getKeywordsCount(); index++) {
-            sizeBytes += KEYWORD_OVERHEAD_BYTES + message.flags().getKeywords(index).length();
+            sizeBytes +=
+                    KEYWORD_OVERHEAD_BYTES + message.flags().getKeywords(index).length();
         }
         return sizeBytes;
     }

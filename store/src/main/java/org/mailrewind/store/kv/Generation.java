@@ -185,7 +185,8 @@ final class Generation {
     synchronized void updateOpenFileLimit() {
         int limit = engine.getOpenFileLimit();
         if (!retired && limit != openFileLimit) {
-            runWithReference(() -> rocks.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(limit).build()));
+            runWithReference(() -> rocks.setDBOptions(
+                    MutableDBOptions.builder().setMaxOpenFiles(limit).build()));
             openFileLimit = limit;
         }
     }

@@ -1,8 +1,6 @@
 package org.mailrewind.store.kv;
 
-import org.slf4j.LoggerFactory;
 import com.sun.management.UnixOperatingSystemMXBean;
-import org.slf4j.Logger;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -24,6 +22,8 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Priority;
 import org.rocksdb.WriteBufferManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The RocksDB options and memory that all databases of one node share. Close it after them. */
 public final class StorageEngine implements AutoCloseable {
@@ -53,7 +53,8 @@ public final class StorageEngine implements AutoCloseable {
     public StorageEngine(long memoryBytes, int backgroundThreadCount) {
         NativeLibrary.loadLibrary();
         // The other half of the descriptors is for sockets, the Raft log and the files that compactions write.
-        long descriptorLimit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
+        long descriptorLimit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
         maxOpenFileCount = Math.min(MAX_OPEN_FILES_PER_NODE, descriptorLimit / 2);
         // RocksDB would give flushes a quarter of the jobs: one thread for all databases, which limits large mail.
         Env.getDefault().setBackgroundThreads(backgroundThreadCount, Priority.HIGH);
@@ -154,7 +155,8 @@ public final class StorageEngine implements AutoCloseable {
 
     /** Returns each database's share of the node's open table and blob files, rounded so that it seldom changes. */
     int getOpenFileLimit() {
-        long share = Long.highestOneBit(maxOpenFileCount / Math.max(1, flushScheduler.listGenerations().size()));
+        long share = Long.highestOneBit(
+                maxOpenFileCount / Math.max(1, flushScheduler.listGenerations().size()));
         return Math.clamp(share, MIN_OPEN_FILES_PER_DATABASE, MAX_OPEN_FILES_PER_DATABASE);
     }
 

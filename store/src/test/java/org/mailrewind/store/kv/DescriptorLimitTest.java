@@ -1,15 +1,16 @@
 package org.mailrewind.store.kv;
 
-import java.io.IOException;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.FlushOptions;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDBException;
 
 /** Runs {@link #main} in a process that may open fewer files than its databases have. */
 class DescriptorLimitTest {
@@ -20,9 +21,16 @@ class DescriptorLimitTest {
     @Test
     void readsMoreFilesThanTheProcessMayOpen(@TempDir Path directory) throws IOException, InterruptedException {
         Process process = new ProcessBuilder(
-                        "sh", "-c", "ulimit -n " + DESCRIPTOR_LIMIT + " && exec \"$@\"", "sh",
-                        ProcessHandle.current().info().command().orElseThrow(), "-Xmx128m", "-cp",
-                        System.getProperty("java.class.path"), getClass().getName(), directory.toString())
+                        "sh",
+                        "-c",
+                        "ulimit -n " + DESCRIPTOR_LIMIT + " && exec \"$@\"",
+                        "sh",
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-Xmx128m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        getClass().getName(),
+                        directory.toString())
                 .redirectErrorStream(true)
                 .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
@@ -37,7 +45,8 @@ class DescriptorLimitTest {
         for (int index = 0; index < DATABASE_COUNT; index++) {
             Generation generation = new Generation(engine, Path.of(arguments[0], "database" + index));
             generations.add(generation);
-            try (WriteBuffer buffer = new WriteBuffer(generation); FlushOptions options = new FlushOptions()) {
+            try (WriteBuffer buffer = new WriteBuffer(generation);
+                    FlushOptions options = new FlushOptions()) {
                 for (int file = 0; file < FILES_PER_DATABASE; file++) {
                     buffer.put(Family.BODIES, getKey(file), value);
                     buffer.commit();
