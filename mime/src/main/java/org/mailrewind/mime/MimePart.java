@@ -53,7 +53,7 @@ public final class MimePart {
         return parse(email, _ -> {});
     }
 
-    /** @param headerListener receives the size of each part's header block before it is parsed, and may throw */
+    /** Like {@link #parse(ByteBuffer)}. {@code headerListener} gets the size of each header block before it is parsed. */
     public static MimePart parse(ByteBuffer email, IntConsumer headerListener) {
         return new MimeScanner(email.duplicate(), headerListener).scanEmail();
     }
