@@ -37,7 +37,7 @@ public final class OverloadBenchmark {
         DELIVERIES
     }
 
-    /** @param capacityPercent the successes under overload, relative to those at capacity */
+    /** One workload. {@code capacityPercent} compares the successes under overload with those at capacity. */
     public record Result(double capacityPercent, LoadOutcome capacity, LoadOutcome overload, LoadOutcome lightUser) {
         public String describe() {
             return String.format(
@@ -126,7 +126,7 @@ public final class OverloadBenchmark {
     }
 
     private void deliverEmail(SmtpConnection connection, int mailbox, int index) throws IOException {
-        byte[] header = ("Message-ID: <" + index + "@" + incident.getDomain() + ">\r\nSubject: Overload\r\n\r\n")
+        byte[] header = ("Message-ID: <" + index + "@" + incident.getDomain() + ">\r\nFrom: sender@bench.example\r\nDate: 1 Jan 2026 00:00 +0000\r\n\r\n")
                 .getBytes(US_ASCII);
         byte[] body = getBody(mailbox);
         ByteBuffer content = ByteBuffer.allocate(header.length + body.length)

@@ -77,7 +77,8 @@ final class RequestPool implements Closeable {
                 });
             }
         }
-        if (failure.get() instanceof IOException cause) {
+        IOException cause = failure.get();
+        if (cause != null) {
             throw cause;
         }
         return measurement.summarize();
