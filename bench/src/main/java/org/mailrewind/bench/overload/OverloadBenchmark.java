@@ -126,7 +126,8 @@ public final class OverloadBenchmark {
     }
 
     private void deliverEmail(SmtpConnection connection, int mailbox, int index) throws IOException {
-        byte[] header = ("Message-ID: <" + index + "@" + incident.getDomain() + ">\r\nFrom: sender@bench.example\r\nDate: 1 Jan 2026 00:00 +0000\r\n\r\n")
+        byte[] header = ("Message-ID: <" + index + "@" + incident.getDomain()
+                        + ">\r\nFrom: sender@bench.example\r\nDate: 1 Jan 2026 00:00 +0000\r\n\r\n")
                 .getBytes(US_ASCII);
         byte[] body = getBody(mailbox);
         ByteBuffer content = ByteBuffer.allocate(header.length + body.length)

@@ -14,12 +14,12 @@ public final class MemoryAccount implements AutoCloseable {
         reservation = MemoryBudget.PROCESS.openReservation(owner);
     }
 
-    /** @throws OverloadedException if the budget is spent */
+    /** Throws {@link OverloadedException} if the budget is spent. */
     public void addBytes(long extraBytes) {
         raiseTo(estimatedBytes + extraBytes);
     }
 
-    /** @throws OverloadedException if the budget is spent */
+    /** Throws {@link OverloadedException} if the budget is spent. */
     void raiseTo(long totalBytes) {
         estimatedBytes = Math.max(estimatedBytes, totalBytes);
         if (!reservation.tryCover(estimatedBytes - UNRESERVED_BYTES)) {

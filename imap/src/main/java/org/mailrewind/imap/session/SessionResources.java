@@ -3,6 +3,7 @@ package org.mailrewind.imap.session;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.OverloadedException;
 
 /** What one session holds of its front-end's memory, spool space and per-mailbox limits. */
 public final class SessionResources implements AutoCloseable {
@@ -27,7 +28,7 @@ public final class SessionResources implements AutoCloseable {
         address = mailboxAddress;
     }
 
-    /** @throws OverloadedException if the budget cannot cover a command of {@code sizeBytes} */
+    /** Covers a command of {@code sizeBytes} until it ends, or throws {@link OverloadedException}. */
     public void holdCommand(int sizeBytes) {
         commandMemory.raiseTo((long) sizeBytes * MEMORY_PER_COMMAND_BYTE);
     }
