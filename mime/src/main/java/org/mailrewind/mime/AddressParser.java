@@ -1,5 +1,6 @@
 package org.mailrewind.mime;
 
+import java.nio.charset.Charset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ final class AddressParser {
 
     private final byte[] bytes;
     private final int end;
+    private final Charset charset;
     private int index;
 
     /** The token under construction, which is never longer than the input. */
@@ -21,15 +23,16 @@ final class AddressParser {
     private int tokenLength;
     private @Nullable String comment;
 
-    private AddressParser(ByteRange value) {
+    private AddressParser(ByteRange value, Charset charset) {
+this.charset = charset;
         bytes = value.getArray();
         index = value.getStart();
         end = value.getEnd();
         token = new byte[value.getLength()];
     }
 
-    static List<Address> parse(ByteRange value) {
-        return new AddressParser(value).parseList();
+    static List<Address> parse(ByteRange value, Charset charset) {
+        return new AddressParser(value, charset).parseList();
     }
 
     private List<Address> parseList() {
@@ -114,7 +117,7 @@ final class AddressParser {
         if (colon == end || bytes[colon] != ':') {
             return null;
         }
-        String route = new String(bytes, index, colon - index, UTF_8).replace(" ", "");
+        String route = new String(bytes, index, colon - index, charset).replace(" ", "");
         index = colon + 1;
         return route;
     }
@@ -129,7 +132,7 @@ final class AddressParser {
         }
         int start = index;
         index = Math.min(Bytes.find(bytes, index, end, ']') + 1, end);
-        return new String(bytes, start, index - start, UTF_8);
+        return new String(bytes, start, index - start, charset);
     }
 
     /**
@@ -157,7 +160,7 @@ final class AddressParser {
                 readAtom();
             }
         }
-        return new String(token, 0, tokenLength, UTF_8);
+        return new String(token, 0, tokenLength, charset);
     }
 
     /** Appends the previous byte, and those after it up to the next that has a meaning of its own. */
@@ -208,7 +211,7 @@ final class AddressParser {
                 default -> {}
             }
         }
-        String text = new String(bytes, start, index - start - (depth == 0 ? 1 : 0), UTF_8).strip();
+        String text = new String(bytes, start, index - start - (depth == 0 ? 1 : 0), charset).strip();
         comment = text.isEmpty() ? comment : text;
     }
 

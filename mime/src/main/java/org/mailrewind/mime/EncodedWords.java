@@ -13,11 +13,15 @@ final class EncodedWords {
 
     /** Returns UTF-8; a value without encoded words is returned without copying. */
     static ByteRange decode(ByteRange value) {
+return decode(value, true);
+}
+
+static ByteRange decode(ByteRange value, boolean decodesUtf7) {
         Word word = findWord(value.getArray(), value.getStart(), value.getEnd());
-        return word == null ? value : decodeFrom(word, value);
+        return word == null ? value : decodeFrom(word, value, decodesUtf7);
     }
 
-    private static ByteRange decodeFrom(Word firstWord, ByteRange value) {
+    private static ByteRange decodeFrom(Word firstWord, ByteRange value, boolean decodesUtf7) {
         byte[] input = value.getArray();
         Word word = firstWord;
         ByteArrayOutputStream output = new ByteArrayOutputStream(value.getLength());
@@ -29,8 +33,11 @@ final class EncodedWords {
             Word next = findWord(input, word.end(), value.getEnd());
             int gapEnd = next == null ? value.getEnd() : next.start();
             boolean adjacent = next != null && isBlank(input, word.end(), gapEnd);
-            if (next == null || !adjacent || !next.charset().equalsIgnoreCase(word.charset())) {
-                append(output, Charsets.convertToUtf8(ByteRange.of(run.toByteArray()), word.charset()));
+            // The end of a UTF-7 word also ends its base64 sequence.
+            boolean isUtf7 = Utf7.hasName(word.charset());
+            if (next == null || !adjacent || isUtf7 || !next.charset().equalsIgnoreCase(word.charset())) {
+ByteRange text = ByteRange.of(run.toByteArray());
+append(output, isUtf7 && decodesUtf7 ? Utf7.convertToUtf8(text) : Charsets.convertToUtf8(text, word.charset()));
                 run.reset();
             }
             if (!adjacent) {

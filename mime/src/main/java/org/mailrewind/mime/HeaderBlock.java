@@ -1,5 +1,6 @@
 package org.mailrewind.mime;
 
+import java.util.function.Function;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,13 +74,22 @@ public final class HeaderBlock {
 
     /** Parses the fields named {@code name}, until they exceed {@link HeaderField#MAX_STRUCTURED_VALUE_BYTES} together. */
     public List<Address> parseAddresses(String name) {
+        return parseAddresses(name, HeaderField::parseAddresses);
+    }
+
+    /** Like {@link #parseAddresses(String)}, but with one char per byte, which preserves 8-bit text in any charset. */
+    public List<Address> parseRawAddresses(String name) {
+        return parseAddresses(name, HeaderField::parseRawAddresses);
+    }
+
+    private List<Address> parseAddresses(String name, Function<HeaderField, List<Address>> parser) {
         List<Address> addresses = new ArrayList<>();
         long parsedBytes = 0;
         for (HeaderCursor cursor = openCursor();
                 parsedBytes < HeaderField.MAX_STRUCTURED_VALUE_BYTES && cursor.advance(); ) {
             if (cursor.hasName(name)) {
                 HeaderField field = cursor.getField();
-                addresses.addAll(field.parseAddresses());
+                addresses.addAll(parser.apply(field));
                 parsedBytes += field.unfoldValue().getLength();
             }
         }

@@ -1,5 +1,6 @@
 package org.mailrewind.mime;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.OffsetDateTime;
@@ -88,8 +89,17 @@ public final class HeaderField {
         return decodeValue().toString();
     }
 
+    /** Like {@link #decodeText}, but UTF-7 counts as an unknown charset, as it does in release 0.1.0. */
+    public String decodeTextWithoutUtf7() {
+        return EncodedWords.decode(unfoldValue(), false).toString();
+    }
+
     public List<Address> parseAddresses() {
-        return AddressParser.parse(getStructuredValue());
+        return AddressParser.parse(getStructuredValue(), UTF_8);
+    }
+
+    List<Address> parseRawAddresses() {
+        return AddressParser.parse(getStructuredValue(), ISO_8859_1);
     }
 
     /** Returns the date with the offset that the field gives, or null if the value is not a date. */

@@ -1,5 +1,6 @@
 package org.mailrewind.mime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -72,7 +73,7 @@ public final class HeaderIndex {
     public List<Address.Mailbox> parseMailboxes(int slot) {
         List<Address.Mailbox> mailboxes = new ArrayList<>(1);
         for (ByteRange value : unfoldValues(slot)) {
-            for (Address address : AddressParser.parse(HeaderField.truncateStructuredValue(value))) {
+            for (Address address : AddressParser.parse(HeaderField.truncateStructuredValue(value), UTF_8)) {
                 switch (address) {
                     case Address.Mailbox mailbox -> mailboxes.add(mailbox);
                     case Address.Group group -> mailboxes.addAll(group.members());

@@ -1,5 +1,7 @@
 package org.mailrewind.mime;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A field value of the form {@code value; name=value; ...} (RFC 2045 5.1), without quotes and comments. Parameters keep
  * their order and letter case. RFC 2231 continuations and encodings stay as they are, which is how IMAP reports them.
+ * The strings hold one char per byte, which preserves 8-bit text in any charset.
  */
 public record ParameterizedValue(String value, List<Parameter> parameters) {
     /** Further parameters are ignored. */
@@ -22,8 +25,9 @@ public record ParameterizedValue(String value, List<Parameter> parameters) {
     public record Parameter(String name, String value) {}
 
     static ParameterizedValue parse(ByteRange field) {
-        RawBody body = RawFieldParser.DEFAULT.parseRawBody(
-                new ByteArrayBuffer(field.toByteArray(), true), new ParserCursor(0, field.getLength()));
+        // The library decodes its input as UTF-8.
+        byte[] input = new String(field.getArray(), field.getStart(), field.getLength(), ISO_8859_1).getBytes(UTF_8);
+        RawBody body = RawFieldParser.DEFAULT.parseRawBody(new ByteArrayBuffer(input, true), new ParserCursor(0, input.length));
         List<Parameter> parameters = new ArrayList<>();
         for (NameValuePair pair : body.getParams()) {
             if (!pair.getName().isEmpty() && parameters.size() < MAX_PARAMETER_COUNT) {
@@ -33,11 +37,11 @@ public record ParameterizedValue(String value, List<Parameter> parameters) {
         return new ParameterizedValue(body.getValue(), List.copyOf(parameters));
     }
 
-    /** Returns the value of the first parameter named {@code name}, ignoring letter case. */
+    /** Returns the value of the first parameter named {@code name}, ignoring letter case, decoded as UTF-8. */
     public @Nullable String findParameter(String name) {
         for (Parameter parameter : parameters) {
             if (parameter.name().equalsIgnoreCase(name)) {
-                return parameter.value();
+                return new String(parameter.value().getBytes(ISO_8859_1), UTF_8);
             }
         }
         return null;

@@ -1,5 +1,6 @@
 package org.mailrewind.mime;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,6 +49,8 @@ class HeaderBlockTest {
             =?utf-8?q?caf=C3=A9_au?= lait                 | café au lait
             =?ISO-8859-1?B?Y2Fm6Q==?=  =?utf-8*en?Q?_x?=  | café x
             =?utf-16be?q?=00?= =?UTF-16BE?q?=E9?=         | é
+            =?UTF-7?Q?Gr+APwA3w-e_1+-1_+2D3eAA.?=         | Grüße 1+1 😀.
+            =?utf-7?Q?+AOk?= =?utf-7?B?dGU=?=             | éte
             =?unknown?q?abc?=                             | abc
             =?utf-8?x?abc?= why? =?                       | =?utf-8?x?abc?= why? =?
             Grüße                                         | Grüße
@@ -91,7 +94,7 @@ class HeaderBlockTest {
         assertThat(parseField("Text/Plain (c); Name=\"é; \\\"b\\\"\";\r\n x*0=1;")
                         .parseParameterizedValue())
                 .isEqualTo(new ParameterizedValue(
-                        "Text/Plain", List.of(new Parameter("Name", "é; \"b\""), new Parameter("x*0", "1"))));
+                        "Text/Plain", List.of(new Parameter("Name", new String("é; \"b\"".getBytes(UTF_8), ISO_8859_1)), new Parameter("x*0", "1"))));
     }
 
     @ParameterizedTest

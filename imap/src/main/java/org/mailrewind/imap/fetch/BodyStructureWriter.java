@@ -38,7 +38,7 @@ final class BodyStructureWriter {
 
     private void writeMultipart(MimePart part) {
         part.getChildren().forEach(this::write);
-        writer.write(" ").writeString(part.getSubtype());
+        writer.write(" ").writeRawString(part.getSubtype());
         if (extended) {
             writeParameters(part.getParameters());
         }
@@ -51,9 +51,9 @@ final class BodyStructureWriter {
         // The grammar demands an envelope after message/rfc822, which an encoded one does not have. It has no such
         // form for message/global in IMAP4rev1, where that type is opaque.
         boolean opaque = enclosesEmail && part.getKind() != MimePart.Kind.MESSAGE;
-        writer.writeString(opaque ? "application" : part.getType())
+        writer.writeRawString(opaque ? "application" : part.getType())
                 .write(" ")
-                .writeString(opaque ? "octet-stream" : part.getSubtype());
+                .writeRawString(opaque ? "octet-stream" : part.getSubtype());
         List<Parameter> parameters = new ArrayList<>(part.getParameters());
         if (text && parameters.stream().noneMatch(parameter -> parameter.name().equalsIgnoreCase("charset"))) {
             parameters.add(new Parameter("charset", "us-ascii"));
@@ -61,7 +61,7 @@ final class BodyStructureWriter {
         writeParameters(parameters);
         writeField(part, "Content-ID");
         writeField(part, "Content-Description");
-        writer.write(" ").writeString(part.getTransferEncoding()).write(" ").write(part.getEnd() - part.getBodyStart());
+        writer.write(" ").writeRawString(part.getTransferEncoding()).write(" ").write(part.getEnd() - part.getBodyStart());
         if (enclosesEmail && !opaque) {
             MimePart enclosed = part.getChildren().getFirst();
             EnvelopeWriter.write(writer.write(" "), enclosed.getHeaders());
@@ -92,7 +92,7 @@ final class BodyStructureWriter {
             writer.write(" NIL");
             return;
         }
-        writer.write(" (").writeString(disposition.value());
+        writer.write(" (").writeRawString(disposition.value());
         writeParameters(disposition.parameters());
         writer.write(")");
     }
@@ -107,7 +107,7 @@ final class BodyStructureWriter {
 
     private void writeStrings(List<String> strings) {
         for (int i = 0; i < strings.size(); i++) {
-            writer.write(i == 0 ? " (" : " ").writeString(strings.get(i));
+            writer.write(i == 0 ? " (" : " ").writeRawString(strings.get(i));
         }
         writer.write(strings.isEmpty() ? " NIL" : ")");
     }

@@ -17,14 +17,14 @@ final class EnvelopeWriter {
 
     static void write(ResponseWriter writer, HeaderBlock headers) {
         writer.write("(").writeString(findValue(headers, "Date")).write(" ").writeString(findValue(headers, "Subject"));
-        List<Address> from = headers.parseAddresses("From");
+        List<Address> from = headers.parseRawAddresses("From");
         writeAddresses(writer, from);
         for (String name : List.of("Sender", "Reply-To")) {
-            List<Address> addresses = headers.parseAddresses(name);
+            List<Address> addresses = headers.parseRawAddresses(name);
             writeAddresses(writer, addresses.isEmpty() ? from : addresses);
         }
         for (String name : List.of("To", "Cc", "Bcc")) {
-            writeAddresses(writer, headers.parseAddresses(name));
+            writeAddresses(writer, headers.parseRawAddresses(name));
         }
         writer.write(" ").writeString(findValue(headers, "In-Reply-To"));
         writer.write(" ").writeString(findValue(headers, "Message-ID")).write(")");
@@ -45,7 +45,7 @@ final class EnvelopeWriter {
             switch (address) {
                 case Address.Mailbox mailbox -> writeMailbox(writer, mailbox);
                 case Address.Group group -> {
-                    writer.write("(NIL NIL ").writeString(group.name()).write(" NIL)");
+                    writer.write("(NIL NIL ").writeRawString(group.name()).write(" NIL)");
                     group.members().forEach(member -> writeMailbox(writer, member));
                     writer.write("(NIL NIL NIL NIL)");
                 }
@@ -56,11 +56,11 @@ final class EnvelopeWriter {
 
     /** A missing local part or domain is an empty string, because NIL would mark a group. */
     private static void writeMailbox(ResponseWriter writer, Address.Mailbox mailbox) {
-        writer.write("(").writeString(mailbox.name()).write(" ").writeString(mailbox.route());
+        writer.write("(").writeRawString(mailbox.name()).write(" ").writeRawString(mailbox.route());
         writer.write(" ")
-                .writeString(mailbox.localPart())
+                .writeRawString(mailbox.localPart())
                 .write(" ")
-                .writeString(mailbox.domain())
+                .writeRawString(mailbox.domain())
                 .write(")");
     }
 }

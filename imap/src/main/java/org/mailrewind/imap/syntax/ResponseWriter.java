@@ -1,5 +1,6 @@
 package org.mailrewind.imap.syntax;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -98,6 +99,11 @@ public final class ResponseWriter {
 
     public ResponseWriter writeString(byte @Nullable [] bytes) {
         return bytes == null ? write("NIL") : writeQuotedOrLiteral(bytes, false);
+    }
+
+    /** Like {@link #writeString(String)}, for header text that holds one char per byte. */
+    public ResponseWriter writeRawString(@Nullable String text) {
+        return writeString(text == null ? null : text.getBytes(ISO_8859_1));
     }
 
     /** Writes an atom if {@code text} is one, and otherwise a string. */

@@ -1,5 +1,7 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.mime.HeaderField;
+import org.mailrewind.model.FeatureLevel;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
@@ -69,15 +71,16 @@ public final class FollowUps {
                 .addAllChanges(mailbox.getFollowUps(undo).listRecords())
                 .build();
         Notice notice =
-                new Notice(undo, recipient, shard.getTimeMs(), diff, id -> readSubject(mailbox.getEmails(), id), true);
+                new Notice(undo, recipient, shard.getTimeMs(), diff, id -> readSubject(shard, mailbox.getEmails(), id), true);
         return UnsafeByteOperations.unsafeWrap(notice.toBytes());
     }
 
-    private static String readSubject(EmailTable emails, EmailId id) {
-        return emails.find(id) == null
-                ? ""
-                : Objects.requireNonNullElse(
-                        HeaderBlock.of(emails.readHeader(id)).findText("Subject"), "");
+    private static String readSubject(ShardReader shard, EmailTable emails, EmailId id) {
+        HeaderField subject = emails.find(id) == null ? null : HeaderBlock.of(emails.readHeader(id)).findFirst("Subject");
+        if (subject == null) {
+            return "";
+        }
+        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2) ? subject.decodeText() : subject.decodeTextWithoutUtf7();
     }
 
     /** Returns whether the notice was newer than the one that the mailbox had. */
