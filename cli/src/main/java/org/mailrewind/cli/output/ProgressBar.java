@@ -29,10 +29,12 @@ public final class ProgressBar implements AutoCloseable {
 
     /** Shows {@code doneCount} of {@code totalCount} items, with the mean rate and the time left at that rate. */
     public void updateCount(String label, long doneCount, long totalCount) {
-        double rate = doneCount * 1e9 / Math.max(1, System.nanoTime() - startNanos);
-        String detail = Text.formatCount(doneCount) + "/" + Text.formatCount(totalCount) + ", "
-                + Text.formatCount(Math.round(rate)) + "/s, " + Text.formatSeconds((totalCount - doneCount) / rate)
-                + " left";
+        String detail = Text.formatCount(doneCount) + "/" + Text.formatCount(totalCount);
+        if (doneCount > 0) {
+            double rate = doneCount * 1e9 / Math.max(1, System.nanoTime() - startNanos);
+            detail += ", " + Text.formatCount(Math.round(rate)) + "/s, "
+                    + Text.formatSeconds(Math.max(0, totalCount - doneCount) / rate) + " left";
+        }
         update(label, (double) doneCount / Math.max(1, totalCount), detail);
     }
 
