@@ -1,5 +1,11 @@
 package org.mailrewind.admin.routes;
 
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
@@ -53,7 +59,8 @@ public final class MigrationRoutes {
     public void register(Router router) {
         router.addAction("POST", "/mailboxes/{address}/folders", this::importFolder);
         router.addAction("POST", "/mailboxes/{address}/messages", this::importMessage);
-        router.addAction("GET", "/mailboxes/{address}/messages", this::listMessages);
+        router.addAction("GET", "/mailboxes/{address}/inventory", this::listInventory);
+        router.addAction("GET", "/mailboxes/{address}/messages", request -> listMessages(request, "mailbox export"));
         router.addAction("GET", "/mailboxes/{address}/emails", this::readSmallEmails);
         router.addRoute(
                 "GET",
@@ -83,15 +90,19 @@ public final class MigrationRoutes {
                 throw e;
             }
         }
-        if (fields.getBoolean("subscribed", false)) {
+        FolderStatus status = getFolder(address, name);
+        boolean subscribes = fields.getBoolean("subscribed", false);
+        // An unused folder has only the initial subscription of a new mailbox, which the source overrides.
+        boolean unsubscribes = !fields.getBoolean("subscribed", true) && status.getUidNext() == 1;
+        if (subscribes || unsubscribes) {
             backend.callMailbox(
                     address,
                     MailboxRequest.newBuilder()
                             .setRequestId(Backend.createRequestId(request, 2))
                             .setSubscribe(
-                                    SubscribeRequest.newBuilder().setName(name).setSubscribed(true)));
+                                    SubscribeRequest.newBuilder().setName(name).setSubscribed(subscribes)));
         }
-        return MailJson.describeFolder(getFolder(address, name));
+        return MailJson.describeFolder(status);
     }
 
     private JsonNode importMessage(Request request) {
@@ -120,11 +131,43 @@ public final class MigrationRoutes {
                         uids.stream().findFirst().map(Integer::toUnsignedLong).orElse(null));
     }
 
-    private JsonNode listMessages(Request request) throws InterruptedException {
+    /** Lists a folder for an import, or with {@code uids} those messages and the digests of their emails. */
+    private JsonNode listInventory(Request request) throws InterruptedException {
+        if (request.findParameter("uids").isEmpty()) {
+            return listMessages(request, "mailbox import");
+        }
+        String address = MailboxRoutes.getAddress(request);
+        UidSet uids = parseUids(request.getParameter("uids"));
+        FolderStatus folder = getFolder(address, FolderNames.validate(request.getParameter("folder")));
+        recordOncePerHour(request, "mailbox import", address);
+        ObjectNode result = Json.createObject();
+        ArrayNode messages = result.putArray("messages");
+        long resumeUid = 1;
+        while (resumeUid != 0) {
+            MailboxResponse page = fetchEmails(address, folder, uids.startingAt(resumeUid));
+            for (MessageInfo message : page.getMessages().getMessagesList()) {
+                messages.add(MailJson.describeMessage(message).put("sha256", computeDigest(address, message)));
+            }
+            resumeUid = Integer.toUnsignedLong(page.getResumeUid());
+        }
+        return result.putNull("next_page");
+    }
+
+    private String computeDigest(String address, MessageInfo message) {
+        MessageDigest digest = DigestUtils.getSha256Digest();
+        if (message.getContent().size() == message.getSizeBytes()) {
+            digest.update(message.getContent().asReadOnlyByteBuffer());
+        } else {
+            readChunks(address, message.getEmailId(), chunk -> digest.update(chunk.asReadOnlyByteBuffer()));
+        }
+        return HexFormat.of().formatHex(digest.digest());
+    }
+
+    private JsonNode listMessages(Request request, String auditAction) throws InterruptedException {
         String address = MailboxRoutes.getAddress(request);
         FolderStatus folder = getFolder(address, FolderNames.validate(request.getParameter("folder")));
         long firstUid = Math.max(1, request.getNumber("page", 1, UidSet.MAX_UID));
-        recordOncePerHour(request, "mailbox export", address);
+        recordOncePerHour(request, auditAction, address);
         MailboxResponse response = backend.callMailbox(
                 address,
                 MailboxRequest.newBuilder()
@@ -144,18 +187,21 @@ public final class MigrationRoutes {
         UidSet uids = parseUids(request.getParameter("uids"));
         FolderStatus folder = getFolder(address, FolderNames.validate(request.getParameter("folder")));
         recordOncePerHour(request, "mailbox export", address);
-        FetchMessages.Builder fetch = FetchMessages.newBuilder()
-                .setFolderId(folder.getId())
-                .setUids(uids.toProto())
-                .setContent(ContentScope.CONTENT_SCOPE_WHOLE);
-        List<MessageInfo> complete = backend
-                .callMailbox(address, MailboxRequest.newBuilder().setFetchMessages(fetch))
+        List<MessageInfo> complete = fetchEmails(address, folder, uids)
                 .getMessages()
                 .getMessagesList()
                 .stream()
                 .filter(message -> message.getContent().size() == message.getSizeBytes())
                 .toList();
         return Json.createObject("emails", Json.toArray(complete, MailJson::describeEmail));
+    }
+
+    private MailboxResponse fetchEmails(String address, FolderStatus folder, UidSet uids) {
+        FetchMessages.Builder fetch = FetchMessages.newBuilder()
+                .setFolderId(folder.getId())
+                .setUids(uids.toProto())
+                .setContent(ContentScope.CONTENT_SCOPE_WHOLE);
+        return backend.callMailbox(address, MailboxRequest.newBuilder().setFetchMessages(fetch));
     }
 
     private static UidSet parseUids(String text) {
@@ -171,18 +217,21 @@ public final class MigrationRoutes {
 
     private Response readEmail(Request request) throws InterruptedException {
         String address = MailboxRoutes.getAddress(request);
-        ReadEmail.Builder read = ReadEmail.newBuilder()
-                .setEmailId(EmailId.parse(request.getPathParameter("email_id")).value())
-                .setLength(EmailUploader.CHUNK_SIZE_BYTES);
+        long emailId = EmailId.parse(request.getPathParameter("email_id")).value();
         recordOncePerHour(request, "mailbox export", address);
-        ByteString email = ByteString.EMPTY;
-        ByteString part;
+        List<ByteString> chunks = new ArrayList<>();
+        readChunks(address, emailId, chunks::add);
+        return new Response(200, "message/rfc822", ByteString.copyFrom(chunks));
+    }
+
+    private void readChunks(String address, long emailId, Consumer<ByteString> consumer) {
+        ReadEmail.Builder read = ReadEmail.newBuilder().setEmailId(emailId).setLength(EmailUploader.CHUNK_SIZE_BYTES);
+        ByteString chunk;
         do {
-            part = backend.callMailbox(address, MailboxRequest.newBuilder().setReadEmail(read.setOffset(email.size())))
-                    .getEmailBytes();
-            email = email.concat(part);
-        } while (!part.isEmpty());
-        return new Response(200, "message/rfc822", email);
+            chunk = backend.callMailbox(address, MailboxRequest.newBuilder().setReadEmail(read)).getEmailBytes();
+            consumer.accept(chunk);
+            read.setOffset(read.getOffset() + chunk.size());
+        } while (!chunk.isEmpty());
     }
 
     private FolderStatus getFolder(String address, String name) {

@@ -1,5 +1,12 @@
 package org.mailrewind.cli.migration;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.mailrewind.cli.output.Text;
+import org.mailrewind.cli.migration.MessageMatcher.Matches;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,11 +21,22 @@ import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.output.ProgressBar;
 
 /**
- * Copies folders into a mailbox. The cluster ignores a source id that it has seen, so a repeated run stores only what is
- * missing. A folder or message that cannot be read or is refused is reported, and the rest continues.
+ * Copies folders into a mailbox, storing only the messages that it lacks: {@link MessageMatcher} finds those with the
+ * same bytes, and the cluster ignores the source id of an imported message that still exists in any folder. A folder
+ * or message that cannot be read or is refused is reported, and the rest continues.
  */
 public final class Importer {
     private static final Set<String> SOURCE_ERROR_CODES = Set.of("invalid_argument", "too_large");
+
+    private enum Outcome {
+        IMPORTED,
+        /** Imported under another UID than the requested one. */
+        RENUMBERED,
+        EXISTING,
+        /** Exists in another folder, or with other status fields in its header. */
+        MOVED,
+        FAILED
+    }
 
     private final AdminClient client;
     private final String address;
@@ -39,8 +57,10 @@ public final class Importer {
     public ObjectNode importFolders(List<SourceFolder> folders) throws IOException, InterruptedException {
         totalCount =
                 folders.stream().mapToLong(folder -> folder.messages().size()).sum();
+        Matches matches = MessageMatcher.matchMessages(folders, new MailboxInventory(client, address));
         for (SourceFolder folder : folders) {
-            importFolder(folder);
+            folder.warnings().forEach(warning -> warnings.add(folder.name() + ": " + warning));
+            importFolder(folder, matches);
         }
         ObjectNode result = Json.createObject()
                 .put("folders", folders.size())
@@ -51,7 +71,7 @@ public final class Importer {
         return result;
     }
 
-    private void importFolder(SourceFolder folder) throws IOException, InterruptedException {
+    private void importFolder(SourceFolder folder, Matches matches) throws IOException, InterruptedException {
         JsonNode created;
         try {
             created = createFolder(folder, 0);
@@ -65,38 +85,62 @@ public final class Importer {
             warnings.add(folder.name()
                     + " has held mail already, so it keeps its own UIDVALIDITY and clients download it again");
         }
-        long displacedCount = 0;
-        // UIDs only ascend, so UIDNEXT is raised after the messages that have a UID and before those that need one.
-        for (SourceFolder.Message message : folder.messages()) {
-            if (message.uid() != 0 && !importMessage(folder, message, keepsUids ? message.uid() : 0)) {
-                displacedCount++;
-            }
+        // UIDs only ascend, so UIDNEXT is raised after the messages that can keep their UID and before the others.
+        long uidNext = created.path("uid_next").asLong();
+        Map<Boolean, List<SourceFolder.Message>> byUnusedUid = folder.messages().stream()
+                .collect(Collectors.partitioningBy(message -> keepsUids && message.uid() >= uidNext));
+        List<Outcome> outcomes = new ArrayList<>();
+        for (SourceFolder.Message message : byUnusedUid.getOrDefault(true, List.of())) {
+            outcomes.add(importMessage(folder, message, message.uid(), matches));
         }
         if (keepsUids) {
             createFolder(folder, folder.uidNext());
         }
-        for (SourceFolder.Message message : folder.messages()) {
-            if (message.uid() == 0) {
-                importMessage(folder, message, 0);
-            }
+        for (SourceFolder.Message message : byUnusedUid.getOrDefault(false, List.of())) {
+            outcomes.add(importMessage(folder, message, keepsUids ? message.uid() : 0, matches));
         }
-        if (displacedCount > 0) {
-            warnings.add(
-                    folder.name() + ": " + displacedCount
-                            + " messages got a new UID because other mail took theirs; reset the caches of this mailbox's clients");
+        addWarning(folder, Collections.frequency(outcomes, Outcome.RENUMBERED),
+                "got a new UID, because the folder had used the old one; if other mail took it, reset the caches of this mailbox's clients");
+        addWarning(folder, Collections.frequency(outcomes, Outcome.MOVED),
+                "already existed in another folder or with another status, and stayed there");
+    }
+
+    private void addWarning(SourceFolder folder, int messageCount, String text) {
+        if (messageCount > 0) {
+            warnings.add(folder.name() + ": " + Text.formatCount(messageCount, "message") + " " + text);
         }
     }
 
-    /** Returns false if the message was stored under another UID than a nonzero {@code uid}. */
-    private boolean importMessage(SourceFolder folder, SourceFolder.Message message, long uid)
+    private Outcome importMessage(SourceFolder folder, SourceFolder.Message message, long uid, Matches matches)
             throws IOException, InterruptedException {
         progress.updateCount("importing", importedCount + existingCount + failures.size(), totalCount);
+        String existingFolder = matches.existing().get(message);
+        if (existingFolder != null) {
+            existingCount++;
+            return existingFolder.equals(folder.name()) ? Outcome.EXISTING : Outcome.MOVED;
+        }
+        Outcome outcome = uploadMessage(folder, message, uid);
+        Deque<SourceFolder.Message> copies = matches.pairedCopies().get(message);
+        while (outcome == Outcome.MOVED && copies != null && !copies.isEmpty()) {
+            outcome = uploadMessage(folder, copies.remove(), 0);
+        }
+        switch (outcome) {
+            case IMPORTED, RENUMBERED -> importedCount++;
+            case EXISTING, MOVED -> existingCount++;
+            case FAILED -> {}
+        }
+        return outcome;
+    }
+
+    /** A {@code uid} of 0 requests the folder's next one. */
+    private Outcome uploadMessage(SourceFolder folder, SourceFolder.Message message, long uid)
+            throws IOException, InterruptedException {
         byte[] email;
         try {
             email = message.content().readEmail();
         } catch (IOException e) {
-            failures.addObject().put("source", message.location()).put("error", e.toString());
-            return true;
+            failures.addObject().put("source", message.location()).put("error", e.getClass() == IOException.class ? e.getMessage() : e.toString());
+            return Outcome.FAILED;
         }
         Resource resource = Resource.of("mailboxes", address, "messages")
                 .with("folder", folder.name())
@@ -107,14 +151,12 @@ public final class Importer {
         try {
             JsonNode storedUid = client.uploadEmail(resource, email).path("uid");
             if (!storedUid.isNumber()) {
-                existingCount++;
-                return true;
-            }
-            importedCount++;
-            return uid == 0 || storedUid.asLong() == uid;
+return Outcome.MOVED;
+}
+return uid == 0 || storedUid.asLong() == uid ? Outcome.IMPORTED : Outcome.RENUMBERED;
         } catch (ApiException e) {
             recordFailure(message.location(), e);
-            return true;
+            return Outcome.FAILED;
         }
     }
 

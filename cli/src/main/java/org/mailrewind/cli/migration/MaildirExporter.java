@@ -1,5 +1,6 @@
 package org.mailrewind.cli.migration;
 
+import java.nio.file.DirectoryStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -49,6 +50,7 @@ public final class MaildirExporter {
     public ObjectNode exportMailbox(Path root) throws IOException, InterruptedException {
         JsonNode mailbox = client.get(Resource.of("mailboxes", address));
         totalCount = mailbox.path("message_count").asLong();
+        renameEarlierDirectories(root);
         for (JsonNode folder : mailbox.path("folders")) {
             String name = folder.path("name").asText();
             String directoryName = "." + MaildirFormat.encodeFolderName(name, ".");
@@ -59,6 +61,10 @@ public final class MaildirExporter {
                                 "error",
                                 "its directory name would exceed " + MAX_FILE_NAME_BYTES + " bytes; rename the folder");
             } else {
+                if (directoryName.contains("\\")) {
+                    warnings.add(name + ": Dovecot names this folder " + directoryName.substring(1)
+                            + " unless it runs with the listescape plugin and the separator /");
+                }
                 exportFolder(folder, name.equals(FolderNames.INBOX) ? root : root.resolve(directoryName));
             }
         }
@@ -74,6 +80,19 @@ public final class MaildirExporter {
                 .put("existing", existingCount)
                 .<ObjectNode>set("warnings", Json.createArray(List.copyOf(warnings)))
                 .set("failures", failures);
+    }
+
+    /** Resumes an export of release 0.1.0, whose names for folders with a dot Dovecot cannot open. */
+    private static void renameEarlierDirectories(Path root) throws IOException {
+        if (!Files.isDirectory(root)) {
+            return;
+        }
+        try (DirectoryStream<Path> directories = Files.newDirectoryStream(root, ".*" + MaildirFormat.BASE64_DOT + "*")) {
+            for (Path directory : directories) {
+                String name = MaildirFormat.decodeFolderName(directory.getFileName().toString().substring(1), "\\.");
+                Files.move(directory, root.resolve("." + MaildirFormat.encodeFolderName(name, ".")));
+            }
+        }
     }
 
     private void exportFolder(JsonNode folder, Path directory) throws IOException, InterruptedException {
@@ -128,7 +147,7 @@ public final class MaildirExporter {
         long sizeBytes = message.path("size_bytes").asLong();
         String emailId = message.path("email_id").asText();
         Instant date = Instant.parse(message.path("internal_date").asText());
-        String baseName = date.getEpochSecond() + "." + emailId + "U" + uid + ".mailrewind,S=" + sizeBytes;
+        String baseName = MaildirFormat.formatExportedBaseName(date, emailId, uid, sizeBytes);
         Path file = directory.resolve(
                 "cur", baseName + MaildirFormat.FLAGS_SEPARATOR + formatLetters(message, flagsByLetter));
         Path existing = existingFiles.get(baseName);

@@ -1,5 +1,9 @@
 package org.mailrewind.cli.migration;
 
+import java.time.Instant;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -25,26 +29,43 @@ final class MaildirFormat {
 
     private static final Map<Character, String> SYSTEM_FLAGS =
             Map.of('D', "\\Draft", 'F', "\\Flagged", 'R', "\\Answered", 'S', "\\Seen", 'T', "\\Deleted");
-    /** A dot separates the levels of a Maildir++ name, so a dot within a level is written in base64. */
-    private static final String ENCODED_DOT = "&AC4-";
+    /**
+     * What Dovecot's listescape plugin writes as a backslash and two hexadecimal digits: the dot that would separate
+     * levels, the backslash itself, and a leading tilde.
+     */
+    private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[.\\\\]|^~");
+
+    /** Release 0.1.0 exported a dot as {@code &AC4-}. */
+    static final String BASE64_DOT = "&AC4-";
+
+    private static final Pattern ESCAPE = Pattern.compile("(?i)\\\\(2e|5c|7e)");
+    private static final Pattern EXPORTED_BASE_NAME = Pattern.compile("-?\\d+\\.(\\w+)U\\d+\\.mailrewind,S=\\d+");
 
     private MaildirFormat() {}
 
     /** Encodes a folder name with {@code separator} between its levels. The result contains no slash. */
     static String encodeFolderName(String name, String separator) {
         return splitText(name, "/")
-                .map(level ->
-                        splitText(level, "\\.").map(ModifiedUtf7::encode).collect(Collectors.joining(ENCODED_DOT)))
+                .map(level -> SPECIAL_CHARACTER.matcher(ModifiedUtf7.encode(level))
+                        .replaceAll(match -> "\\\\" + Integer.toHexString(match.group().charAt(0))))
                 .collect(Collectors.joining(separator));
     }
 
     /** Decodes a name whose levels are separated by matches of {@code separatorPattern}. Other encodings are kept. */
     static String decodeFolderName(String encoded, String separatorPattern) {
-        return splitText(encoded, separatorPattern)
-                .map(level -> splitText(level, ENCODED_DOT)
-                        .map(part -> Objects.requireNonNullElse(ModifiedUtf7.decode(part), part))
-                        .collect(Collectors.joining(".")))
+        return splitText(encoded.replace(BASE64_DOT, "\\2e"), separatorPattern)
+                .map(level -> ESCAPE.matcher(level).replaceAll(match -> "\\" + (char) Integer.parseInt(match.group(1), 16)))
+                .map(level -> Objects.requireNonNullElse(ModifiedUtf7.decode(level), level))
                 .collect(Collectors.joining("/"));
+    }
+
+    static String formatExportedBaseName(Instant date, String emailId, long uid, long sizeBytes) {
+        return date.getEpochSecond() + "." + emailId + "U" + uid + ".mailrewind,S=" + sizeBytes;
+    }
+
+    static @Nullable String findExportedEmailId(String baseName) {
+        Matcher matcher = EXPORTED_BASE_NAME.matcher(baseName);
+        return matcher.matches() ? matcher.group(1) : null;
     }
 
     /** Returns the part of a file name that stays the same when the flags change. */
@@ -65,28 +86,19 @@ final class MaildirFormat {
         return flags;
     }
 
-    static List<String> parseFlags(String fileName, Map<Character, String> flagsByLetter) {
+    static String getFlagLetters(String fileName) {
         int separator = fileName.indexOf(FLAGS_SEPARATOR);
-        List<String> flags = new ArrayList<>();
-        for (int index = separator + FLAGS_SEPARATOR.length();
-                separator >= 0 && index < fileName.length() && fileName.charAt(index) != ',';
-                index++) {
-            String flag = flagsByLetter.get(fileName.charAt(index));
-            if (flag != null) {
-                flags.add(flag);
-            }
-        }
-        return flags;
+        return separator < 0 ? "" : fileName.substring(separator + FLAGS_SEPARATOR.length()).split(",", 2)[0];
     }
 
     /** Returns the non-blank lines, or none if the file does not exist. */
     static List<String> readControlFile(Path file) throws IOException {
-        return Files.exists(file)
-                ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
-                        .lines()
-                        .filter(line -> !line.isBlank())
-                        .toList()
-                : List.of();
+        return readLines(file).stream().filter(line -> !line.isBlank()).toList();
+    }
+
+    /** Returns no lines if the file does not exist. */
+    static List<String> readLines(Path file) throws IOException {
+        return Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).lines().toList() : List.of();
     }
 
     /** Lists the mail files in {@code cur} and {@code new}. */

@@ -1,98 +1,91 @@
 package org.mailrewind.cli.migration;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
-import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.Flags;
 
-/** Reads a Maildir in the Maildir++ layout or with nested directories, with Dovecot's UIDs, keywords and subscriptions. */
+/** Reads a Maildir with the UIDs, keywords and subscriptions of Dovecot or, where it has none, of Courier. */
 public final class MaildirReader {
     private static final Pattern UID_LIST_HEADER =
             Pattern.compile("3(?=.* V(\\d{1,10}))(?=.* N(\\d{1,10})).*|1 (\\d{1,10}) (\\d{1,10})");
     private static final Pattern UID_LIST_ENTRY = Pattern.compile("(\\d{1,10}) (?:(?:[^: ]\\S* )*:)?(.+)");
-    private static final Pattern OTHER_COMPRESSION = Pattern.compile("425a683.|28b52ffd|fd377a58");
 
     private record UidList(long uidValidity, long uidNext, Map<String, Long> uidsByBaseName) {}
 
     private MaildirReader() {}
 
     /** Lists every folder and message. Emails are read on demand. */
-    public static List<SourceFolder> readFolders(Path root) throws IOException {
-        List<Path> directories;
-        try (Stream<Path> paths = Files.find(
-                root,
-                FolderNames.MAX_DEPTH,
-                (path, attributes) -> attributes.isDirectory()
-                        && (Files.isDirectory(path.resolve("cur")) || Files.isDirectory(path.resolve("new"))),
-                FileVisitOption.FOLLOW_LINKS)) {
-            directories = paths.sorted().toList();
-        }
-        if (directories.isEmpty()) {
-            throw new IOException(root + " is not a Maildir: it has no cur or new directory");
-        }
-        Set<String> subscriptions = readSubscriptions(root);
+    public static List<SourceFolder> readFolders(Path start) throws IOException {
+        MaildirTree tree = MaildirTree.find(start);
+        Predicate<String> isSubscribed = readSubscriptions(tree.root());
         List<SourceFolder> folders = new ArrayList<>();
-        for (Path directory : directories) {
-            String relative = root.relativize(directory).toString();
-            String name = relative.isEmpty()
-                    ? FolderNames.INBOX
-                    : relative.startsWith(".")
-                            ? MaildirFormat.decodeFolderName(relative.substring(1), "\\.")
-                            : MaildirFormat.decodeFolderName(relative, "/");
-            folders.add(readFolder(directory, name, subscriptions.contains(name)));
+        for (Path directory : tree.directories()) {
+            String name = tree.getFolderName(directory);
+            folders.add(readFolder(directory, name, isSubscribed.test(name)));
         }
         return folders;
     }
 
     private static SourceFolder readFolder(Path directory, String name, boolean subscribed) throws IOException {
-        UidList uidList = readUidList(directory.resolve(MaildirFormat.UID_LIST_FILE));
+        Path dovecotUidList = directory.resolve(MaildirFormat.UID_LIST_FILE);
+        UidList uidList = readUidList(Files.exists(dovecotUidList) ? dovecotUidList : directory.resolve(CourierFiles.UID_LIST_FILE));
         Map<Character, String> flagsByLetter = MaildirFormat.readFlagLetters(directory);
+        Map<String, List<String>> courierKeywords =
+                Files.exists(directory.resolve(MaildirFormat.KEYWORDS_FILE)) ? Map.of() : CourierFiles.readKeywords(directory);
+        Set<String> warnings = new TreeSet<>();
         List<SourceFolder.Message> messages = new ArrayList<>();
         for (Path file : MaildirFormat.listMessageFiles(directory)) {
             String fileName = file.getFileName().toString();
             String baseName = MaildirFormat.getBaseName(fileName);
+            List<String> flags = new ArrayList<>(courierKeywords.getOrDefault(baseName, List.of()));
+            MaildirFormat.getFlagLetters(fileName).chars().forEach(letter -> {
+                String flag = flagsByLetter.get((char) letter);
+                if (flag != null) {
+                    flags.add(flag);
+                } else if (letter == 'P') {
+                    flags.add("$Forwarded");
+                } else {
+                    warnings.add("the flag letter " + (char) letter + " is omitted, because " + MaildirFormat.KEYWORDS_FILE + " does not define it");
+                }
+            });
             messages.add(new SourceFolder.Message(
                     "maildir:" + baseName,
                     file.toString(),
                     uidList.uidsByBaseName().getOrDefault(baseName, 0L),
-                    MaildirFormat.parseFlags(fileName, flagsByLetter),
+                    MaildirFormat.findExportedEmailId(baseName),
+                    selectValidFlags(flags, warnings),
                     Files.getLastModifiedTime(file).toInstant(),
-                    () -> readEmail(file)));
+                    () -> MaildirFiles.readEmail(file)));
         }
         messages.sort(Comparator.comparingLong(
                         (SourceFolder.Message message) -> message.uid() == 0 ? Long.MAX_VALUE : message.uid())
                 .thenComparing(SourceFolder.Message::internalDate)
                 .thenComparing(SourceFolder.Message::sourceId));
-        return new SourceFolder(name, uidList.uidValidity(), uidList.uidNext(), subscribed, messages);
+        return new SourceFolder(name, uidList.uidValidity(), uidList.uidNext(), subscribed, messages, List.copyOf(warnings));
     }
 
-    /** Dovecot's compression plugin keeps the file's name, so only the first bytes reveal it. */
-    private static byte[] readEmail(Path file) throws IOException {
-        byte[] stored = Files.readAllBytes(file);
-        String magic = HexFormat.of().formatHex(stored, 0, Math.min(4, stored.length));
-        if (magic.startsWith("1f8b")) {
-            try (GZIPInputStream input = new GZIPInputStream(new ByteArrayInputStream(stored))) {
-                stored = input.readAllBytes();
+    private static List<String> selectValidFlags(List<String> flags, Set<String> warnings) {
+        List<String> valid = new ArrayList<>();
+        for (String flag : flags) {
+            if (Flags.SYSTEM_NAMES.contains(flag) || Flags.isValidKeyword(flag)) {
+                valid.add(flag);
+            } else {
+                warnings.add("the keyword " + flag + " is omitted, because IMAP does not allow it");
             }
-        } else if (OTHER_COMPRESSION.matcher(magic).matches()) {
-            throw new IOException(
-                    "the file is compressed with bzip2, zstd or xz; decompress it, keeping its name and date");
         }
-        return LineEndings.convertToCrlf(stored);
+        return valid;
     }
 
     private static UidList readUidList(Path file) throws IOException {
@@ -123,11 +116,18 @@ public final class MaildirReader {
         return matcher;
     }
 
-    private static Set<String> readSubscriptions(Path root) throws IOException {
-        List<String> lines = MaildirFormat.readControlFile(root.resolve(MaildirFormat.SUBSCRIPTIONS_FILE));
+
+    /** Without a subscription file every folder is subscribed, because many clients show no others. */
+    private static Predicate<String> readSubscriptions(Path root) throws IOException {
+        Path file = root.resolve(MaildirFormat.SUBSCRIPTIONS_FILE);
+        if (!Files.isRegularFile(file)) {
+            Path courierFile = root.resolve(CourierFiles.SUBSCRIPTIONS_FILE);
+            return Files.exists(courierFile) ? CourierFiles.readSubscriptions(courierFile)::contains : _ -> true;
+        }
+        List<String> lines = MaildirFormat.readControlFile(file);
         String separatorPattern = lines.contains(MaildirFormat.SUBSCRIPTIONS_HEADER) ? "\t" : "\\.";
         Set<String> names = new HashSet<>();
         lines.forEach(line -> names.add(MaildirFormat.decodeFolderName(line, separatorPattern)));
-        return names;
+        return names::contains;
     }
 }
