@@ -1,5 +1,7 @@
 package org.mailrewind.store;
 
+import org.mailrewind.model.FeatureLevel;
+import java.util.concurrent.TimeUnit;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
@@ -223,8 +225,13 @@ public final class LiveMailbox extends StoredMailbox {
 
     /** Takes over an imported folder's counters: UIDNEXT only rises, and a used folder keeps its UIDVALIDITY. */
     public void importCounters(Folder folder, long uidValidity, long uidNext) {
-        if (uidValidity != 0 && folder.highestModseq == 1) {
+        if (uidValidity != 0 && folder.lastChangePosition == 0) {
             folder.uidValidity = uidValidity;
+            if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+                // Clients keep the source's MODSEQs with its UIDVALIDITY. The time in microseconds exceeds a counter of
+                // changes, even one that began at an earlier import.
+                folder.highestModseq = Math.max(folder.highestModseq, TimeUnit.MILLISECONDS.toMicros(shard.getTimeMs()));
+            }
             // A value near the 32-bit limit would leave none for later folders.
             head.lastUidValidity = Math.max(head.lastUidValidity, Math.min(uidValidity, 4_000_000_000L));
         }

@@ -1,5 +1,6 @@
 package org.mailrewind.systemtests;
 
+import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -128,6 +129,86 @@ class MigrationIT {
         try (MailClient client = CLUSTER.login(address)) {
             assertThat(client.listSubjects("Valid")).containsExactly("kept");
         }
+    }
+
+    @Test
+    void importingAnExportRestoresOnlyWhatWasDeleted() throws Exception {
+        String address = CLUSTER.createMailbox();
+        for (String subject : List.of("deleted", "moved", "kept")) {
+            CLUSTER.deliver(address, subject);
+        }
+        CLUSTER.deliverRaw(address, Emails.build(address, "large") + "a line of text\r\n".repeat(100_000));
+        String exported = directory.resolve("Exported").toString();
+        CLUSTER.run("mailbox", "export", address, "--maildir", exported);
+        try (Transcript imap = CLUSTER.openImap(address)) {
+            imap.runImap("SELECT INBOX");
+            imap.runImap("UID MOVE 2 Archive");
+            for (int uid : List.of(1, 5)) {
+                imap.runImap("UID STORE " + uid + " +FLAGS (\\Deleted)");
+                imap.runImap("EXPUNGE");
+                JsonNode result = CLUSTER.run("mailbox", "import", address, "--maildir", exported);
+                assertThat(result.get("imported").asInt()).isEqualTo(1);
+                assertThat(result.get("existing").asInt()).isEqualTo(3);
+            }
+        }
+        try (MailClient client = CLUSTER.login(address)) {
+            assertThat(client.listSubjects("INBOX")).containsExactly("kept", "large", "deleted");
+        }
+    }
+
+    @Test
+    void aRepeatedImportRestoresEitherOfTwoIdenticalMessages() throws Exception {
+        String address = CLUSTER.createMailbox();
+        String mbox = CLUSTER.writeFile("From ann Mon Jan  4 10:00:00 2021\nSubject: same\n\nbody\n\n".repeat(2));
+        CLUSTER.run("mailbox", "import", address, "--mbox", mbox);
+        try (Transcript imap = CLUSTER.openImap(address)) {
+            imap.runImap("SELECT INBOX");
+            for (int uid : List.of(1, 2)) {
+                imap.runImap("UID STORE " + uid + " +FLAGS (\\Deleted)");
+                imap.runImap("EXPUNGE");
+                CLUSTER.run("mailbox", "import", address, "--mbox", mbox);
+                assertThat(imap.runImap("SELECT INBOX")).contains("* 2 EXISTS");
+            }
+        }
+    }
+
+    @Test
+    void aQresyncClientLearnsWhatChangedBeforeTheImport() throws Exception {
+        String address = CLUSTER.createMailbox();
+        Files.writeString(directory.resolve("dovecot-uidlist"), "3 V77 N3\n2 :a\n");
+        Files.writeString(Files.createDirectory(directory.resolve("cur")).resolve("a:2,F"), "Subject: a\n\n");
+        CLUSTER.run("mailbox", "import", address, "--maildir", directory.toString());
+        try (Transcript imap = CLUSTER.openImap(address)) {
+            imap.runImap("ENABLE QRESYNC");
+            assertThat(String.join("\n", imap.runImap("SELECT INBOX (QRESYNC (77 5000000000 1:2))")))
+                    .contains("* VANISHED (EARLIER) 1\n")
+                    .containsPattern("FETCH \\(UID 2 .*Flagged");
+        }
+    }
+
+    @Test
+    void dovecotOpensExportedFoldersWithSpecialCharacters() throws Exception {
+        assumeTrue(Files.isExecutable(Path.of(DOVECOT_IMAP)), "install dovecot-imapd to run this test");
+        String address = CLUSTER.createMailbox();
+        List<String> names = List.of("shop.example", "~&ANw-.&APw-/a.b", "\"a\\\\b\"");
+        try (Transcript imap = CLUSTER.openImap(address)) {
+            for (String name : names) {
+                imap.runImap("CREATE " + name);
+            }
+        }
+        CLUSTER.run("mailbox", "export", address, "--maildir", directory.resolve("Exported").toString());
+        String dovecot = configureDovecot("Exported");
+        assertThat(examineFolder(dovecot, "\"shop\\\\2eexample\"")).contains("a OK");
+        Files.writeString(directory.resolve("dovecot.conf"),
+                "mail_plugins = listescape\nnamespace inbox {\ninbox = yes\nseparator = /\n}\n", StandardOpenOption.APPEND);
+        for (String name : names) {
+            assertThat(examineFolder(dovecot, name)).contains("a OK");
+        }
+    }
+
+    private String examineFolder(String dovecot, String name) throws IOException {
+        Files.writeString(directory.resolve("commands"), "a EXAMINE " + name + "\r\nb LOGOUT\r\n");
+        return ExternalProgram.run(directory, "/bin/sh", "-c", "cat commands | " + dovecot);
     }
 
     private static String formatAppend(String arguments, String subject) {

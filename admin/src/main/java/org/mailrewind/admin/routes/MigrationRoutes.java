@@ -1,5 +1,8 @@
 package org.mailrewind.admin.routes;
 
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.client.UnavailableException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.ArrayList;
@@ -77,6 +80,9 @@ public final class MigrationRoutes {
                 .setName(name)
                 .setImportUidValidity(getUnsigned(fields, "uid_validity"))
                 .setImportUidNext(getUnsigned(fields, "uid_next"));
+        if (!Topologies.getFeatureLevel(backend.getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            throw new UnavailableException("imports wait until every node is upgraded; `cluster status` names the old ones", false);
+        }
         recordOncePerHour(request, "mailbox import", address);
         try {
             backend.callMailbox(

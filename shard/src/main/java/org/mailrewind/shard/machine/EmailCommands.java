@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.store.StoredEmail;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
@@ -113,11 +114,17 @@ public final class EmailCommands {
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) folder.getUidValidity());
         DuplicateRecord imported =
                 findDuplicate(mailbox, request.getImportOptions().getFingerprint());
-        if (imported == null) {
+        if (imported == null || canImportAgain(imported.emailId())) {
             placed.addUids(
                     (int) appendEmail(request, getSummary(command), folder).uid());
         }
         return MailboxResponse.newBuilder().setPlaced(placed).build();
+    }
+
+    /** An imported email is stored again once no folder holds it. */
+    private boolean canImportAgain(EmailId emailId) {
+        StoredEmail email = mailbox.getEmails().find(emailId);
+        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2) && (email == null || email.usage().messageCount() == 0);
     }
 
     private StoredMessage appendEmail(AppendEmail request, EmailSummary summary, Folder folder) {
