@@ -55,21 +55,29 @@ final class RecipientResolver {
                 : envelopeAddress.replace("\"", "").replace("\\", "");
         int tagStart = address.indexOf('+');
         int domainStart = address.lastIndexOf('@');
-        return resolver.checkAddress(address, true)
+        return resolver.checkSpellings(address)
                 .thenCompose(
                         resolution -> resolution.equals(UNKNOWN_RECIPIENT) && tagStart > 0 && tagStart < domainStart
-                                ? resolver.checkAddress(
-                                        address.substring(0, tagStart) + address.substring(domainStart), true)
-                                : CompletableFuture.completedFuture(resolution));
+                                ? resolver.checkSpellings(address.substring(0, tagStart) + address.substring(domainStart))
+: CompletableFuture.completedFuture(resolution));
     }
 
-    private CompletableFuture<Resolution> checkAddress(String text, boolean mayBeAlias) {
-        String address;
+    private CompletableFuture<Resolution> checkSpellings(String text) {
+        CompletableFuture<Resolution> result = CompletableFuture.completedFuture(UNKNOWN_RECIPIENT);
+        Address address;
         try {
-            address = new Address(text).value();
+            address = new Address(text);
         } catch (IllegalArgumentException e) {
-            return CompletableFuture.completedFuture(UNKNOWN_RECIPIENT);
+            return result;
         }
+        for (Address spelling : address.listSpellings()) {
+            result = result.thenCompose(resolution -> resolution.equals(UNKNOWN_RECIPIENT)
+                    ? checkAddress(spelling.value(), true) : CompletableFuture.completedFuture(resolution));
+        }
+        return result;
+    }
+
+    private CompletableFuture<Resolution> checkAddress(String address, boolean mayBeAlias) {
         MailboxRequest request = MailboxRequest.newBuilder()
                 .setAddress(address)
                 .setCheckRecipient(CheckRecipient.newBuilder().setSizeBytes(sizeBytes))

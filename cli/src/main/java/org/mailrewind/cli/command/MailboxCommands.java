@@ -1,5 +1,7 @@
 package org.mailrewind.cli.command;
 
+import java.util.Map;
+import java.util.HashMap;
 import static org.mailrewind.cli.output.Text.escapeText;
 import static org.mailrewind.cli.output.Text.formatCount;
 import static org.mailrewind.cli.output.Text.formatFields;
@@ -56,8 +58,11 @@ final class MailboxCommands extends BaseCommand {
                     @Nullable
                     ByteSize quota)
             throws IOException, InterruptedException {
-        List<PasswdFile.Entry> entries =
-                PasswdFile.readEntries(requireFile(file), address -> new Address(address).toString());
+        Map<String, String> firstSpellings = new HashMap<>();
+        List<PasswdFile.Entry> entries = PasswdFile.readEntries(requireFile(file), text -> {
+            Address address = new Address(text);
+            return firstSpellings.computeIfAbsent(address.getComparisonKey(), _ -> address.value());
+        });
         AdminClient client = getClient();
         AtomicLong hashedCount = new AtomicLong();
         long createdCount = 0;

@@ -78,9 +78,9 @@ final class LoginCommands {
     }
 
     private static String logIn(Session session, String login, String password) {
-        String address;
+        Address address;
         try {
-            address = new Address(login).value();
+            address = new Address(login);
         } catch (IllegalArgumentException e) {
             throw createLoginFailure();
         }
@@ -88,8 +88,7 @@ final class LoginCommands {
         Login credentials = Login.readCurrent(services.client(), address);
         LoginVerifier.Result result = MailboxAccess.awaitResult(services.loginVerifier()
                 .verifyLogin(
-                        address,
-                        password,
+address.getComparisonKey(), password,
                         credentials.findPasswordHash(),
                         session.getTransport().getClientAddress()));
         return switch (result) {

@@ -1,5 +1,6 @@
 package org.mailrewind.imap.session;
 
+import org.mailrewind.model.Address;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,9 +39,15 @@ public final class Login {
         this.epoch = account.getLoginEpoch();
     }
 
-    /** Reads the present credentials of {@code address} from its shard. */
-    public static Login readCurrent(MailboxClient client, String address) {
-        return new Login(client, address, MailboxAccess.awaitResult(readAccount(client, address)));
+    /** Reads the present credentials of the first spelling of {@code address} that has any. */
+    public static Login readCurrent(MailboxClient client, Address address) {
+        for (Address spelling : address.listSpellings()) {
+            Account account = MailboxAccess.awaitResult(readAccount(client, spelling.value()));
+            if (!account.getPasswordHash().isEmpty()) {
+                return new Login(client, spelling.value(), account);
+            }
+        }
+        return new Login(client, address.value(), Account.getDefaultInstance());
     }
 
     public static ImapException createRevokedError() {

@@ -1,5 +1,6 @@
 package org.mailrewind.imap.session;
 
+import org.mailrewind.model.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +18,7 @@ class LoginTest {
     private final Login login = Login.readCurrent(
             _ -> CompletableFuture.completedFuture(
                     MailboxResponse.newBuilder().setAccount(account).build()),
-            account.getAddress());
+            new Address(account.getAddress()));
 
     @ParameterizedTest
     @ValueSource(longs = {0, 1})
