@@ -71,6 +71,9 @@ public final class PasswdFile {
         if (!errors.isEmpty()) {
             throw new IOException(String.join("\n", errors));
         }
+        if (entries.isEmpty()) {
+            throw new IOException(file + " has no address:{SCHEME}password line");
+        }
         return entries;
     }
 

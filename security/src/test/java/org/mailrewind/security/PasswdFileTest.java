@@ -48,6 +48,11 @@ class PasswdFileTest {
     }
 
     @Test
+    void refusesAFileWithoutEntries() {
+        assertThatThrownBy(() -> readEntries("# nobody\n".getBytes(UTF_8))).hasMessageContaining("has no address");
+    }
+
+    @Test
     void namesTheEncodingOfAFileThatIsNotUtf8() {
         assertThatThrownBy(() -> readEntries("a@x:{PLAIN}p\n".getBytes(UTF_16))).hasMessageContaining("not UTF-8");
     }

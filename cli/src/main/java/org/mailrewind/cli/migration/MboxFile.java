@@ -57,8 +57,11 @@ final class MboxFile {
 
     List<Entry> listEntries() throws IOException {
         long offset = skipBlankLines(readLine(0).startsWith(BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length() : 0);
-        if (offset < bytes.byteSize() && !readLine(offset).startsWith("From ")) {
+        if (offset < bytes.byteSize() && !POSSIBLE_SEPARATOR.matcher(readLine(offset)).matches()) {
             throw new IOException(file + " is not an mbox file: it does not start with a `From SENDER DATE` line");
+        }
+        if (readLine(offset).strip().contains("\r")) {
+            throw new IOException(file + " ends its lines with CR alone; convert them to LF or CRLF");
         }
         List<Entry> entries = new ArrayList<>();
         while (offset < bytes.byteSize()) {

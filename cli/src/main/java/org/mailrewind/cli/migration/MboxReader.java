@@ -67,7 +67,8 @@ public final class MboxReader {
                     parseSeparatorDate(entry.separator()).or(() -> parseHeaderDate(headers)).orElse(fileTime),
                     () -> mbox.readEmail(entry)));
         }
-        return new SourceFolder(FolderNames.validate(folderName), 0, 0, true, messages, hasLabels ? List.of(LABELS_WARNING) : List.of());
+        List<String> warnings = messages.isEmpty() ? List.of(file + " holds no messages") : hasLabels ? List.of(LABELS_WARNING) : List.of();
+        return new SourceFolder(FolderNames.validate(folderName), 0, 0, true, messages, warnings);
     }
 
     /** The date is in UTC unless it has an offset. */

@@ -204,6 +204,7 @@ class SourceReadersTest {
     void refusesOtherFiles() throws IOException {
         Path file = writeFile("email", "Subject: a\n\n");
         assertThatThrownBy(() -> MboxReader.readFolder(file, "INBOX")).hasMessageContaining("not an mbox");
+        assertThatThrownBy(() -> readMbox(MBOX.replace('\n', '\r'))).hasMessageContaining("CR alone");
         assertThatThrownBy(() -> MaildirReader.readFolders(directory)).hasMessageContaining("not a Maildir");
     }
 
