@@ -135,8 +135,24 @@ paths:
           application/json:
             schema:
               required: [name]
-              properties: {name: {type: string}, uid_validity: {type: integer}, uid_next: {type: integer}, subscribed: {type: boolean}}
+              properties: {name: {type: string}, uid_validity: {type: integer}, uid_next: {type: integer}, subscribed: {type: boolean, description: "`false` unsubscribes only a folder that has never held mail"}}
       responses: {"200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Folder"}}}}}
+  /api/v1/mailboxes/{address}/inventory:
+    get:
+      summary: "Import (admin token): a folder's messages, as `GET .../messages` lists them. With `uids`, only those, each with the SHA-256 of its email."
+      parameters:
+        - {name: folder, in: query, required: true, schema: {type: string}}
+        - {name: uids, in: query, schema: {type: string}, description: "Up to 256 UIDs, separated by commas"}
+        - {$ref: "#/components/parameters/Page"}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                properties:
+                  messages: {type: array, items: {properties: {uid: {type: integer}, email_id: {type: string}, size_bytes: {type: integer}, sha256: {type: string}}}}
+                  next_page: {type: [string, "null"]}
   /api/v1/mailboxes/{address}/messages:
     get:
       summary: "Export (admin token): a folder's messages in UID order, one page at a time"
@@ -159,7 +175,7 @@ paths:
                         size_bytes: {type: integer}
                   next_page: {type: [string, "null"]}
     post:
-      summary: "Import: store one email, unfiltered. A repeated `source_id` is acknowledged but not stored."
+      summary: "Import: store one email, unfiltered. A repeated `source_id` is acknowledged but not stored while its message exists."
       parameters:
         - {name: folder, in: query, required: true, schema: {type: string}}
         - {name: source_id, in: query, required: true, schema: {type: string}, description: Identifies the message in its source}

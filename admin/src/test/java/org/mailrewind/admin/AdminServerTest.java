@@ -146,7 +146,7 @@ class AdminServerTest {
             assertThat(send(request, SCRAPER, "").statusCode())
                     .as(route)
                     .isEqualTo(route.equals("GET /metrics") ? 200 : 403);
-            boolean readsMail = route.matches(".*/(messages|emails.*)");
+            boolean readsMail = route.matches(".*/(messages|inventory|emails.*)");
             if (readsMail || !(route.startsWith("GET") || route.matches(".*/filters/(check|test)"))) {
                 assertThat(send(request, READER, "").statusCode()).as(route).isEqualTo(403);
             }
