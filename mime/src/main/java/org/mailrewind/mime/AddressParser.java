@@ -1,8 +1,6 @@
 package org.mailrewind.mime;
 
 import java.nio.charset.Charset;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +22,7 @@ final class AddressParser {
     private @Nullable String comment;
 
     private AddressParser(ByteRange value, Charset charset) {
-this.charset = charset;
+        this.charset = charset;
         bytes = value.getArray();
         index = value.getStart();
         end = value.getEnd();

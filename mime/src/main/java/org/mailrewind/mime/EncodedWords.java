@@ -13,10 +13,10 @@ final class EncodedWords {
 
     /** Returns UTF-8; a value without encoded words is returned without copying. */
     static ByteRange decode(ByteRange value) {
-return decode(value, true);
-}
+        return decode(value, true);
+    }
 
-static ByteRange decode(ByteRange value, boolean decodesUtf7) {
+    static ByteRange decode(ByteRange value, boolean decodesUtf7) {
         Word word = findWord(value.getArray(), value.getStart(), value.getEnd());
         return word == null ? value : decodeFrom(word, value, decodesUtf7);
     }
@@ -36,8 +36,12 @@ static ByteRange decode(ByteRange value, boolean decodesUtf7) {
             // The end of a UTF-7 word also ends its base64 sequence.
             boolean isUtf7 = Utf7.hasName(word.charset());
             if (next == null || !adjacent || isUtf7 || !next.charset().equalsIgnoreCase(word.charset())) {
-ByteRange text = ByteRange.of(run.toByteArray());
-append(output, isUtf7 && decodesUtf7 ? Utf7.convertToUtf8(text) : Charsets.convertToUtf8(text, word.charset()));
+                ByteRange text = ByteRange.of(run.toByteArray());
+                append(
+                        output,
+                        isUtf7 && decodesUtf7
+                                ? Utf7.convertToUtf8(text)
+                                : Charsets.convertToUtf8(text, word.charset()));
                 run.reset();
             }
             if (!adjacent) {

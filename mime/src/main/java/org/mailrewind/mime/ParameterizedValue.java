@@ -2,6 +2,7 @@ package org.mailrewind.mime;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,7 +28,8 @@ public record ParameterizedValue(String value, List<Parameter> parameters) {
     static ParameterizedValue parse(ByteRange field) {
         // The library decodes its input as UTF-8.
         byte[] input = new String(field.getArray(), field.getStart(), field.getLength(), ISO_8859_1).getBytes(UTF_8);
-        RawBody body = RawFieldParser.DEFAULT.parseRawBody(new ByteArrayBuffer(input, true), new ParserCursor(0, input.length));
+        RawBody body = RawFieldParser.DEFAULT.parseRawBody(
+                new ByteArrayBuffer(input, true), new ParserCursor(0, input.length));
         List<Parameter> parameters = new ArrayList<>();
         for (NameValuePair pair : body.getParams()) {
             if (!pair.getName().isEmpty() && parameters.size() < MAX_PARAMETER_COUNT) {

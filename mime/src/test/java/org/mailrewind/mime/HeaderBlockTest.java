@@ -94,7 +94,10 @@ class HeaderBlockTest {
         assertThat(parseField("Text/Plain (c); Name=\"é; \\\"b\\\"\";\r\n x*0=1;")
                         .parseParameterizedValue())
                 .isEqualTo(new ParameterizedValue(
-                        "Text/Plain", List.of(new Parameter("Name", new String("é; \"b\"".getBytes(UTF_8), ISO_8859_1)), new Parameter("x*0", "1"))));
+                        "Text/Plain",
+                        List.of(
+                                new Parameter("Name", new String("é; \"b\"".getBytes(UTF_8), ISO_8859_1)),
+                                new Parameter("x*0", "1"))));
     }
 
     @ParameterizedTest

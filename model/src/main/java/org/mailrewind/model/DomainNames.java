@@ -21,7 +21,7 @@ public final class DomainNames {
     }
 
     /** Returns the lower-case {@code domain}, followed by its ASCII and Unicode spellings where they differ from it. */
-    static List<String> listSpellings(String domain) {
+    public static List<String> listSpellings(String domain) {
         if (isAscii(domain) && !domain.contains("xn--")) {
             return List.of(domain);
         }

@@ -58,8 +58,9 @@ final class RecipientResolver {
         return resolver.checkSpellings(address)
                 .thenCompose(
                         resolution -> resolution.equals(UNKNOWN_RECIPIENT) && tagStart > 0 && tagStart < domainStart
-                                ? resolver.checkSpellings(address.substring(0, tagStart) + address.substring(domainStart))
-: CompletableFuture.completedFuture(resolution));
+                                ? resolver.checkSpellings(
+                                        address.substring(0, tagStart) + address.substring(domainStart))
+                                : CompletableFuture.completedFuture(resolution));
     }
 
     private CompletableFuture<Resolution> checkSpellings(String text) {
@@ -72,7 +73,8 @@ final class RecipientResolver {
         }
         for (Address spelling : address.listSpellings()) {
             result = result.thenCompose(resolution -> resolution.equals(UNKNOWN_RECIPIENT)
-                    ? checkAddress(spelling.value(), true) : CompletableFuture.completedFuture(resolution));
+                    ? checkAddress(spelling.value(), true)
+                    : CompletableFuture.completedFuture(resolution));
         }
         return result;
     }

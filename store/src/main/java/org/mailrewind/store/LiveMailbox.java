@@ -1,7 +1,5 @@
 package org.mailrewind.store;
 
-import org.mailrewind.model.FeatureLevel;
-import java.util.concurrent.TimeUnit;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
@@ -12,9 +10,11 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.HistoryRecorder;
 import org.mailrewind.model.MailboxId;
@@ -230,7 +230,8 @@ public final class LiveMailbox extends StoredMailbox {
             if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
                 // Clients keep the source's MODSEQs with its UIDVALIDITY. The time in microseconds exceeds a counter of
                 // changes, even one that began at an earlier import.
-                folder.highestModseq = Math.max(folder.highestModseq, TimeUnit.MILLISECONDS.toMicros(shard.getTimeMs()));
+                folder.highestModseq =
+                        Math.max(folder.highestModseq, TimeUnit.MILLISECONDS.toMicros(shard.getTimeMs()));
             }
             // A value near the 32-bit limit would leave none for later folders.
             head.lastUidValidity = Math.max(head.lastUidValidity, Math.min(uidValidity, 4_000_000_000L));

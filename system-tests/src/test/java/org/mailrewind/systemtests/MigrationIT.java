@@ -1,6 +1,7 @@
 package org.mailrewind.systemtests;
 
-import java.nio.file.StandardOpenOption;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -9,12 +10,15 @@ import jakarta.mail.Flags;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.systemtests.fixture.Emails;
 import org.mailrewind.systemtests.fixture.ExternalProgram;
 import org.mailrewind.systemtests.fixture.MailClient;
@@ -196,13 +200,44 @@ class MigrationIT {
                 imap.runImap("CREATE " + name);
             }
         }
-        CLUSTER.run("mailbox", "export", address, "--maildir", directory.resolve("Exported").toString());
+        CLUSTER.run(
+                "mailbox",
+                "export",
+                address,
+                "--maildir",
+                directory.resolve("Exported").toString());
         String dovecot = configureDovecot("Exported");
         assertThat(examineFolder(dovecot, "\"shop\\\\2eexample\"")).contains("a OK");
-        Files.writeString(directory.resolve("dovecot.conf"),
-                "mail_plugins = listescape\nnamespace inbox {\ninbox = yes\nseparator = /\n}\n", StandardOpenOption.APPEND);
+        Files.writeString(
+                directory.resolve("dovecot.conf"),
+                "mail_plugins = listescape\nnamespace inbox {\ninbox = yes\nseparator = /\n}\n",
+                StandardOpenOption.APPEND);
         for (String name : names) {
             assertThat(examineFolder(dovecot, name)).contains("a OK");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ann@straße.example, ann@xn--strae-oqa.example", "bob@xn--bcher-kva.example, bob@bücher.example"})
+    void bothSpellingsOfADomainNameOneMailbox(String created, String other) throws Exception {
+        String password = ":{PLAIN}" + TestCluster.PASSWORD;
+        CLUSTER.run("mailbox", "create", "--passwd-file", CLUSTER.writeFile(created + password));
+        assertThat(CLUSTER.run("mailbox", "create", "--passwd-file", CLUSTER.writeFile(other + password))
+                        .get("existing")
+                        .asInt())
+                .isEqualTo(1);
+        String rawAddress = new String(other.getBytes(UTF_8), ISO_8859_1);
+        try (Transcript smtp = new Transcript(CLUSTER.getAddress("smtp", 0))) {
+            smtp.readLine();
+            smtp.exchangeSmtp("EHLO client.example");
+            smtp.exchangeSmtp("MAIL FROM:<a@example.com> SMTPUTF8");
+            assertThat(smtp.exchangeSmtp("RCPT TO:<" + rawAddress.replace("@", "+tag@") + ">"))
+                    .startsWith("250");
+            smtp.exchangeSmtp("DATA");
+            assertThat(smtp.exchangeSmtp("Subject: a\r\n\r\nbody\r\n.")).startsWith("250");
+        }
+        try (Transcript imap = CLUSTER.openImap('"' + rawAddress + '"')) {
+            assertThat(imap.runImap("SELECT INBOX")).contains("* 1 EXISTS");
         }
     }
 

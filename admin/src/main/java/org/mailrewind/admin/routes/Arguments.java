@@ -56,10 +56,6 @@ final class Arguments {
         return Long.parseLong(matcher.group(1));
     }
 
-    static String parseAddress(String text) {
-        return new Address(text.strip()).value();
-    }
-
     static String parseDomain(String text) {
         try {
             return new Address("postmaster@" + text.strip().replaceFirst("^@", "")).getDomain();

@@ -27,6 +27,7 @@ import org.mailrewind.client.proto.ListFolders;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
+import org.mailrewind.model.Address;
 import org.mailrewind.security.PasswordHashes;
 
 /** Accounts, aliases and histories. These go to the shards directly, where a repeated request has no effect. */
@@ -40,15 +41,26 @@ public record MailboxRoutes(Backend backend) {
     public void register(Router router) {
         router.addQuery("/mailboxes", this::listMailboxes);
         router.addAction("POST", "/mailboxes", this::createMailboxes);
-        router.addQuery("/mailboxes/{address}", request -> describeMailbox(getAddress(request)));
+        router.addQuery("/mailboxes/{address}", request -> describeMailbox(getAddress(backend, request)));
         router.addAction("PATCH", "/mailboxes/{address}", this::updateMailbox);
         router.addQuery("/mailboxes/{address}/history", this::getHistory);
         router.addAction("PUT", "/aliases/{alias}", this::setAlias);
         router.addAction("DELETE", "/aliases/{alias}", request -> storeAlias(request, ""));
     }
 
-    static String getAddress(Request request) {
-        return Arguments.parseAddress(request.getPathParameter("address"));
+    /** Parses an address, and returns the spelling under which it has an account, or else the given one. */
+    static String resolveAddress(Backend backend, String text) {
+        List<Address> spellings = new Address(text.strip()).listSpellings();
+        return spellings.stream()
+                .filter(spelling -> spellings.size() == 1
+                        || findAccount(backend, spelling.value()).isPresent())
+                .findFirst()
+                .orElse(spellings.getFirst())
+                .value();
+    }
+
+    static String getAddress(Backend backend, Request request) {
+        return resolveAddress(backend, request.getPathParameter("address"));
     }
 
     /** Returns a mailbox, deleted or not, or an alias. */
@@ -96,13 +108,17 @@ public record MailboxRoutes(Backend backend) {
                 .readFields("mailboxes")
                 .getObjects("mailboxes", MAX_BATCH_MAILBOX_COUNT, "address", "password", "quota_bytes")
                 .stream()
-                .map(MailboxRoutes::parseAccount)
-                .forEach(account -> accounts.putIfAbsent(account.getAddress(), account));
+                .map(this::parseAccount)
+                .forEach(
+                        account -> accounts.putIfAbsent(new Address(account.getAddress()).getComparisonKey(), account));
         backend.recordAction(
                 request,
                 "mailbox create",
                 (accounts.size() == 1 ? "" : accounts.size() + " mailboxes: ")
-                        + accounts.keySet().stream().limit(3).collect(Collectors.joining(", "))
+                        + accounts.values().stream()
+                                .map(Account::getAddress)
+                                .limit(3)
+                                .collect(Collectors.joining(", "))
                         + (accounts.size() > 3 ? ", ..." : ""));
 
         Map<Integer, List<Account>> accountsByShard = accounts.values().parallelStream()
@@ -123,8 +139,8 @@ public record MailboxRoutes(Backend backend) {
     }
 
     /** The result's password is still as the operator gave it. */
-    private static Account parseAccount(Fields fields) {
-        String address = Arguments.parseAddress(fields.getText("address"));
+    private Account parseAccount(Fields fields) {
+        String address = resolveAddress(backend, fields.getText("address"));
         String password = fields.getText("password");
         try {
             PasswordHashes.validateField(password);
@@ -152,7 +168,7 @@ public record MailboxRoutes(Backend backend) {
 
     private JsonNode updateMailbox(Request request) throws InterruptedException {
         Fields fields = request.readFields("password", "quota_bytes");
-        String address = checkMailbox(backend, getAddress(request));
+        String address = checkMailbox(backend, getAddress(backend, request));
         UpdateAccount.Builder update = UpdateAccount.newBuilder().setAddress(address);
         fields.findText("password").map(PasswordHashes::toStoredHash).ifPresent(update::setPasswordHash);
         fields.findCount("quota_bytes").ifPresent(update::setQuotaBytes);
@@ -171,7 +187,7 @@ public record MailboxRoutes(Backend backend) {
     }
 
     private JsonNode getHistory(Request request) {
-        String address = getAddress(request);
+        String address = getAddress(backend, request);
         ControlResponse response = backend.callShard(
                 backend.findShard(address),
                 ControlRequest.newBuilder()
@@ -187,12 +203,12 @@ public record MailboxRoutes(Backend backend) {
 
     private JsonNode setAlias(Request request) throws InterruptedException {
         String mailbox = checkMailbox(
-                backend, Arguments.parseAddress(request.readFields("mailbox").getText("mailbox")));
+                backend, resolveAddress(backend, request.readFields("mailbox").getText("mailbox")));
         return storeAlias(request, mailbox).put("mailbox", mailbox);
     }
 
     private ObjectNode storeAlias(Request request, String mailbox) throws InterruptedException {
-        String alias = Arguments.parseAddress(request.getPathParameter("alias"));
+        String alias = resolveAddress(backend, request.getPathParameter("alias"));
         backend.recordAction(
                 request, mailbox.isEmpty() ? "alias remove" : "alias set", (alias + " " + mailbox).strip());
         backend.callShard(

@@ -1,23 +1,20 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.coordinator.placement.Topologies;
-import org.mailrewind.client.UnavailableException;
-import java.security.MessageDigest;
-import java.util.HexFormat;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
@@ -28,6 +25,7 @@ import org.mailrewind.admin.http.Router;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.AppendEmail;
 import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.CreateFolderRequest;
@@ -41,7 +39,9 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.client.proto.SubscribeRequest;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 
@@ -74,14 +74,15 @@ public final class MigrationRoutes {
 
     private JsonNode importFolder(Request request) throws InterruptedException {
         Fields fields = request.readFields("name", "uid_validity", "uid_next", "subscribed");
-        String address = MailboxRoutes.getAddress(request);
+        String address = MailboxRoutes.getAddress(backend, request);
         String name = FolderNames.validate(fields.getText("name"));
         CreateFolderRequest.Builder folder = CreateFolderRequest.newBuilder()
                 .setName(name)
                 .setImportUidValidity(getUnsigned(fields, "uid_validity"))
                 .setImportUidNext(getUnsigned(fields, "uid_next"));
         if (!Topologies.getFeatureLevel(backend.getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2)) {
-            throw new UnavailableException("imports wait until every node is upgraded; `cluster status` names the old ones", false);
+            throw new UnavailableException(
+                    "imports wait until every node is upgraded; `cluster status` names the old ones", false);
         }
         recordOncePerHour(request, "mailbox import", address);
         try {
@@ -112,7 +113,7 @@ public final class MigrationRoutes {
     }
 
     private JsonNode importMessage(Request request) {
-        String address = MailboxRoutes.getAddress(request);
+        String address = MailboxRoutes.getAddress(backend, request);
         String folder = FolderNames.validate(request.getParameter("folder"));
         String source = folder + "\n" + request.getParameter("source_id");
         AppendEmail.Builder append = AppendEmail.newBuilder()
@@ -142,7 +143,7 @@ public final class MigrationRoutes {
         if (request.findParameter("uids").isEmpty()) {
             return listMessages(request, "mailbox import");
         }
-        String address = MailboxRoutes.getAddress(request);
+        String address = MailboxRoutes.getAddress(backend, request);
         UidSet uids = parseUids(request.getParameter("uids"));
         FolderStatus folder = getFolder(address, FolderNames.validate(request.getParameter("folder")));
         recordOncePerHour(request, "mailbox import", address);
@@ -170,7 +171,7 @@ public final class MigrationRoutes {
     }
 
     private JsonNode listMessages(Request request, String auditAction) throws InterruptedException {
-        String address = MailboxRoutes.getAddress(request);
+        String address = MailboxRoutes.getAddress(backend, request);
         FolderStatus folder = getFolder(address, FolderNames.validate(request.getParameter("folder")));
         long firstUid = Math.max(1, request.getNumber("page", 1, UidSet.MAX_UID));
         recordOncePerHour(request, auditAction, address);
@@ -189,14 +190,11 @@ public final class MigrationRoutes {
 
     /** Answers with one shard page, so it leaves out large emails and whatever exceeds the page. */
     private JsonNode readSmallEmails(Request request) throws InterruptedException {
-        String address = MailboxRoutes.getAddress(request);
+        String address = MailboxRoutes.getAddress(backend, request);
         UidSet uids = parseUids(request.getParameter("uids"));
         FolderStatus folder = getFolder(address, FolderNames.validate(request.getParameter("folder")));
         recordOncePerHour(request, "mailbox export", address);
-        List<MessageInfo> complete = fetchEmails(address, folder, uids)
-                .getMessages()
-                .getMessagesList()
-                .stream()
+        List<MessageInfo> complete = fetchEmails(address, folder, uids).getMessages().getMessagesList().stream()
                 .filter(message -> message.getContent().size() == message.getSizeBytes())
                 .toList();
         return Json.createObject("emails", Json.toArray(complete, MailJson::describeEmail));
@@ -222,7 +220,7 @@ public final class MigrationRoutes {
     }
 
     private Response readEmail(Request request) throws InterruptedException {
-        String address = MailboxRoutes.getAddress(request);
+        String address = MailboxRoutes.getAddress(backend, request);
         long emailId = EmailId.parse(request.getPathParameter("email_id")).value();
         recordOncePerHour(request, "mailbox export", address);
         List<ByteString> chunks = new ArrayList<>();
@@ -234,7 +232,8 @@ public final class MigrationRoutes {
         ReadEmail.Builder read = ReadEmail.newBuilder().setEmailId(emailId).setLength(EmailUploader.CHUNK_SIZE_BYTES);
         ByteString chunk;
         do {
-            chunk = backend.callMailbox(address, MailboxRequest.newBuilder().setReadEmail(read)).getEmailBytes();
+            chunk = backend.callMailbox(address, MailboxRequest.newBuilder().setReadEmail(read))
+                    .getEmailBytes();
             consumer.accept(chunk);
             read.setOffset(read.getOffset() + chunk.size());
         } while (!chunk.isEmpty());

@@ -45,7 +45,7 @@ public record OperationRoutes(Backend backend) {
     }
 
     private JsonNode deleteMailbox(Request request) throws InterruptedException {
-        String address = MailboxRoutes.checkMailbox(backend, MailboxRoutes.getAddress(request));
+        String address = MailboxRoutes.checkMailbox(backend, MailboxRoutes.getAddress(backend, request));
         return runOperation(
                 request,
                 Command.newBuilder()
@@ -60,7 +60,8 @@ public record OperationRoutes(Backend backend) {
                 // An age of zero also matches a message that was appended with a date in the future.
                 .setReceivedBeforeMs(ageMs == 0 ? Long.MAX_VALUE : System.currentTimeMillis() - ageMs);
         fields.findText("mailbox")
-                .ifPresent(text -> purge.setAddress(MailboxRoutes.checkMailbox(backend, Arguments.parseAddress(text))));
+                .ifPresent(text -> purge.setAddress(
+                        MailboxRoutes.checkMailbox(backend, MailboxRoutes.resolveAddress(backend, text))));
         return runOperation(request, Command.newBuilder().setPurge(purge));
     }
 

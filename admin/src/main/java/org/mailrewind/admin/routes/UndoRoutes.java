@@ -32,6 +32,7 @@ import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.coordinator.state.CommittedUndos;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.States;
+import org.mailrewind.model.DomainNames;
 
 /** The undo commands. Each logs one coordinator command; the coordinator's leader does the rest. */
 public record UndoRoutes(Backend backend) {
@@ -93,10 +94,10 @@ public record UndoRoutes(Backend backend) {
         return change(request, commit, 0);
     }
 
-    private static ChangeUndo.Builder parsePhase(Fields fields, UndoAction action) {
+    private ChangeUndo.Builder parsePhase(Fields fields, UndoAction action) {
         return ChangeUndo.newBuilder()
                 .setAction(action)
-                .addAllSkippedAddresses(parseList(fields, "skip", Arguments::parseAddress));
+                .addAllSkippedAddresses(parseList(fields, "skip", text -> MailboxRoutes.resolveAddress(backend, text)));
     }
 
     private JsonNode act(Request request, UndoAction action) throws InterruptedException {
@@ -123,8 +124,13 @@ public record UndoRoutes(Backend backend) {
     static UndoScope parseScope(Backend backend, Fields fields) {
         return UndoScope.newBuilder()
                 .addAllAddresses(parseList(
-                        fields, "mailboxes", text -> MailboxRoutes.checkMailbox(backend, Arguments.parseAddress(text))))
-                .addAllDomains(parseList(fields, "domains", Arguments::parseDomain))
+                        fields,
+                        "mailboxes",
+                        text -> MailboxRoutes.checkMailbox(backend, MailboxRoutes.resolveAddress(backend, text))))
+                .addAllDomains(parseList(fields, "domains", Arguments::parseDomain).stream()
+                        .flatMap(domain -> DomainNames.listSpellings(domain).stream())
+                        .distinct()
+                        .toList())
                 .build();
     }
 
@@ -230,14 +236,14 @@ public record UndoRoutes(Backend backend) {
     private JsonNode inspectMailbox(Request request) throws InterruptedException {
         UndoMailboxView view = fetchMailboxView(request, getUndo(request), true);
         ObjectNode json = Json.parseObject(view.getChangesJsonBytes())
-                .put("mailbox", Arguments.parseAddress(request.getParameter("mailbox")));
+                .put("mailbox", MailboxRoutes.resolveAddress(backend, request.getParameter("mailbox")));
         json.set("snapshot", Json.toArray(view.getSnapshotList(), MailJson::describeTimelineFolder));
         json.set("live", Json.toArray(view.getLiveList(), MailJson::describeTimelineFolder));
         return json.set("repaired", Json.toArray(view.getRepairedList(), MailJson::describeTimelineFolder));
     }
 
     private UndoMailboxView fetchMailboxView(Request request, Undo undo, boolean includeTimelines) {
-        String address = Arguments.parseAddress(request.getParameter("mailbox"));
+        String address = MailboxRoutes.resolveAddress(backend, request.getParameter("mailbox"));
         InspectUndo.Builder inspect = InspectUndo.newBuilder()
                 .setUndo(undo.getId())
                 .setAddress(address)

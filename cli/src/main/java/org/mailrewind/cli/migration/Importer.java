@@ -1,24 +1,24 @@
 package org.mailrewind.cli.migration;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.Map;
-import java.util.stream.Collectors;
-import org.mailrewind.cli.output.Text;
-import org.mailrewind.cli.migration.MessageMatcher.Matches;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.ApiException;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
+import org.mailrewind.cli.migration.MessageMatcher.Matches;
 import org.mailrewind.cli.output.ProgressBar;
+import org.mailrewind.cli.output.Text;
 
 /**
  * Copies folders into a mailbox, storing only the messages that it lacks: {@link MessageMatcher} finds those with the
@@ -99,9 +99,13 @@ public final class Importer {
         for (SourceFolder.Message message : byUnusedUid.getOrDefault(false, List.of())) {
             outcomes.add(importMessage(folder, message, keepsUids ? message.uid() : 0, matches));
         }
-        addWarning(folder, Collections.frequency(outcomes, Outcome.RENUMBERED),
+        addWarning(
+                folder,
+                Collections.frequency(outcomes, Outcome.RENUMBERED),
                 "got a new UID, because the folder had used the old one; if other mail took it, reset the caches of this mailbox's clients");
-        addWarning(folder, Collections.frequency(outcomes, Outcome.MOVED),
+        addWarning(
+                folder,
+                Collections.frequency(outcomes, Outcome.MOVED),
                 "already existed in another folder or with another status, and stayed there");
     }
 
@@ -139,7 +143,9 @@ public final class Importer {
         try {
             email = message.content().readEmail();
         } catch (IOException e) {
-            failures.addObject().put("source", message.location()).put("error", e.getClass() == IOException.class ? e.getMessage() : e.toString());
+            failures.addObject()
+                    .put("source", message.location())
+                    .put("error", e.getClass() == IOException.class ? e.getMessage() : e.toString());
             return Outcome.FAILED;
         }
         Resource resource = Resource.of("mailboxes", address, "messages")
@@ -151,9 +157,9 @@ public final class Importer {
         try {
             JsonNode storedUid = client.uploadEmail(resource, email).path("uid");
             if (!storedUid.isNumber()) {
-return Outcome.MOVED;
-}
-return uid == 0 || storedUid.asLong() == uid ? Outcome.IMPORTED : Outcome.RENUMBERED;
+                return Outcome.MOVED;
+            }
+            return uid == 0 || storedUid.asLong() == uid ? Outcome.IMPORTED : Outcome.RENUMBERED;
         } catch (ApiException e) {
             recordFailure(message.location(), e);
             return Outcome.FAILED;

@@ -29,19 +29,28 @@ record MailboxInventory(AdminClient client, String address) {
 
     List<Item> listItems(String folder) throws IOException, InterruptedException {
         List<Item> items = new ArrayList<>();
-        client.readPages(getResource(folder), "messages", page -> page.forEach(message -> items.add(parseItem(folder, message))));
+        client.readPages(
+                getResource(folder),
+                "messages",
+                page -> page.forEach(message -> items.add(parseItem(folder, message))));
         return items;
     }
 
     /** Returns the SHA-256 of each item's email, in hexadecimal. An item that has left its folder has none. */
     Map<Item, String> fetchDigests(List<Item> items) throws IOException, InterruptedException {
         Map<Item, String> digests = new HashMap<>();
-        for (List<Item> folderItems : items.stream().collect(Collectors.groupingBy(Item::folder)).values()) {
+        for (List<Item> folderItems :
+                items.stream().collect(Collectors.groupingBy(Item::folder)).values()) {
             String folder = folderItems.getFirst().folder();
-            for (List<Item> batch : folderItems.stream().gather(Gatherers.windowFixed(BATCH_MESSAGE_COUNT)).toList()) {
-                String uids = batch.stream().map(item -> Long.toString(item.uid())).collect(Collectors.joining(","));
-                for (JsonNode message : client.get(getResource(folder).with("uids", uids)).path("messages")) {
-                    digests.put(parseItem(folder, message), message.path("sha256").asText());
+            for (List<Item> batch : folderItems.stream()
+                    .gather(Gatherers.windowFixed(BATCH_MESSAGE_COUNT))
+                    .toList()) {
+                String uids =
+                        batch.stream().map(item -> Long.toString(item.uid())).collect(Collectors.joining(","));
+                for (JsonNode message :
+                        client.get(getResource(folder).with("uids", uids)).path("messages")) {
+                    digests.put(
+                            parseItem(folder, message), message.path("sha256").asText());
                 }
             }
         }
@@ -53,6 +62,10 @@ record MailboxInventory(AdminClient client, String address) {
     }
 
     private static Item parseItem(String folder, JsonNode message) {
-        return new Item(folder, message.path("uid").asLong(), message.path("email_id").asText(), message.path("size_bytes").asLong());
+        return new Item(
+                folder,
+                message.path("uid").asLong(),
+                message.path("email_id").asText(),
+                message.path("size_bytes").asLong());
     }
 }

@@ -1,10 +1,10 @@
 package org.mailrewind.cli.migration;
 
-import java.nio.file.DirectoryStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -87,9 +87,11 @@ public final class MaildirExporter {
         if (!Files.isDirectory(root)) {
             return;
         }
-        try (DirectoryStream<Path> directories = Files.newDirectoryStream(root, ".*" + MaildirFormat.BASE64_DOT + "*")) {
+        try (DirectoryStream<Path> directories =
+                Files.newDirectoryStream(root, ".*" + MaildirFormat.BASE64_DOT + "*")) {
             for (Path directory : directories) {
-                String name = MaildirFormat.decodeFolderName(directory.getFileName().toString().substring(1), "\\.");
+                String name = MaildirFormat.decodeFolderName(
+                        directory.getFileName().toString().substring(1), "\\.");
                 Files.move(directory, root.resolve("." + MaildirFormat.encodeFolderName(name, ".")));
             }
         }

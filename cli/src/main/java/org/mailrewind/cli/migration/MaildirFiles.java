@@ -45,7 +45,8 @@ final class MaildirFiles {
         }
         String prefix = new String(email, 0, Math.min(email.length, PREFIX_BYTES), ISO_8859_1);
         if (prefix.startsWith(ENCRYPTION_MAGIC)) {
-            throw new IOException("the file is encrypted by Dovecot's mail_crypt; decrypt it, keeping its name and date");
+            throw new IOException(
+                    "the file is encrypted by Dovecot's mail_crypt; decrypt it, keeping its name and date");
         }
         if (BINARY_PREFIX.matcher(prefix).lookingAt()) {
             throw new IOException("the file starts with binary data of an unknown format instead of a header field");
@@ -62,7 +63,8 @@ final class MaildirFiles {
         }
         for (Map.Entry<String, String> format : FORMATS_BY_MAGIC.entrySet()) {
             if (prefix.startsWith(format.getKey())) {
-                try (InputStream decoder = new CompressorStreamFactory(true).createCompressorInputStream(format.getValue(), input)) {
+                try (InputStream decoder =
+                        new CompressorStreamFactory(true).createCompressorInputStream(format.getValue(), input)) {
                     return decoder.readNBytes(MAX_EMAIL_BYTES + 1);
                 }
             }

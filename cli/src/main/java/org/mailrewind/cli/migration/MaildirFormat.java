@@ -1,13 +1,10 @@
 package org.mailrewind.cli.migration;
 
-import java.time.Instant;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,8 +12,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.imap.syntax.ModifiedUtf7;
 
 /** The file names and control files of Maildir++, as Dovecot writes them. */
@@ -46,15 +46,18 @@ final class MaildirFormat {
     /** Encodes a folder name with {@code separator} between its levels. The result contains no slash. */
     static String encodeFolderName(String name, String separator) {
         return splitText(name, "/")
-                .map(level -> SPECIAL_CHARACTER.matcher(ModifiedUtf7.encode(level))
-                        .replaceAll(match -> "\\\\" + Integer.toHexString(match.group().charAt(0))))
+                .map(level -> SPECIAL_CHARACTER
+                        .matcher(ModifiedUtf7.encode(level))
+                        .replaceAll(match ->
+                                "\\\\" + Integer.toHexString(match.group().charAt(0))))
                 .collect(Collectors.joining(separator));
     }
 
     /** Decodes a name whose levels are separated by matches of {@code separatorPattern}. Other encodings are kept. */
     static String decodeFolderName(String encoded, String separatorPattern) {
         return splitText(encoded.replace(BASE64_DOT, "\\2e"), separatorPattern)
-                .map(level -> ESCAPE.matcher(level).replaceAll(match -> "\\" + (char) Integer.parseInt(match.group(1), 16)))
+                .map(level ->
+                        ESCAPE.matcher(level).replaceAll(match -> "\\" + (char) Integer.parseInt(match.group(1), 16)))
                 .map(level -> Objects.requireNonNullElse(ModifiedUtf7.decode(level), level))
                 .collect(Collectors.joining("/"));
     }
@@ -88,7 +91,9 @@ final class MaildirFormat {
 
     static String getFlagLetters(String fileName) {
         int separator = fileName.indexOf(FLAGS_SEPARATOR);
-        return separator < 0 ? "" : fileName.substring(separator + FLAGS_SEPARATOR.length()).split(",", 2)[0];
+        return separator < 0
+                ? ""
+                : fileName.substring(separator + FLAGS_SEPARATOR.length()).split(",", 2)[0];
     }
 
     /** Returns the non-blank lines, or none if the file does not exist. */
@@ -98,7 +103,11 @@ final class MaildirFormat {
 
     /** Returns no lines if the file does not exist. */
     static List<String> readLines(Path file) throws IOException {
-        return Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).lines().toList() : List.of();
+        return Files.exists(file)
+                ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+                        .lines()
+                        .toList()
+                : List.of();
     }
 
     /** Lists the mail files in {@code cur} and {@code new}. */

@@ -40,10 +40,12 @@ public final class MaildirReader {
 
     private static SourceFolder readFolder(Path directory, String name, boolean subscribed) throws IOException {
         Path dovecotUidList = directory.resolve(MaildirFormat.UID_LIST_FILE);
-        UidList uidList = readUidList(Files.exists(dovecotUidList) ? dovecotUidList : directory.resolve(CourierFiles.UID_LIST_FILE));
+        UidList uidList = readUidList(
+                Files.exists(dovecotUidList) ? dovecotUidList : directory.resolve(CourierFiles.UID_LIST_FILE));
         Map<Character, String> flagsByLetter = MaildirFormat.readFlagLetters(directory);
-        Map<String, List<String>> courierKeywords =
-                Files.exists(directory.resolve(MaildirFormat.KEYWORDS_FILE)) ? Map.of() : CourierFiles.readKeywords(directory);
+        Map<String, List<String>> courierKeywords = Files.exists(directory.resolve(MaildirFormat.KEYWORDS_FILE))
+                ? Map.of()
+                : CourierFiles.readKeywords(directory);
         Set<String> warnings = new TreeSet<>();
         List<SourceFolder.Message> messages = new ArrayList<>();
         for (Path file : MaildirFormat.listMessageFiles(directory)) {
@@ -57,7 +59,8 @@ public final class MaildirReader {
                 } else if (letter == 'P') {
                     flags.add("$Forwarded");
                 } else {
-                    warnings.add("the flag letter " + (char) letter + " is omitted, because " + MaildirFormat.KEYWORDS_FILE + " does not define it");
+                    warnings.add("the flag letter " + (char) letter + " is omitted, because "
+                            + MaildirFormat.KEYWORDS_FILE + " does not define it");
                 }
             });
             messages.add(new SourceFolder.Message(
@@ -73,7 +76,8 @@ public final class MaildirReader {
                         (SourceFolder.Message message) -> message.uid() == 0 ? Long.MAX_VALUE : message.uid())
                 .thenComparing(SourceFolder.Message::internalDate)
                 .thenComparing(SourceFolder.Message::sourceId));
-        return new SourceFolder(name, uidList.uidValidity(), uidList.uidNext(), subscribed, messages, List.copyOf(warnings));
+        return new SourceFolder(
+                name, uidList.uidValidity(), uidList.uidNext(), subscribed, messages, List.copyOf(warnings));
     }
 
     private static List<String> selectValidFlags(List<String> flags, Set<String> warnings) {
@@ -115,7 +119,6 @@ public final class MaildirReader {
         }
         return matcher;
     }
-
 
     /** Without a subscription file every folder is subscribed, because many clients show no others. */
     private static Predicate<String> readSubscriptions(Path root) throws IOException {

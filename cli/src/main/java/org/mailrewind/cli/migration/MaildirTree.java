@@ -29,13 +29,17 @@ record MaildirTree(Path root, List<Path> directories) {
         if (directories.isEmpty()) {
             throw new IOException(start + " is not a Maildir: it has no cur or new directory");
         }
-        List<Path> roots = directories.stream().flatMap(MaildirTree::inferRoot).distinct().toList();
+        List<Path> roots =
+                directories.stream().flatMap(MaildirTree::inferRoot).distinct().toList();
         if (roots.isEmpty() || directories.contains(start) || directories.contains(start.resolve(FolderNames.INBOX))) {
             return new MaildirTree(start, directories);
         }
         if (!directories.stream().allMatch(directory -> directory.startsWith(roots.getFirst()))) {
             throw new IOException(start + " holds more than one Maildir; name one of them, such as "
-                    + roots.stream().limit(MAX_REPORTED_ROOT_COUNT).map(Path::toString).collect(Collectors.joining(" or ")));
+                    + roots.stream()
+                            .limit(MAX_REPORTED_ROOT_COUNT)
+                            .map(Path::toString)
+                            .collect(Collectors.joining(" or ")));
         }
         return new MaildirTree(roots.getFirst(), directories);
     }
@@ -47,7 +51,10 @@ record MaildirTree(Path root, List<Path> directories) {
         StringJoiner name = new StringJoiner("/");
         for (Path component : root.relativize(directory)) {
             String text = component.toString();
-            name.add(text.startsWith(".") ? MaildirFormat.decodeFolderName(text.substring(1), "\\.") : MaildirFormat.decodeFolderName(text, "/"));
+            name.add(
+                    text.startsWith(".")
+                            ? MaildirFormat.decodeFolderName(text.substring(1), "\\.")
+                            : MaildirFormat.decodeFolderName(text, "/"));
         }
         return FolderNames.normalize(name.toString());
     }
@@ -60,6 +67,8 @@ record MaildirTree(Path root, List<Path> directories) {
                         .anyMatch(file -> Files.isRegularFile(directory.resolve(file)))) {
             return Stream.of(directory);
         }
-        return name.startsWith(".") || name.equals(FolderNames.INBOX) ? Stream.ofNullable(directory.getParent()) : Stream.empty();
+        return name.startsWith(".") || name.equals(FolderNames.INBOX)
+                ? Stream.ofNullable(directory.getParent())
+                : Stream.empty();
     }
 }

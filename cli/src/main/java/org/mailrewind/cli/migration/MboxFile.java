@@ -23,7 +23,8 @@ final class MboxFile {
             "([A-Z][a-z]{2}) +(\\d{1,2}) +(\\d{1,2}:\\d\\d(?::\\d\\d)?) +(?:([-+]\\d{4}) |(?:[A-Z]{3,5} ){1,2})?(\\d{4})(?: +([-+]\\d{4}))?");
 
     /** Has at most a sender, or a time or year in any format. */
-    private static final Pattern POSSIBLE_SEPARATOR = Pattern.compile("(?s)From (?:\\S*\\s*|.*(?:\\d:\\d\\d|\\d{4}).*)");
+    private static final Pattern POSSIBLE_SEPARATOR =
+            Pattern.compile("(?s)From (?:\\S*\\s*|.*(?:\\d:\\d\\d|\\d{4}).*)");
 
     private static final Pattern FIELD = Pattern.compile("[!-9;-~]+[ \t]*:|>From ");
     private static final Pattern COMMON_FIELD = Pattern.compile(
@@ -57,7 +58,8 @@ final class MboxFile {
 
     List<Entry> listEntries() throws IOException {
         long offset = skipBlankLines(readLine(0).startsWith(BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length() : 0);
-        if (offset < bytes.byteSize() && !POSSIBLE_SEPARATOR.matcher(readLine(offset)).matches()) {
+        if (offset < bytes.byteSize()
+                && !POSSIBLE_SEPARATOR.matcher(readLine(offset)).matches()) {
             throw new IOException(file + " is not an mbox file: it does not start with a `From SENDER DATE` line");
         }
         if (readLine(offset).strip().contains("\r")) {
@@ -71,7 +73,8 @@ final class MboxFile {
             // The empty line before the next separator belongs to the mbox format.
             String tail = readText(Math.max(startOffset, nextOffset - 3), nextOffset);
             int paddingBytes = tail.endsWith("\n\n") ? 1 : tail.endsWith("\n\r\n") ? 2 : 0;
-            entries.add(new Entry(readLine(offset), startOffset, Math.max(declaredEnd, nextOffset - paddingBytes), declaredEnd < 0));
+            entries.add(new Entry(
+                    readLine(offset), startOffset, Math.max(declaredEnd, nextOffset - paddingBytes), declaredEnd < 0));
             offset = nextOffset;
         }
         return entries;
@@ -89,7 +92,9 @@ final class MboxFile {
         Header header = readHeader(startOffset);
         for (String field : header.fields()) {
             Matcher length = CONTENT_LENGTH.matcher(field);
-            long end = length.matches() ? findLineEnd(header.endOffset()) + Long.parseLong(length.group(1)) : Long.MAX_VALUE;
+            long end = length.matches()
+                    ? findLineEnd(header.endOffset()) + Long.parseLong(length.group(1))
+                    : Long.MAX_VALUE;
             if (end <= bytes.byteSize() && readLine(header.endOffset()).isBlank()) {
                 long next = skipBlankLines(end);
                 if (next == bytes.byteSize() || (bytes.get(JAVA_BYTE, next - 1) == '\n' && isSeparator(next, true))) {
@@ -119,10 +124,15 @@ final class MboxFile {
         List<String> fields = readHeader(findLineEnd(offset)).fields();
         Matcher date = SEPARATOR_DATE.matcher(line);
         if (date.find()) {
-            boolean startsEmailWithoutHeader = followsBlankLine && line.substring(date.end()).isBlank() && readLine(findLineEnd(offset)).isBlank();
+            boolean startsEmailWithoutHeader = followsBlankLine
+                    && line.substring(date.end()).isBlank()
+                    && readLine(findLineEnd(offset)).isBlank();
             return !fields.isEmpty() || startsEmailWithoutHeader;
         }
-        return fields.stream().filter(field -> COMMON_FIELD.matcher(field).lookingAt()).count() >= (followsBlankLine ? 1 : 2);
+        return fields.stream()
+                        .filter(field -> COMMON_FIELD.matcher(field).lookingAt())
+                        .count()
+                >= (followsBlankLine ? 1 : 2);
     }
 
     /** Reads the first line of each field, up to the first line that belongs to none. */
@@ -162,7 +172,9 @@ final class MboxFile {
     /** A truncated line ends with an ellipsis, so it is never blank. */
     private String readLine(long offset) {
         long end = findLineEnd(offset);
-        return end - offset <= MAX_EXAMINED_LINE_BYTES ? readText(offset, end) : readText(offset, offset + MAX_EXAMINED_LINE_BYTES) + "...";
+        return end - offset <= MAX_EXAMINED_LINE_BYTES
+                ? readText(offset, end)
+                : readText(offset, offset + MAX_EXAMINED_LINE_BYTES) + "...";
     }
 
     private String readText(long startOffset, long endOffset) {

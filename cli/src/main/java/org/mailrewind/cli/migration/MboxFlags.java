@@ -35,7 +35,8 @@ final class MboxFlags {
                 List.of((getText(headers, "X-Keywords") + " " + getText(headers, "X-Mozilla-Keys")).split("[ ,\t]+")));
         List<String> labels = LABEL.matcher(getText(headers, LABELS_FIELD))
                 .results()
-                .map(label -> Objects.requireNonNullElse(label.group(1), label.group()).strip())
+                .map(label -> Objects.requireNonNullElse(label.group(1), label.group())
+                        .strip())
                 .toList();
         if (!labels.isEmpty() && !labels.contains("Unread")) {
             systemBits |= Flags.SEEN;
@@ -45,13 +46,18 @@ final class MboxFlags {
                 case "Opened", "Unread" -> {}
                 case "Starred" -> systemBits |= Flags.FLAGGED;
                 case "Draft", "Drafts" -> systemBits |= Flags.DRAFT;
-                default -> keywords.add(NON_KEYWORD_CHARACTER.matcher(ModifiedUtf7.encode(label)).replaceAll("_"));
+                default ->
+                    keywords.add(NON_KEYWORD_CHARACTER
+                            .matcher(ModifiedUtf7.encode(label))
+                            .replaceAll("_"));
             }
         }
         // A sender can write these fields, so they must not mark an email as an undo notice.
         Stream<String> validKeywords = keywords.stream()
-                .filter(keyword -> Flags.isValidKeyword(keyword) && !keyword.equalsIgnoreCase(Flags.UNDO_NOTICE_KEYWORD));
-        return Stream.concat(Flags.toNames(Flags.of(systemBits)).stream(), validKeywords).toList();
+                .filter(keyword ->
+                        Flags.isValidKeyword(keyword) && !keyword.equalsIgnoreCase(Flags.UNDO_NOTICE_KEYWORD));
+        return Stream.concat(Flags.toNames(Flags.of(systemBits)).stream(), validKeywords)
+                .toList();
     }
 
     private static String getText(HeaderBlock headers, String name) {

@@ -1,6 +1,5 @@
 package org.mailrewind.cli.migration;
 
-import org.mailrewind.model.FolderNames;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -23,6 +22,7 @@ import java.util.regex.Pattern;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderField;
+import org.mailrewind.model.FolderNames;
 
 /** Reads an mbox file as one folder. */
 public final class MboxReader {
@@ -64,29 +64,37 @@ public final class MboxReader {
                     0,
                     null,
                     MboxFlags.parse(headers),
-                    parseSeparatorDate(entry.separator()).or(() -> parseHeaderDate(headers)).orElse(fileTime),
+                    parseSeparatorDate(entry.separator())
+                            .or(() -> parseHeaderDate(headers))
+                            .orElse(fileTime),
                     () -> mbox.readEmail(entry)));
         }
-        List<String> warnings = messages.isEmpty() ? List.of(file + " holds no messages") : hasLabels ? List.of(LABELS_WARNING) : List.of();
+        List<String> warnings = messages.isEmpty()
+                ? List.of(file + " holds no messages")
+                : hasLabels ? List.of(LABELS_WARNING) : List.of();
         return new SourceFolder(FolderNames.validate(folderName), 0, 0, true, messages, warnings);
     }
 
     /** The date is in UTC unless it has an offset. */
     private static Optional<Instant> parseSeparatorDate(String separator) {
-        Matcher date = MboxFile.SEPARATOR_DATE.matcher(YEAR_BEFORE_TIME.matcher(separator).replaceFirst(" $2 $1 "));
+        Matcher date = MboxFile.SEPARATOR_DATE.matcher(
+                YEAR_BEFORE_TIME.matcher(separator).replaceFirst(" $2 $1 "));
         if (!date.find()) {
             return Optional.empty();
         }
         String offset = date.group(4) != null ? date.group(4) : date.group(6);
         String text = String.join(" ", date.group(1), date.group(2), date.group(3), date.group(5));
         try {
-            return Optional.of(LocalDateTime.parse(text, DATE).toInstant(offset == null ? ZoneOffset.UTC : ZoneOffset.of(offset)));
+            return Optional.of(
+                    LocalDateTime.parse(text, DATE).toInstant(offset == null ? ZoneOffset.UTC : ZoneOffset.of(offset)));
         } catch (DateTimeException _) {
             return Optional.empty();
         }
     }
 
     private static Optional<Instant> parseHeaderDate(HeaderBlock headers) {
-        return Optional.ofNullable(headers.findFirst("Date")).map(HeaderField::parseDate).map(OffsetDateTime::toInstant);
+        return Optional.ofNullable(headers.findFirst("Date"))
+                .map(HeaderField::parseDate)
+                .map(OffsetDateTime::toInstant);
     }
 }

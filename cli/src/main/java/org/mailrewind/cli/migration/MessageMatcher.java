@@ -14,7 +14,6 @@ import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.mailrewind.cli.migration.MailboxInventory.Item;
 import org.mailrewind.cli.migration.SourceFolder.Message;
-import org.mailrewind.model.FolderNames;
 
 /**
  * Pairs source messages with stored messages that have the same bytes. Each stored message is used once, so identical
@@ -54,7 +53,9 @@ final class MessageMatcher {
         List<Item> candidates = new ArrayList<>();
         for (String folder : usedFolders) {
             if (isExport || sourceFolders.contains(folder)) {
-                inventory.listItems(folder).stream().filter(item -> sizes.contains(item.sizeBytes())).forEach(candidates::add);
+                inventory.listItems(folder).stream()
+                        .filter(item -> sizes.contains(item.sizeBytes()))
+                        .forEach(candidates::add);
             }
         }
         Map<Message, String> existing = pairMessages(sources, inventory.fetchDigests(candidates));
@@ -65,7 +66,8 @@ final class MessageMatcher {
         Map<Key, Deque<Message>> groups = new HashMap<>();
         Map<Message, Deque<Message>> pairedCopies = new HashMap<>();
         for (Source source : sources) {
-            Deque<Message> group = groups.computeIfAbsent(new Key(source.item().folder(), source.digest()), _ -> new ArrayDeque<>(1));
+            Deque<Message> group =
+                    groups.computeIfAbsent(new Key(source.item().folder(), source.digest()), _ -> new ArrayDeque<>(1));
             if (paired.contains(source.message())) {
                 group.add(source.message());
             } else {
@@ -80,8 +82,9 @@ final class MessageMatcher {
         Map<Message, String> existing = new HashMap<>();
         for (Function<Item, Object> criterion : CRITERIA) {
             Map<Key, Deque<Item>> unpaired = new HashMap<>();
-            storedDigests.forEach((item, digest) ->
-                    unpaired.computeIfAbsent(new Key(criterion.apply(item), digest), _ -> new ArrayDeque<>(1)).add(item));
+            storedDigests.forEach((item, digest) -> unpaired.computeIfAbsent(
+                            new Key(criterion.apply(item), digest), _ -> new ArrayDeque<>(1))
+                    .add(item));
             for (Source source : sources) {
                 Deque<Item> items = unpaired.get(new Key(criterion.apply(source.item()), source.digest()));
                 if (items != null && !items.isEmpty() && !existing.containsKey(source.message())) {
@@ -103,7 +106,11 @@ final class MessageMatcher {
                 if (usedFolders.contains(name) || (message.exportedEmailId() != null && !usedFolders.isEmpty())) {
                     try {
                         byte[] email = message.content().readEmail();
-                        Item item = new Item(name, message.uid(), Objects.requireNonNullElse(message.exportedEmailId(), ""), email.length);
+                        Item item = new Item(
+                                name,
+                                message.uid(),
+                                Objects.requireNonNullElse(message.exportedEmailId(), ""),
+                                email.length);
                         sources.add(new Source(message, item, DigestUtils.sha256Hex(email)));
                     } catch (IOException _) {
                         // The message counts as missing, so its import reports the error.

@@ -1,9 +1,9 @@
 package org.mailrewind.cli.migration;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A folder to import.
@@ -12,7 +12,13 @@ import java.util.List;
  * @param messages those with a UID first, in ascending order
  * @param warnings what the source has and the import does not keep
  */
-public record SourceFolder(String name, long uidValidity, long uidNext, boolean subscribed, List<Message> messages, List<String> warnings) {
+public record SourceFolder(
+        String name,
+        long uidValidity,
+        long uidNext,
+        boolean subscribed,
+        List<Message> messages,
+        List<String> warnings) {
     /**
      * A message to import.
      *
@@ -25,7 +31,7 @@ public record SourceFolder(String name, long uidValidity, long uidNext, boolean 
             String sourceId,
             String location,
             long uid,
-@Nullable String exportedEmailId,
+            @Nullable String exportedEmailId,
             List<String> flags,
             Instant internalDate,
             ContentReader content) {}

@@ -1,8 +1,5 @@
 package org.mailrewind.cli.migration;
 
-import java.util.Base64;
-import java.util.Arrays;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,10 +9,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.cli.migration.SourceFolder.Message;
 
@@ -70,7 +70,8 @@ class SourceReadersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Plain", "a/b/c", "example.com/v1.2", "..", "../../etc", "Ü.ü & &AC4-", "~a/~b", "a\\2eb\\"})
+    @ValueSource(
+            strings = {"Plain", "a/b/c", "example.com/v1.2", "..", "../../etc", "Ü.ü & &AC4-", "~a/~b", "a\\2eb\\"})
     void aFolderNameRoundTripsAsOneDirectoryName(String name) {
         String encoded = MaildirFormat.encodeFolderName(name, ".");
         assertThat(encoded).doesNotContain("/", "..").doesNotStartWith(".");
@@ -106,32 +107,41 @@ class SourceReadersTest {
 
     /** The files of Dovecot 2.3's zlib plugin, with lz4, bz2, zstd and gz. */
     @ParameterizedTest
-    @ValueSource(strings = {
-        "RG92ZWNvdC1MWjQNKpvFAAEAAAAAACH/B1N1YmplY3Q6IHBhY2tlZAoKYm9keSAFAAZQYm9keQo=",
-        "QlpoOTFBWSZTWTjVHOUAAAXbgAAQQAAAEAgAPhjGICAAIjQhoDyhTAATSlDsLGSqYTrrIAopwMwkB8XckU4UJA41RzlA",
-        "KLUv/QBY7AAAuFN1YmplY3Q6IHBhY2tlZAoKYm9keSAKAQBwlyYBAAA=",
-        "H4sIAAAAAAAAAwsuTcpKTS6xUihITM5OTeHiSspPqVTAS3ABANkG9CE0AAAA"})
+    @ValueSource(
+            strings = {
+                "RG92ZWNvdC1MWjQNKpvFAAEAAAAAACH/B1N1YmplY3Q6IHBhY2tlZAoKYm9keSAFAAZQYm9keQo=",
+                "QlpoOTFBWSZTWTjVHOUAAAXbgAAQQAAAEAgAPhjGICAAIjQhoDyhTAATSlDsLGSqYTrrIAopwMwkB8XckU4UJA41RzlA",
+                "KLUv/QBY7AAAuFN1YmplY3Q6IHBhY2tlZAoKYm9keSAKAQBwlyYBAAA=",
+                "H4sIAAAAAAAAAwsuTcpKTS6xUihITM5OTeHiSspPqVTAS3ABANkG9CE0AAAA"
+            })
     void decompressesAWholeFileAndRefusesATruncatedOne(String base64) throws IOException {
         byte[] stored = Base64.getDecoder().decode(base64);
         Path file = Files.write(directory.resolve("email"), stored);
-        assertThat(MaildirFiles.readEmail(file)).asString(UTF_8).isEqualTo("Subject: packed\r\n\r\n" + "body ".repeat(6) + "body\r\n");
+        assertThat(MaildirFiles.readEmail(file))
+                .asString(UTF_8)
+                .isEqualTo("Subject: packed\r\n\r\n" + "body ".repeat(6) + "body\r\n");
         Files.write(file, Arrays.copyOf(stored, stored.length - 6));
         assertThatThrownBy(() -> MaildirFiles.readEmail(file)).isInstanceOf(IOException.class);
     }
 
     @Test
     void refusesEncryptedAndBinaryFiles() {
-        assertThatThrownBy(() -> MaildirFiles.readEmail(writeFile("a", "CRYPTED\3\7\2\0\0"))).hasMessageContaining("mail_crypt");
-        assertThatThrownBy(() -> MaildirFiles.readEmail(writeFile("b", "PK\3\4"))).hasMessageContaining("binary data");
+        assertThatThrownBy(() -> MaildirFiles.readEmail(writeFile("a", "CRYPTED\3\7\2\0\0")))
+                .hasMessageContaining("mail_crypt");
+        assertThatThrownBy(() -> MaildirFiles.readEmail(writeFile("b", "PK\3\4")))
+                .hasMessageContaining("binary data");
     }
 
     @Test
     void findsTheMaildirOfAHomeDirectoryButNeverMergesTwo() throws IOException {
         writeFile("ann/Maildir/cur/a", "Subject: a\n\n");
         writeFile("ann/Maildir/.Sent/cur/b", "Subject: b\n\n");
-        assertThat(MaildirReader.readFolders(directory.resolve("ann"))).extracting(SourceFolder::name).containsExactly("INBOX", "Sent");
+        assertThat(MaildirReader.readFolders(directory.resolve("ann")))
+                .extracting(SourceFolder::name)
+                .containsExactly("INBOX", "Sent");
         writeFile("bob/Maildir/cur/c", "Subject: c\n\n");
-        assertThatThrownBy(() -> MaildirReader.readFolders(directory)).hasMessageContainingAll("more than one Maildir", "ann/Maildir", "bob/Maildir");
+        assertThatThrownBy(() -> MaildirReader.readFolders(directory))
+                .hasMessageContainingAll("more than one Maildir", "ann/Maildir", "bob/Maildir");
     }
 
     @Test
@@ -147,7 +157,8 @@ class SourceReadersTest {
 
         List<SourceFolder> folders = MaildirReader.readFolders(directory);
         assertThat(folders)
-                .extracting(SourceFolder::name, SourceFolder::uidValidity, SourceFolder::uidNext, SourceFolder::subscribed)
+                .extracting(
+                        SourceFolder::name, SourceFolder::uidValidity, SourceFolder::uidNext, SourceFolder::subscribed)
                 .containsExactly(tuple("INBOX", 77L, 12L, false), tuple("Work/Old", 0L, 0L, true));
         assertThat(folders.getFirst().messages())
                 .extracting(Message::uid, Message::flags)
@@ -156,15 +167,18 @@ class SourceReadersTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {
-        "From - Tue Mar 04 2025 10:20:30 | 2025-03-04T10:20:30Z",
-        "From - Tue Mar 04 2025 10:20:30 GMT+0100 (CET) | 2025-03-04T09:20:30Z",
-        "From Åsa@t.example Thu Feb  3 04:05:06 2011 | 2011-02-03T04:05:06Z",
-        "From ann at t.example  Thu Feb  3 4:05 MET DST 2011 | 2011-02-03T04:05:00Z",
-        "From ann@t.example 2020-01-01T00:00:00Z | 2020-01-01T00:00:00Z",
-        "From - Wed, 1 Jan 2020 00:00:00 GMT | 2020-01-01T00:00:00Z",
-        "From ann@t.example | 2020-01-01T00:00:00Z",
-        "'From ' | 2020-01-01T00:00:00Z"})
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "From - Tue Mar 04 2025 10:20:30 | 2025-03-04T10:20:30Z",
+                "From - Tue Mar 04 2025 10:20:30 GMT+0100 (CET) | 2025-03-04T09:20:30Z",
+                "From Åsa@t.example Thu Feb  3 04:05:06 2011 | 2011-02-03T04:05:06Z",
+                "From ann at t.example  Thu Feb  3 4:05 MET DST 2011 | 2011-02-03T04:05:00Z",
+                "From ann@t.example 2020-01-01T00:00:00Z | 2020-01-01T00:00:00Z",
+                "From - Wed, 1 Jan 2020 00:00:00 GMT | 2020-01-01T00:00:00Z",
+                "From ann@t.example | 2020-01-01T00:00:00Z",
+                "'From ' | 2020-01-01T00:00:00Z"
+            })
     void splitsAtEveryKindOfSeparator(String separator, Instant expectedDate) throws IOException {
         assertThat(readMbox((separator + "\nDate: 1 Jan 2020 00:00:00 +0000\n\nbody\n\n").repeat(2)))
                 .extracting(Message::internalDate)
@@ -172,10 +186,19 @@ class SourceReadersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"From \n\nx", "From \nNote: x", "From - \nx", "From my desk\nSubject: x", "From ann Mon Jan  4 10:00:00 2021\nis a separator"})
+    @ValueSource(
+            strings = {
+                "From \n\nx",
+                "From \nNote: x",
+                "From - \nx",
+                "From my desk\nSubject: x",
+                "From ann Mon Jan  4 10:00:00 2021\nis a separator"
+            })
     void doesNotSplitAtABodyLine(String text) throws IOException {
         String email = "Subject: a\n\nfirst\n\n" + text + "\n";
-        assertThat(readMbox(SEPARATOR + email + "\n")).extracting(SourceReadersTest::readText).containsExactly(email.replace("\n", "\r\n"));
+        assertThat(readMbox(SEPARATOR + email + "\n"))
+                .extracting(SourceReadersTest::readText)
+                .containsExactly(email.replace("\n", "\r\n"));
     }
 
     @Test
@@ -186,14 +209,19 @@ class SourceReadersTest {
                 .extracting(SourceReadersTest::readText)
                 .hasSize(2)
                 .containsOnly(email.replace("\n", "\r\n"));
-        assertThat(readMbox((SEPARATOR + "Content-Length: 20\n\ntext\n\n").repeat(2))).hasSize(2);
+        assertThat(readMbox((SEPARATOR + "Content-Length: 20\n\ntext\n\n").repeat(2)))
+                .hasSize(2);
     }
 
     @Test
     void gmailLabelsBecomeFlagsAndKeywords() throws IOException {
         String labels = SEPARATOR + "X-Gmail-Labels: ";
         SourceFolder folder = MboxReader.readFolder(
-                writeFile("mbox", labels + "Sent,Opened,Starred,\"Tax, old\",$undonotice\n\n" + labels + "=?UTF-8?Q?Unread,B=C3=BCro?=\n\n"), "INBOX");
+                writeFile(
+                        "mbox",
+                        labels + "Sent,Opened,Starred,\"Tax, old\",$undonotice\n\n" + labels
+                                + "=?UTF-8?Q?Unread,B=C3=BCro?=\n\n"),
+                "INBOX");
         assertThat(folder.messages())
                 .extracting(Message::flags)
                 .containsExactly(List.of("\\Seen", "\\Flagged", "Sent", "Tax,_old"), List.of("B&APw-ro"));
@@ -209,7 +237,8 @@ class SourceReadersTest {
     }
 
     private List<Message> readMbox(String content) throws IOException {
-        return MboxReader.readFolder(Files.writeString(Files.createTempFile(directory, "", ".mbox"), content), "INBOX").messages();
+        return MboxReader.readFolder(Files.writeString(Files.createTempFile(directory, "", ".mbox"), content), "INBOX")
+                .messages();
     }
 
     private Path writeFile(String name, String content) throws IOException {

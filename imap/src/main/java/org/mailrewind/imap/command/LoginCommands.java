@@ -88,7 +88,8 @@ final class LoginCommands {
         Login credentials = Login.readCurrent(services.client(), address);
         LoginVerifier.Result result = MailboxAccess.awaitResult(services.loginVerifier()
                 .verifyLogin(
-address.getComparisonKey(), password,
+                        address.getComparisonKey(),
+                        password,
                         credentials.findPasswordHash(),
                         session.getTransport().getClientAddress()));
         return switch (result) {

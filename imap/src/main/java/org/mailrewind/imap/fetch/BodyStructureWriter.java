@@ -61,7 +61,10 @@ final class BodyStructureWriter {
         writeParameters(parameters);
         writeField(part, "Content-ID");
         writeField(part, "Content-Description");
-        writer.write(" ").writeRawString(part.getTransferEncoding()).write(" ").write(part.getEnd() - part.getBodyStart());
+        writer.write(" ")
+                .writeRawString(part.getTransferEncoding())
+                .write(" ")
+                .write(part.getEnd() - part.getBodyStart());
         if (enclosesEmail && !opaque) {
             MimePart enclosed = part.getChildren().getFirst();
             EnvelopeWriter.write(writer.write(" "), enclosed.getHeaders());

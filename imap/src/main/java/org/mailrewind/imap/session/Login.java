@@ -1,6 +1,5 @@
 package org.mailrewind.imap.session;
 
-import org.mailrewind.model.Address;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -14,6 +13,7 @@ import org.mailrewind.client.proto.GetAccount;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.model.Address;
 
 /**
  * The credentials that a session logged in with. The session ends when they are no longer its mailbox's, so a password

@@ -14,7 +14,8 @@ class RawHeaderBytesTest {
     @CsvSource({"ISO-8859-1, Jörg Müller", "UTF-8, Åsa à", "KOI8-R, Иван"})
     void namesAndParametersKeepTheirBytes(Charset charset, String name) {
         String email = "To: NAME <a@x>\r\nCc: b@x (NAME)\r\nContent-Type: text/plain; name=\"NAME\"\r\n\r\n";
-        MimePart part = MimePart.parse(ByteBuffer.wrap(email.replace("NAME", name).getBytes(charset)));
+        MimePart part =
+                MimePart.parse(ByteBuffer.wrap(email.replace("NAME", name).getBytes(charset)));
         String literal = "{" + name.getBytes(charset).length + "}\r\n" + name;
 
         assertThat(ResponseWriter.encode(writer -> EnvelopeWriter.write(writer, part.getHeaders())))

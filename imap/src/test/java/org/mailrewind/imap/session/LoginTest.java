@@ -1,6 +1,5 @@
 package org.mailrewind.imap.session;
 
-import org.mailrewind.model.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.Address;
 
 /** A session that logged in during an upgrade, when its shard had no login epoch. */
 class LoginTest {

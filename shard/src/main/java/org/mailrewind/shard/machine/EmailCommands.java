@@ -1,6 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.store.StoredEmail;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +26,7 @@ import org.mailrewind.store.LiveMailbox;
 import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 
@@ -124,7 +124,8 @@ public final class EmailCommands {
     /** An imported email is stored again once no folder holds it. */
     private boolean canImportAgain(EmailId emailId) {
         StoredEmail email = mailbox.getEmails().find(emailId);
-        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2) && (email == null || email.usage().messageCount() == 0);
+        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)
+                && (email == null || email.usage().messageCount() == 0);
     }
 
     private StoredMessage appendEmail(AppendEmail request, EmailSummary summary, Folder folder) {

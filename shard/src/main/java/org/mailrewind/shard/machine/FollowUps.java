@@ -1,7 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.mime.HeaderField;
-import org.mailrewind.model.FeatureLevel;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
@@ -10,8 +8,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.mime.HeaderField;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
@@ -70,17 +70,21 @@ public final class FollowUps {
         MailboxDiff diff = MailboxDiff.newBuilder()
                 .addAllChanges(mailbox.getFollowUps(undo).listRecords())
                 .build();
-        Notice notice =
-                new Notice(undo, recipient, shard.getTimeMs(), diff, id -> readSubject(shard, mailbox.getEmails(), id), true);
+        Notice notice = new Notice(
+                undo, recipient, shard.getTimeMs(), diff, id -> readSubject(shard, mailbox.getEmails(), id), true);
         return UnsafeByteOperations.unsafeWrap(notice.toBytes());
     }
 
     private static String readSubject(ShardReader shard, EmailTable emails, EmailId id) {
-        HeaderField subject = emails.find(id) == null ? null : HeaderBlock.of(emails.readHeader(id)).findFirst("Subject");
+        HeaderField subject = emails.find(id) == null
+                ? null
+                : HeaderBlock.of(emails.readHeader(id)).findFirst("Subject");
         if (subject == null) {
             return "";
         }
-        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2) ? subject.decodeText() : subject.decodeTextWithoutUtf7();
+        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)
+                ? subject.decodeText()
+                : subject.decodeTextWithoutUtf7();
     }
 
     /** Returns whether the notice was newer than the one that the mailbox had. */
