@@ -28,7 +28,8 @@ public final class HistoryRecorder {
             DiffApplier.apply(state, verb.getCutover().getDiff());
         }
         Outcome outcome = new Outcome();
-        new VerbApplier(RULES, state, outcome).apply(record.getPosition(), verb);
+        RulesVersion version = RulesVersion.LATEST.resolveForVerb(verb, id -> getLiveFolder(live, new MessageId(id)));
+        new VerbApplier(RULES, state, outcome).apply(record, version);
         state.addImages();
         return record.setVerb(outcome.addTo(verb)).build();
     }
@@ -46,10 +47,21 @@ public final class HistoryRecorder {
                 .setPosition(record.getPosition())
                 .addAllLayoutEvents(record.getLayoutEventsList());
         if (verb.hasCutover()) {
-            entry.setVerb(Verb.newBuilder()
-                    .setCutover(Cutover.newBuilder().setUndo(verb.getCutover().getUndo())));
+            Cutover.Builder cutover = entry.getVerbBuilder().getCutoverBuilder().setUndo(verb.getCutover().getUndo());
+            int rulesVersion = verb.getCutover().getDiff().getRulesVersion();
+            if (rulesVersion != 0) {
+                cutover.getDiffBuilder().setRulesVersion(rulesVersion);
+            }
         }
         return entry.build();
+    }
+
+    private static String getLiveFolder(MailboxState live, MessageId id) {
+        Message message = live.getMessage(id);
+        if (message == null) {
+            throw new IllegalStateException("a live verb named the missing message " + id);
+        }
+        return message.folder();
     }
 
     /** Collects the results that the recorded verb must carry. */
@@ -60,11 +72,6 @@ public final class HistoryRecorder {
         @Override
         public void onDelivered(List<String> folders) {
             deliveredFolders = folders;
-        }
-
-        @Override
-        public void onReinstated(MessageId id) {
-            throw new IllegalStateException("a live verb named the missing message " + id);
         }
 
         @Override

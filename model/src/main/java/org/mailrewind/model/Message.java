@@ -7,23 +7,23 @@ import org.mailrewind.model.proto.NamedMessage;
 /**
  * One placement of an email.
  *
- * @param seen whether a client verb has named or created the message; unrelated to the \Seen flag
- * @param handling what the user did with the message while it was displaced; opaque to stores, and usually zero
+ * @param isClientObserved whether a client verb has named or created the message; unrelated to the \Seen flag
+ * @param interactionFlags see {@link InteractionFlags}; opaque to stores, and usually zero
  */
-public record Message(MessageId id, EmailId emailId, String folder, FlagSet flags, boolean seen, long handling) {
+public record Message(MessageId id, EmailId emailId, String folder, FlagSet flags, boolean isClientObserved, long interactionFlags) {
     public static Message fromImage(long messageId, long emailId, MessageImage image) {
         return new Message(
                 new MessageId(messageId),
                 new EmailId(emailId),
                 image.getFolder(),
                 image.getFlags(),
-                image.getSeen(),
-                image.getHandling());
+                image.getClientObserved(),
+                image.getInteractionFlags());
     }
 
     public MessageImage toImage() {
         MessageImage.Builder image =
-                MessageImage.newBuilder().setFolder(folder).setSeen(seen).setHandling(handling);
+                MessageImage.newBuilder().setFolder(folder).setClientObserved(isClientObserved).setInteractionFlags(interactionFlags);
         if (!Flags.isEmpty(flags)) {
             image.setFlags(flags);
         }
@@ -41,18 +41,18 @@ public record Message(MessageId id, EmailId emailId, String folder, FlagSet flag
     }
 
     public Message withFolder(String newFolder) {
-        return new Message(id, emailId, newFolder, flags, seen, handling);
+        return new Message(id, emailId, newFolder, flags, isClientObserved, interactionFlags);
     }
 
     public Message withFlags(FlagSet newFlags) {
-        return new Message(id, emailId, folder, newFlags, seen, handling);
+        return new Message(id, emailId, folder, newFlags, isClientObserved, interactionFlags);
     }
 
-    public Message withHandling(long newHandling) {
-        return new Message(id, emailId, folder, flags, seen, newHandling);
+    public Message withInteractionFlags(long newInteractionFlags) {
+        return new Message(id, emailId, folder, flags, isClientObserved, newInteractionFlags);
     }
 
-    public Message withSeen() {
-        return seen ? this : new Message(id, emailId, folder, flags, true, handling);
+    public Message withClientObserved() {
+        return isClientObserved ? this : new Message(id, emailId, folder, flags, true, interactionFlags);
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.model;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.FlagSet;
@@ -14,6 +15,9 @@ import org.mailrewind.model.proto.Verdict;
  * detects the loss of each rule.
  */
 public class UndoRules {
+    /** A client that marks a message read as part of moving or deleting it sends both commands within this time. */
+    private static final long MIN_READING_TIME_MS = 2000;
+
     /** Rule 1: a missing target folder means INBOX, unless any target names it with {@code :create}. */
     public String resolveTarget(Target target, Verdict verdict, MailboxState state) {
         String folder = FolderNames.normalize(target.getFolder());
@@ -55,7 +59,7 @@ public class UndoRules {
     /** Rule 3: flagging or answering a message that is displaced into Junk or Trash returns it. */
     public boolean returnsAfterSetFlags(Message message, NamedMessage named, SetFlags setFlags) {
         return addsAny(setFlags, Flags.FLAGGED | Flags.ANSWERED)
-                && isDisplaced(message, named)
+                && isOutsideObservedFolder(message, named)
                 && FolderNames.isJunkOrTrash(message.folder());
     }
 
@@ -64,23 +68,44 @@ public class UndoRules {
         return destination;
     }
 
-    /** Rule 5: a source that is displaced into the copy's destination returns, or that folder would hold it twice. */
-    public boolean returnsAfterCopy(Message source, NamedMessage named, String destination) {
-        return isDisplaced(source, named) && source.folder().equals(destination);
+    /**
+     * Rule 4: returns the return folder of a protected message after a move to {@code destination}, or null. A forwarded
+     * verb sets none, because the live mailbox does not store it.
+     */
+    public @Nullable String chooseReturnFolder(Message message, NamedMessage named, @Nullable String current, String destination) {
+        String folder = current != null || named.getForwarded() ? current : message.folder();
+        return folder == null || endsReturnFolder(folder, destination) ? null : folder;
     }
 
-    /** Rule 6: emptying Junk is no decision about the good mail that a fault had put there. */
+    /** Rule 4: a message that arrives in its return folder or in INBOX needs no way back. */
+    static boolean endsReturnFolder(String returnFolder, String destination) {
+        return destination.equals(returnFolder) || destination.equals(FolderNames.INBOX);
+    }
+
+    /**
+     * Rule 5: a source that is displaced into the copy's destination returns, or that folder would hold it twice. A
+     * forwarded copy leaves it, because returning it would reverse the cutover.
+     */
+    public boolean returnsAfterCopy(Message source, NamedMessage named, String destination) {
+        return !named.getForwarded() && isOutsideObservedFolder(source, named) && source.folder().equals(destination);
+    }
+
+    /** Rule 6, for a displaced message: emptying Junk is no decision about the good mail that a fault had put there. */
     public boolean isProtected(Message message, NamedMessage named, long lastUndo) {
-        return isDisplaced(message, named)
-                && !named.getObservedFolder().equals(FolderNames.INBOX)
+        return !named.getObservedFolder().equals(FolderNames.INBOX)
                 && !FolderNames.isJunkOrTrash(message.folder())
                 && !isHandled(message, named, lastUndo);
     }
 
-    /** Rule 6: a user who has copied or read the displaced message since the last cutover has decided about it. */
+    /** Rule 6: a user who has copied or opened the displaced message since the last cutover has decided about it. */
     public boolean isHandled(Message message, NamedMessage named, long lastUndo) {
-        int marks = Handling.getMarks(message.handling(), lastUndo);
-        return (marks & Handling.COPIED) != 0 || ((marks & Handling.OPENED) != 0 && named.getBodyShown());
+        return InteractionFlags.hasAny(message, lastUndo, InteractionFlags.COPIED | InteractionFlags.OPENED)
+                || (named.getBodyShown() && InteractionFlags.hasAny(message, lastUndo, InteractionFlags.SEEN_ALONE));
+    }
+
+    /** Rule 6: whether adding \Seen was an opening, given the next move, copy or deletion {@code elapsedMs} later. */
+    public boolean confirmsOpening(NamedMessage named, long elapsedMs) {
+        return elapsedMs >= MIN_READING_TIME_MS && named.getBodyShown();
     }
 
     /** Rule 7: an expunge removes only a message that has \Deleted on this timeline. */
@@ -99,11 +124,11 @@ public class UndoRules {
     }
 
     /** Rule 10: a retention run removes only the messages that are still in the folder that it examined. */
-    public boolean isPurged(Message message, NamedMessage named) {
-        return !isDisplaced(message, named);
+    public boolean isPurged(boolean isDisplaced) {
+        return !isDisplaced;
     }
 
-    public static boolean isDisplaced(Message message, NamedMessage named) {
+    public static boolean isOutsideObservedFolder(Message message, NamedMessage named) {
         return !message.folder().equals(named.getObservedFolder());
     }
 

@@ -1,13 +1,15 @@
 package org.mailrewind.model;
 
+import java.util.stream.IntStream;
+import java.util.function.BiPredicate;
+import org.mailrewind.model.proto.HistoryRecordOrBuilder;
+import org.mailrewind.model.proto.Cutover;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.model.proto.Append;
 import org.mailrewind.model.proto.DeleteFolder;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.FlagSet;
-import org.mailrewind.model.proto.FollowUp;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.RenameFolder;
 import org.mailrewind.model.proto.SetFlags;
@@ -27,50 +29,65 @@ public final class VerbApplier {
     private final UndoRules rules;
     private final MailboxState state;
     private final RuleListener listener;
+    private final ReplayMarks marks = new ReplayMarks();
+    private final Protection protection;
+
+    /** The emails with surplus messages on which a deletion by the current verb has taken effect. */
+    private final List<EmailId> deletedEmailIds = new ArrayList<>();
+
+    // Of the current verb.
+    private long position;
+    private RulesVersion version = RulesVersion.LATEST;
 
     public VerbApplier(UndoRules rules, MailboxState state, RuleListener listener) {
         this.rules = rules;
         this.state = state;
         this.listener = listener;
+        this.protection = new Protection(rules, state, listener, marks.returnFolders);
     }
 
-    /** Applies the verb at {@code position}. A Cutover's diff is not part of this: see {@link DiffApplier}. */
-    public void apply(long position, Verb verb) {
-        List<NamedMessage> messages = verb.getMessagesList();
-        switch (verb.getActionCase()) {
-            case DELIVER ->
-                deliver(position, verb.getDeliver(), verb.getDeliver().getVerdict());
-            case APPEND -> append(position, verb.getAppend(), messages);
-            case FETCH -> messages.forEach(this::fetch);
-            case SET_FLAGS -> messages.forEach(named -> setFlags(named, verb.getSetFlags(), messages.size()));
-            case COPY -> copy(position, messages, verb.getCopy().getDestination());
-            case MOVE -> messages.forEach(named -> move(named, verb.getMove().getDestination()));
-            case EXPUNGE -> messages.forEach(this::expunge);
-            case CREATE_FOLDER -> ensureFolder(verb.getCreateFolder().getName());
-            case RENAME_FOLDER -> renameFolder(verb.getRenameFolder());
-            case DELETE_FOLDER -> deleteFolder(verb.getDeleteFolder(), messages);
-            case SUBSCRIBE ->
-                state.setSubscribed(
-                        verb.getSubscribe().getName(), verb.getSubscribe().getSubscribed());
-            case PURGE -> messages.forEach(this::purge);
-            case DELETE_MAILBOX -> state.setDeleted(true);
-            case CUTOVER -> {
-                state.setLastUndo(verb.getCutover().getUndo());
-                if (verb.getCutover().getHasNotice()) {
-                    state.putMessage(createNotice(position));
-                }
-            }
-            case FOLLOW_UP -> followUp(position, verb.getFollowUp());
-            case ACTION_NOT_SET ->
-                throw new IllegalArgumentException("the verb at " + position + " has no known action");
-        }
+    public ReplayMarks getMarks() {
+        return marks;
     }
 
-    /** Applies a delivery with {@code verdict} instead of the recorded one. */
-    public void deliver(long position, Deliver deliver, Verdict verdict) {
+    /** Applies the verb of {@code record}. A Cutover's diff is not part of this: see {@link DiffApplier}. */
+    public void apply(HistoryRecordOrBuilder record, RulesVersion rulesVersion) {
+        beginVerb(record, rulesVersion);
+        VerbDefinition.of(record.getVerb().getActionCase()).effect.accept(this, record.getVerb());
+        reinstateSurplusMessages();
+    }
+
+    /** Applies the delivery of {@code record} with {@code verdict} instead of the recorded one. */
+    public void applyDelivery(HistoryRecordOrBuilder record, Verdict verdict, RulesVersion rulesVersion) {
+        beginVerb(record, rulesVersion);
+        deliver(record.getVerb().getDeliver(), verdict);
+    }
+
+    /** Returns the message that the Cutover or FollowUp at {@code position} creates. */
+    public static Message createNotice(long position) {
+        return new Message(MessageId.of(position, 0), new EmailId(position), FolderNames.INBOX, NOTICE_FLAGS, false, 0);
+    }
+
+    private void beginVerb(HistoryRecordOrBuilder record, RulesVersion rulesVersion) {
+        position = record.getPosition();
+        version = rulesVersion;
+        protection.beginVerb(record.getTimeMs(), rulesVersion);
+    }
+
+    void deliverAsRecorded(Verb verb) {
+        deliver(verb.getDeliver(), verb.getDeliver().getVerdict());
+    }
+
+    private void deliver(Deliver deliver, Verdict verdict) {
         EmailId emailId = Verbs.getEmailId(position, deliver);
         boolean isRepeat = deliver.getRepeatOf() != 0;
         if (isRepeat && !state.isDiscarded(emailId)) {
+            // A message is surplus only beside another message of its email.
+            if (marks.hasSurplus(emailId)
+                    || IntStream.range(0, deliver.getFoldersCount())
+                            .anyMatch(ordinal -> state.getMessage(MessageId.of(emailId.value(), ordinal)) != null)) {
+                markSurplusMessages(emailId, deliver);
+            }
             return;
         }
         List<String> folders = new ArrayList<>(verdict.getTargetsCount());
@@ -92,115 +109,146 @@ public final class VerbApplier {
             MessageId id = MessageId.of(emailId.value(), ordinals[index]);
             state.putMessage(new Message(id, emailId, folders.get(index), flags.get(index), false, 0));
         }
+        if (!folders.isEmpty() && folders.size() < deliver.getFoldersCount()) {
+            markSurplusMessages(emailId, deliver);
+        }
         if (folders.isEmpty() != isRepeat) {
             state.setDiscarded(emailId, folders.isEmpty());
         }
         listener.onDelivered(folders);
     }
 
-    /** Returns the message that the Cutover or FollowUp at {@code position} creates. */
-    public static Message createNotice(long position) {
-        return new Message(MessageId.of(position, 0), new EmailId(position), FolderNames.INBOX, NOTICE_FLAGS, false, 0);
-    }
-
-    private void append(long position, Append append, List<NamedMessage> sources) {
-        for (NamedMessage source : sources) {
-            useAsCopySource(source, append.getFolder());
+    /** Rule 1: the messages that {@code deliver} records and this timeline lacks are surplus. */
+    private void markSurplusMessages(EmailId emailId, Deliver deliver) {
+        if (version == RulesVersion.V1) {
+            return;
         }
-        String folder = prepareDestination(append.getFolder());
-        state.putMessage(
-                new Message(MessageId.of(position, 0), new EmailId(position), folder, append.getFlags(), true, 0));
+        for (int ordinal = 0; ordinal < deliver.getFoldersCount(); ordinal++) {
+            MessageId id = MessageId.of(emailId.value(), ordinal);
+            if (state.getMessage(id) == null) {
+                marks.addSurplus(id, deliver.getFolders(ordinal));
+            }
+        }
     }
 
-    private void fetch(NamedMessage named) {
-        Message message = loadOrReinstate(named);
-        if (message != null) {
+    void append(Verb verb) {
+        String destination = verb.getAppend().getFolder();
+        Message appended = new Message(MessageId.of(position, 0), new EmailId(position), destination, verb.getAppend().getFlags(), true, 0);
+        for (NamedMessage named : verb.getMessagesList()) {
+            Message source = loadOrReinstate(named);
+            if (source != null) {
+                appended = useAsCopySource(source, named, appended);
+            }
+        }
+        state.putMessage(moveTo(appended, destination));
+    }
+
+    void fetch(Verb verb) {
+        for (NamedMessage named : verb.getMessagesList()) {
+            Message message = marks.isSurplus(new MessageId(named.getMessageId())) ? null : loadOrReinstate(named);
+            if (message != null) {
+                state.putMessage(message);
+            }
+        }
+    }
+
+    void setFlags(Verb verb) {
+        SetFlags setFlags = verb.getSetFlags();
+        boolean isDeletion = UndoRules.addsAny(setFlags, Flags.DELETED);
+        boolean mayOpen = verb.getMessagesCount() == 1 && !setFlags.getSplit() && UndoRules.addsAny(setFlags, Flags.SEEN);
+        for (NamedMessage named : verb.getMessagesList()) {
+            Message message = loadOrReinstate(named);
+            if (message == null) {
+                continue;
+            }
+            FlagSet flags = Flags.apply(message.flags(), setFlags.getOperation(), setFlags.getFlags());
+            if (isDeletion) {
+                message = addDeletedFlag(protection.decideOpening(message, named), named, flags);
+            } else {
+                message = protection.replaceFlags(message, named, flags);
+                if (mayOpen) {
+                    message = protection.recordSeenAlone(message, named, setFlags.getBodyFetched());
+                }
+            }
+            if (rules.returnsAfterSetFlags(message, named, setFlags)) {
+                message = moveTo(message, named.getObservedFolder());
+                listener.onReturnedByFlagging(message.id());
+            }
             state.putMessage(message);
         }
     }
 
-    private void setFlags(NamedMessage named, SetFlags setFlags, int namedCount) {
-        Message message = loadOrReinstate(named);
-        if (message == null) {
-            return;
+    /** @param flags the message's flags after the verb, unless rule 6 skips it */
+    private Message addDeletedFlag(Message message, NamedMessage named, FlagSet flags) {
+        if (!protection.skipsDeletion(message, named)) {
+            recordDeletion(message);
+            return protection.replaceFlags(message, named, flags);
         }
-        FlagSet flags = Flags.apply(message.flags(), setFlags.getOperation(), setFlags.getFlags());
-        if (UndoRules.addsAny(setFlags, Flags.DELETED)) {
-            if (skipsDeletion(message, named) && !Flags.hasAny(message.flags(), Flags.DELETED)) {
-                flags = Flags.withSystemBits(flags, flags.getSystem() & ~Flags.DELETED);
-            }
-        } else if (namedCount == 1 && !setFlags.getSplit() && UndoRules.addsAny(setFlags, Flags.SEEN)) {
-            message = markIfDisplaced(message, named, Handling.OPENED);
-        }
-        if (rules.returnsAfterSetFlags(message, named, setFlags)) {
-            message = message.withFolder(prepareDestination(named.getObservedFolder()));
-        }
-        state.putMessage(message.withFlags(flags));
+        FlagSet keptFlags = Flags.hasAny(message.flags(), Flags.DELETED)
+                ? flags
+                : Flags.withSystemBits(flags, flags.getSystem() & ~Flags.DELETED);
+        return keepFromDeletion(protection.replaceFlags(message, named, keptFlags));
     }
 
-    private void copy(long position, List<NamedMessage> sources, String destination) {
-        for (int ordinal = 0; ordinal < sources.size(); ordinal++) {
-            Message source = useAsCopySource(sources.get(ordinal), destination);
+    void copy(Verb verb) {
+        String destination = verb.getCopy().getDestination();
+        for (int ordinal = 0; ordinal < verb.getMessagesCount(); ordinal++) {
+            NamedMessage named = verb.getMessages(ordinal);
+            Message source = loadOrReinstate(named);
             if (source != null) {
-                String folder = prepareDestination(destination);
-                state.putMessage(new Message(
-                        MessageId.of(position, ordinal), source.emailId(), folder, source.flags(), true, 0));
+                Message copy = new Message(MessageId.of(position, ordinal), source.emailId(), destination, source.flags(), true, 0);
+                state.putMessage(moveTo(useAsCopySource(source, named, copy), destination));
             }
         }
     }
 
-    private @Nullable Message useAsCopySource(NamedMessage named, String destination) {
-        Message source = loadOrReinstate(named);
-        if (source == null) {
-            return null;
-        }
-        if (!FolderNames.isJunkOrTrash(destination)) {
-            source = markIfDisplaced(source, named, Handling.COPIED);
-        }
-        if (rules.returnsAfterCopy(source, named, destination)) {
-            source = source.withFolder(prepareDestination(named.getObservedFolder()));
+    /** Rule 5: stores the source, and returns {@code copy} with what it inherits. */
+    private Message useAsCopySource(Message loaded, NamedMessage named, Message copy) {
+        Message source = protection.decideOpening(loaded, named);
+        Message result = protection.inheritFromSource(copy, source, named);
+        source = protection.recordCopy(source, named, copy.folder());
+        if (rules.returnsAfterCopy(source, named, copy.folder())) {
+            source = moveTo(source, named.getObservedFolder());
         }
         state.putMessage(source);
-        return source;
+        return result;
     }
 
-    private void move(NamedMessage named, String destination) {
-        Message message = loadOrReinstate(named);
-        if (message == null) {
-            return;
-        }
-        if (!(FolderNames.isJunkOrTrash(destination) && skipsDeletion(message, named))) {
-            message = message.withFolder(prepareDestination(rules.chooseMoveDestination(message, named, destination)));
-        }
-        state.putMessage(message);
-    }
-
-    private void expunge(NamedMessage named) {
-        Message message = state.getMessage(new MessageId(named.getMessageId()));
-        if (message == null) {
-            return;
-        }
-        if (rules.isExpunged(message.flags())) {
-            state.removeMessage(message.id());
-        } else {
-            state.putMessage(message.withSeen());
-            listener.onRemovalRefused(message.id());
+    void move(Verb verb) {
+        String destination = verb.getMove().getDestination();
+        boolean isDeletion = FolderNames.isJunkOrTrash(destination);
+        for (NamedMessage named : verb.getMessagesList()) {
+            Message message = loadOrReinstate(named);
+            if (message == null) {
+                continue;
+            }
+            message = protection.decideOpening(message, named);
+            if (isDeletion && protection.skipsDeletion(message, named)) {
+                state.putMessage(keepFromDeletion(message));
+                continue;
+            }
+            if (isDeletion) {
+                recordDeletion(message);
+            }
+            protection.assignReturnFolder(message.id(), message, named, destination);
+            state.putMessage(moveTo(message, rules.chooseMoveDestination(message, named, destination)));
         }
     }
 
-    private void purge(NamedMessage named) {
-        Message message = state.getMessage(new MessageId(named.getMessageId()));
-        if (message == null) {
-            return;
-        }
-        if (rules.isPurged(message, named)) {
-            state.removeMessage(message.id());
-        } else {
-            listener.onRemovalRefused(message.id());
-        }
+    void expunge(Verb verb) {
+        removeMessages(verb, (message, _) -> rules.isExpunged(message.flags()));
     }
 
-    private void renameFolder(RenameFolder rename) {
+    void purge(Verb verb) {
+        removeMessages(verb, (message, named) -> rules.isPurged(protection.isDisplaced(message, named)));
+    }
+
+    void createFolder(Verb verb) {
+        ensureFolder(verb.getCreateFolder().getName());
+    }
+
+    void renameFolder(Verb verb) {
+        RenameFolder rename = verb.getRenameFolder();
         if (!state.hasFolder(rename.getSource())) {
             ensureFolder(rename.getDestination());
         } else if (!state.hasFolder(rename.getDestination())) {
@@ -208,64 +256,130 @@ public final class VerbApplier {
         } else if (!rename.getSource().equals(rename.getDestination())) {
             state.mergeFolder(rename.getSource(), rename.getDestination());
         }
+        protection.clearReachedReturnFolders();
     }
 
-    private void deleteFolder(DeleteFolder delete, List<NamedMessage> messages) {
-        for (NamedMessage named : messages) {
-            Message message = state.getMessage(new MessageId(named.getMessageId()));
-            if (message == null) {
-                continue;
-            }
-            if (skipsDeletion(message, named)) {
-                state.putMessage(message.withSeen());
-            } else {
-                state.removeMessage(message.id());
-            }
-        }
+    void deleteFolder(Verb verb) {
+        DeleteFolder delete = verb.getDeleteFolder();
+        removeMessages(verb, (message, named) -> !protection.skipsDeletion(message, named));
+        // Reinstating a message after the merge could create the deleted folder again.
+        reinstateSurplusMessages();
         if (!delete.getPartial() && state.hasFolder(delete.getName())) {
             state.mergeFolder(delete.getName(), rules.getOrphanDestination());
+            protection.clearReachedReturnFolders();
         }
     }
 
-    private void followUp(long position, FollowUp followUp) {
-        if (followUp.getReplacedMessageId() != 0) {
-            MessageId replacedId = new MessageId(followUp.getReplacedMessageId());
+    void subscribe(Verb verb) {
+        state.setSubscribed(verb.getSubscribe().getName(), verb.getSubscribe().getSubscribed());
+    }
+
+    void deleteMailbox() {
+        state.setDeleted(true);
+    }
+
+    void cutOver(Verb verb) {
+        Cutover cutover = verb.getCutover();
+        state.setLastUndo(cutover.getUndo());
+        if (RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()) == RulesVersion.V1) {
+            marks.returnFolders.clear();
+        }
+        cutover.getDiff().getReturnFolderMessageIdsList().forEach(id -> marks.returnFolders.remove(new MessageId(id)));
+        if (cutover.getHasNotice()) {
+            state.putMessage(createNotice(position));
+        }
+    }
+
+    void followUp(Verb verb) {
+        if (verb.getFollowUp().getReplacedMessageId() != 0) {
+            MessageId replacedId = new MessageId(verb.getFollowUp().getReplacedMessageId());
             if (state.getMessage(replacedId) != null) {
-                state.removeMessage(replacedId);
+                removeMessage(replacedId);
             }
         }
         state.putMessage(createNotice(position));
     }
 
-    /** Returns the named message, marked as seen. The caller stores it. */
+    void rejectUnknownVerb() {
+        throw new IllegalArgumentException("the verb at " + position + " has no known action");
+    }
+
+    /** Removes each named message that exists and satisfies {@code isRemoved}, and keeps the others. */
+    private void removeMessages(Verb verb, BiPredicate<Message, NamedMessage> isRemoved) {
+        for (NamedMessage named : verb.getMessagesList()) {
+            MessageId id = new MessageId(named.getMessageId());
+            Message message = loadMessage(id);
+            if (message == null) {
+                marks.removeSurplus(id);
+                continue;
+            }
+            message = protection.decideOpening(message, named);
+            if (isRemoved.test(message, named)) {
+                removeMessage(id);
+                recordDeletion(message);
+            } else {
+                state.putMessage(keepFromDeletion(Verbs.isClientVerb(verb) ? message.withClientObserved() : message));
+                listener.onRemovalRefused(id);
+            }
+        }
+    }
+
+    private void removeMessage(MessageId id) {
+        state.removeMessage(id);
+        marks.returnFolders.remove(id);
+    }
+
+    private @Nullable Message loadMessage(MessageId id) {
+        if (version == RulesVersion.V1) {
+            marks.returnFolders.remove(id);
+        }
+        return state.getMessage(id);
+    }
+
+    /** Rule 2: returns the named message, marked as observed by a client. The caller stores it. */
     private @Nullable Message loadOrReinstate(NamedMessage named) {
         MessageId id = new MessageId(named.getMessageId());
-        Message message = state.getMessage(id);
+        Message message = loadMessage(id);
         if (message != null) {
-            return message.withSeen();
+            return message.withClientObserved();
         }
         if (!rules.reinstatesMissingMessage()) {
             return null;
         }
+        String folder = marks.removeSurplus(id) ? prepareDestination(named.getObservedFolder()) : FolderNames.JUNK;
         EmailId emailId = new EmailId(named.getEmailId());
         state.setDiscarded(emailId, false);
         listener.onReinstated(id);
-        return new Message(id, emailId, FolderNames.JUNK, Flags.NONE, true, 0);
+        return new Message(id, emailId, folder, Flags.NONE, true, 0);
     }
 
-    /** A skip that a forwarded verb recorded holds on every timeline, because the user has been told of it. */
-    private boolean skipsDeletion(Message message, NamedMessage named) {
-        boolean skipped = named.getSkipped() || rules.isProtected(message, named, state.getLastUndo());
-        if (skipped) {
-            listener.onProtected(message.id());
+    private void recordDeletion(Message message) {
+        if (marks.hasSurplus(message.emailId())) {
+            deletedEmailIds.add(message.emailId());
         }
-        return skipped;
     }
 
-    private Message markIfDisplaced(Message message, NamedMessage named, int mark) {
-        return UndoRules.isDisplaced(message, named)
-                ? message.withHandling(Handling.addMark(message.handling(), state.getLastUndo(), mark))
-                : message;
+    /** Rule 2: a user who deleted one of an email's messages may have relied on the others. */
+    private void reinstateSurplusMessages() {
+        for (EmailId emailId : deletedEmailIds) {
+            for (ReplayMarks.Surplus surplus : marks.removeAllSurplus(emailId)) {
+                if (!surplus.isAbsentLive()) {
+                    state.putMessage(new Message(surplus.id(), emailId, prepareDestination(surplus.folder()), Flags.NONE, false, 0));
+                    listener.onReinstated(surplus.id());
+                }
+            }
+        }
+        deletedEmailIds.clear();
+    }
+
+    /** Rules 6, 7 and 10: reverses the steps that led up to a deletion which does not take effect. */
+    private Message keepFromDeletion(Message message) {
+        String returnFolder = marks.returnFolders.remove(message.id());
+        return protection.removeGainedSeen(returnFolder == null ? message : moveTo(message, returnFolder));
+    }
+
+    private Message moveTo(Message message, String destination) {
+        return message.withFolder(prepareDestination(destination));
     }
 
     private String prepareDestination(String destination) {

@@ -1,5 +1,7 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.proto.Cutover;
+import org.mailrewind.model.RulesVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,20 +14,41 @@ final class ActiveRepairs {
     private record BoundedRepair(Repair repair, long cutoverPosition) {}
 
     private final List<BoundedRepair> latestFirst = new ArrayList<>();
+    private long lastVersion1Position;
+    private long endPosition = Long.MAX_VALUE;
 
     ActiveRepairs(ReplayPlan plan, List<HistoryRecord> layoutIndex) {
         latestFirst.add(new BoundedRepair(plan.getOpenRepair(), Long.MAX_VALUE));
         Set<Long> revertedUndos = new HashSet<>(plan.getOpenRepair().revertedUndos());
+        lastVersion1Position = plan.getRulesVersion() == RulesVersion.V1 ? Long.MAX_VALUE : 0;
         for (HistoryRecord entry : layoutIndex.reversed()) {
-            if (entry.getVerb().hasCutover()) {
-                Repair repair =
-                        plan.getCommittedRepair(entry.getVerb().getCutover().getUndo());
-                if (!revertedUndos.contains(repair.undo())) {
-                    latestFirst.add(new BoundedRepair(repair, entry.getPosition()));
-                    revertedUndos.addAll(repair.revertedUndos());
-                }
+            if (!entry.getVerb().hasCutover()) {
+                continue;
+            }
+            Cutover cutover = entry.getVerb().getCutover();
+            if (cutover.getUndo() >= plan.getOpenRepair().undo()) {
+                endPosition = entry.getPosition();
+                continue;
+            }
+            if (RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()) == RulesVersion.V1) {
+                lastVersion1Position = Math.max(lastVersion1Position, entry.getPosition());
+            }
+            Repair repair = plan.getCommittedRepair(cutover.getUndo());
+            if (!revertedUndos.contains(repair.undo())) {
+                latestFirst.add(new BoundedRepair(repair, entry.getPosition()));
+                revertedUndos.addAll(repair.revertedUndos());
             }
         }
+    }
+
+    /** Returns the position of the mailbox's Cutover for the plan's own undo, or {@link Long#MAX_VALUE} before it. */
+    long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Rule 12: returns the version for the verb at {@code position}, unless it was forwarded. */
+    RulesVersion getRulesVersion(long position) {
+        return position <= lastVersion1Position ? RulesVersion.V1 : RulesVersion.V2;
     }
 
     /** Returns false if {@link #findCancelling} would return null. */

@@ -1,5 +1,7 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.RulesVersion;
+import org.mailrewind.model.ReplayMarks;
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_CREATED;
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_REMOVED;
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_SUBSCRIBED;
@@ -42,15 +44,19 @@ final class DiffBuilder {
     private final Divergence divergence;
     private final Layout layout;
     private final boolean hasFilter;
+    private final RulesVersion rulesVersion;
+    private final ReplayMarks marks;
 
-    DiffBuilder(Divergence divergence, Repair open) {
+    DiffBuilder(Divergence divergence, ReplayPlan plan, ReplayMarks marks) {
         this.divergence = divergence;
         this.layout = divergence.layout;
-        this.hasFilter = open.filterRange() != null;
+        this.hasFilter = plan.getOpenRepair().filterRange() != null;
+        this.rulesVersion = plan.getRulesVersion();
+        this.marks = marks;
     }
 
     /** Tracks every message of each live folder that differs as a whole. Returns whether there was such a folder. */
-    boolean trackDivergentFolders(LiveMailbox live) {
+    boolean trackDivergentFolders(LiveMailboxView live) {
         boolean found = false;
         for (LiveFolder folder : layout.liveFolders.values()) {
             if (folder.counterpart != null && (layout.liveDeleted != layout.repairedDeleted || !folder.isAligned())) {
@@ -115,10 +121,14 @@ final class DiffBuilder {
         if (!layout.repairedDeleted) {
             divergence.discards.addDifferences(diff);
         }
+        if (rulesVersion != RulesVersion.V1) {
+            diff.setRulesVersion(rulesVersion.getStoredNumber()).addAllReturnFolderMessageIds(marks.listReturnFolderMessageIds());
+        }
         return new DiffUpdate(diff.build(), withdrawnIds);
     }
 
-    private @Nullable ChangeKind classify(TrackedMessage message) {
+    /** Returns the kind of the message's change record, or null if it has none. */
+    @Nullable ChangeKind classify(TrackedMessage message) {
         LiveFolder before = layout.liveDeleted ? null : message.liveFolder;
         RepairedFolder after = layout.repairedDeleted ? null : message.resolveRepairedFolder();
         if (before == null) {
@@ -139,13 +149,13 @@ final class DiffBuilder {
                 .setEmailId(message.emailId.value())
                 .setKind(kind)
                 .setReason(chooseReason(message, kind))
-                .setCompensation(message.seen);
+                .setCompensation(message.isClientObserved);
         if (message.liveFolder != null) {
-            change.setBefore(createImage(message.liveFolder.name, message.liveFlags, message.seen));
+            change.setBefore(createImage(message.liveFolder.name, message.liveFlags, message.isClientObserved));
         }
         if (kind != ChangeKind.CHANGE_KIND_REMOVED) {
             String folder = Objects.requireNonNull(message.resolveRepairedFolder()).name;
-            change.setAfter(createImage(folder, message.repairedFlags, message.seen));
+            change.setAfter(createImage(folder, message.repairedFlags, message.isClientObserved));
         }
         return change.build();
     }
@@ -159,9 +169,9 @@ final class DiffBuilder {
                 : ChangeReason.CHANGE_REASON_VERB_CANCELLED;
     }
 
-    /** The image has no handling marks, because the cutover expires them. */
-    private static MessageImage createImage(String folder, FlagSet flags, boolean seen) {
-        MessageImage.Builder image = MessageImage.newBuilder().setFolder(folder).setSeen(seen);
+    /** The image has no interaction flags, because the cutover expires them. */
+    private static MessageImage createImage(String folder, FlagSet flags, boolean isClientObserved) {
+        MessageImage.Builder image = MessageImage.newBuilder().setFolder(folder).setClientObserved(isClientObserved);
         if (!Flags.isEmpty(flags)) {
             image.setFlags(flags);
         }

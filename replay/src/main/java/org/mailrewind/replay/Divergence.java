@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.ReplayMarks;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import org.mailrewind.replay.Layout.RepairedFolder;
 final class Divergence implements MailboxState, RuleListener {
     final Layout layout;
     final DiscardTracker discards = new DiscardTracker();
+    final ChangedVerdicts changedVerdicts = new ChangedVerdicts();
 
     private final Long2ObjectMap<TrackedMessage> messages = new Long2ObjectOpenHashMap<>(4);
     private final List<TrackedMessage> touchedMessages = new ArrayList<>();
@@ -81,7 +83,7 @@ final class Divergence implements MailboxState, RuleListener {
             }
             message.setRepairedFolder(counterpart);
             message.repairedFlags = message.liveFlags;
-            message.repairedHandling = message.liveHandling;
+            message.repairedInteractionFlags = message.liveInteractionFlags;
         }
         messages.put(messageId, message);
         return message;
@@ -90,8 +92,8 @@ final class Divergence implements MailboxState, RuleListener {
     void setLiveImage(TrackedMessage message, MessageImage image) {
         message.liveFolder = layout.getLiveFolder(image.getFolder());
         message.liveFlags = Flags.intern(image.getFlags());
-        message.liveHandling = image.getHandling();
-        message.seen |= image.getSeen();
+        message.liveInteractionFlags = image.getInteractionFlags();
+        message.isClientObserved |= image.getClientObserved();
     }
 
     /** Returns the current record's messages: those of its images first, in order. Some may occur twice. */
@@ -100,13 +102,16 @@ final class Divergence implements MailboxState, RuleListener {
     }
 
     /** Stops tracking the current record's messages on which the timelines agree. */
-    void endRecord() {
+    void endRecord(ReplayMarks marks) {
         for (TrackedMessage message : touchedMessages) {
+            if (marks.isMarked(new MessageId(message.id))) {
+                continue;
+            }
             if (message.liveFolder == null && message.resolveRepairedFolder() == null) {
                 // A repeat may create the id again. Whether that message is seen must not depend on what is tracked.
-                message.seen = false;
+                message.isClientObserved = false;
             }
-            if (message.isRedundant(lastUndo)) {
+            if (message.isRedundant(lastUndo) && message.changedVerdict == null) {
                 messages.remove(message.id);
             }
         }
@@ -126,8 +131,8 @@ final class Divergence implements MailboxState, RuleListener {
                         message.emailId,
                         folder.name,
                         message.repairedFlags,
-                        message.seen,
-                        message.repairedHandling);
+                        message.isClientObserved,
+                        message.repairedInteractionFlags);
     }
 
     @Override
@@ -138,7 +143,7 @@ final class Divergence implements MailboxState, RuleListener {
         }
         tracked.setRepairedFolder(layout.getRepairedFolder(message.folder()));
         tracked.repairedFlags = Flags.intern(message.flags());
-        tracked.repairedHandling = message.handling();
+        tracked.repairedInteractionFlags = message.interactionFlags();
         touchedMessages.add(tracked);
     }
 
@@ -226,6 +231,17 @@ final class Divergence implements MailboxState, RuleListener {
     @Override
     public void onReinstated(MessageId id) {
         setReason(id, ChangeReason.CHANGE_REASON_KEPT_SEEN);
+        getTracked(id).noChangeReason = NoChangeReason.KEPT_SEEN;
+    }
+
+    @Override
+    public void onReturnedByFlagging(MessageId id) {
+        getTracked(id).noChangeReason = NoChangeReason.FLAGGED;
+    }
+
+    @Override
+    public void onOpened(MessageId id) {
+        ChangedVerdicts.recordOpening(getTracked(id));
     }
 
     @Override
@@ -244,7 +260,7 @@ final class Divergence implements MailboxState, RuleListener {
         }
     }
 
-    private TrackedMessage getTracked(MessageId id) {
+    TrackedMessage getTracked(MessageId id) {
         TrackedMessage message = messages.get(id.value());
         if (message == null) {
             throw new IllegalStateException("a history record has no image of its message " + id);

@@ -54,7 +54,7 @@ final class Layout {
     boolean repairedDeleted;
 
     /** Builds the layout at the snapshot, by inverting the events of {@code layoutIndex} on the live layout. */
-    Layout(LiveMailbox live, List<HistoryRecord> layoutIndex) {
+    Layout(LiveMailboxView live, List<HistoryRecord> layoutIndex) {
         live.getFolderNames().forEach(this::createLiveFolder);
         liveSubscriptions = new HashSet<>(live.getSubscriptions());
         liveDeleted = live.isDeleted();

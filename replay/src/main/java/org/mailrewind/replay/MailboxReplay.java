@@ -1,5 +1,8 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.RulesVersion;
+import java.util.Objects;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -35,8 +38,10 @@ public final class MailboxReplay {
     private final Layout layout;
     private final Divergence divergence;
     private final VerbApplier applier;
+    private final FastPath fastPath;
     private final DiffBuilder diffBuilder;
     private final Predicate<String> folderExists;
+    private final boolean tracksChangedVerdicts;
     private long reasonStartPosition;
     private long lastPosition;
     private boolean hasBaseDiff;
@@ -48,14 +53,16 @@ public final class MailboxReplay {
      * @param layoutIndex the mailbox's entries from {@link HistoryRecorder#toLayoutIndexEntry}
      *     after the plan's start position, in order, from the same view as {@code live}
      */
-    public MailboxReplay(ReplayPlan plan, RepairFilter filter, LiveMailbox live, List<HistoryRecord> layoutIndex) {
+    public MailboxReplay(ReplayPlan plan, RepairFilter filter, LiveMailboxView live, List<HistoryRecord> layoutIndex) {
         this.open = plan.getOpenRepair();
         this.repairs = new ActiveRepairs(plan, layoutIndex);
         this.filter = filter;
         this.layout = new Layout(live, layoutIndex);
         this.divergence = new Divergence(layout);
         this.applier = new VerbApplier(plan.getRules(), divergence, divergence);
-        this.diffBuilder = new DiffBuilder(divergence, open);
+        this.diffBuilder = new DiffBuilder(divergence, plan, applier.getMarks());
+        this.fastPath = new FastPath(divergence, applier.getMarks());
+        this.tracksChangedVerdicts = plan.getRulesVersion() != RulesVersion.V1;
         this.folderExists = name -> layout.repairedFolders.containsKey(FolderNames.normalize(name));
         this.reasonStartPosition = plan.getReasonStartPosition();
         this.lastPosition = plan.getStartPosition();
@@ -78,9 +85,12 @@ public final class MailboxReplay {
             throw new IllegalArgumentException("record " + position + " does not follow position " + lastPosition);
         }
         lastPosition = position;
-        if (outline.getActionNumber() == Verb.DELIVER_FIELD_NUMBER) {
+        if (position >= repairs.getEndPosition()) {
+            return;
+        }
+        if (outline.getAction() == Verb.ActionCase.DELIVER) {
             replayDelivery(outline);
-        } else if (repairs.mayCancel(outline) || !hasLiveEffect(outline)) {
+        } else if (repairs.mayCancel(outline) || !fastPath.matchesLiveOutcome(outline, Deliver.getDefaultInstance())) {
             replayVerb(outline.parseRecord());
         }
     }
@@ -96,7 +106,7 @@ public final class MailboxReplay {
      *
      * @param live the state just after the last accepted record
      */
-    public MailboxDiff computeDiff(LiveMailbox live) {
+    public MailboxDiff computeDiff(LiveMailboxView live) {
         if (diffBuilder.trackDivergentFolders(live)) {
             dirtyIds = null;
         }
@@ -106,7 +116,7 @@ public final class MailboxReplay {
     }
 
     /** Like {@link #computeDiff}, and keeps the change records in memory as the base of {@link #computeUpdate}. */
-    public MailboxDiff computeBaseDiff(LiveMailbox live) {
+    public MailboxDiff computeBaseDiff(LiveMailboxView live) {
         diffBuilder.trackDivergentFolders(live);
         dirtyIds = new LongOpenHashSet();
         hasBaseDiff = true;
@@ -121,7 +131,7 @@ public final class MailboxReplay {
      *
      * @param live the state just after the last accepted record
      */
-    public DiffUpdate computeUpdate(LiveMailbox live) {
+    public DiffUpdate computeUpdate(LiveMailboxView live) {
         if (!hasBaseDiff) {
             throw new IllegalStateException("computeUpdate requires an earlier computeBaseDiff");
         }
@@ -140,6 +150,15 @@ public final class MailboxReplay {
         return diffBuilder.build(candidates, DiffBuilder.Mode.UPDATE);
     }
 
+    /**
+     * Returns the deliveries whose verdict the open repair changes although no message of their email has a change
+     * record, in ascending order of email id. An undo under rules version 1 has none. If the mailbox is already cut
+     * over, replay stops at that Cutover, and only this method has a meaningful result.
+     */
+    public List<UnchangedEmail> listUnchangedEmails() {
+        return divergence.changedVerdicts.listUnchanged(divergence, message -> diffBuilder.classify(message) != null);
+    }
+
     private void replayDelivery(RecordOutline outline) {
         Deliver deliver = outline.parseDeliver();
         EmailId emailId = Verbs.getEmailId(outline.getPosition(), deliver);
@@ -153,18 +172,26 @@ public final class MailboxReplay {
         if (filtering != null && (!isRepeat || discards.isRepairedDiscarded(emailId.value()))) {
             verdict = filter.evaluate(filtering.undo(), emailId, deliver, folderExists);
         }
-        if (isRepeat || !verdict.equals(deliver.getVerdict()) || !hasLiveEffect(outline, verdict)) {
-            applyDelivery(outline.parseRecord(), emailId, verdict);
+        boolean isRecordedVerdict = verdict.equals(deliver.getVerdict());
+        if (!isRecordedVerdict || !fastPath.matchesLiveOutcome(outline, deliver)) {
+            boolean isChangedNow = !isRecordedVerdict && filtering != null && filtering.undo() == open.undo();
+            applyDelivery(outline.parseRecord(), emailId, verdict, isChangedNow);
         }
     }
 
-    private void applyDelivery(HistoryRecord record, EmailId emailId, Verdict verdict) {
+    private void applyDelivery(HistoryRecord record, EmailId emailId, Verdict verdict, boolean isChangedNow) {
         Deliver deliver = record.getVerb().getDeliver();
         List<MessageImages> images = loadBeforeImages(record);
-        applier.deliver(record.getPosition(), deliver, verdict);
+        applier.applyDelivery(record, verdict, repairs.getRulesVersion(record.getPosition()));
         divergence.discards.setLiveDiscarded(
                 emailId.value(), !deliver.getDuplicate() && deliver.getFoldersCount() == 0);
         advanceLiveTimeline(record, images);
+        if (isChangedNow && tracksChangedVerdicts) {
+            divergence.changedVerdicts.addDelivery(emailId, deliver.getVerdict(), verdict, divergence);
+        } else if (deliver.getRepeatOf() != 0) {
+            divergence.getTouchedMessages().forEach(divergence.changedVerdicts::linkMessage);
+        }
+        divergence.endRecord(applier.getMarks());
     }
 
     private void replayVerb(HistoryRecord record) {
@@ -176,18 +203,28 @@ public final class MailboxReplay {
         }
         List<MessageImages> images = loadBeforeImages(record);
         if (cancelling == null) {
-            applier.apply(record.getPosition(), verb);
+            applier.apply(record, chooseRulesVersion(record));
         } else if (isCancelledNow) {
             divergence.getTouchedMessages().forEach(message -> message.hasCancelledVerb = true);
         }
+        divergence.changedVerdicts.observeVerb(record, divergence.getTouchedMessages(), images.size());
         if (verb.hasRenameFolder() || verb.hasDeleteFolder() || verb.hasDeleteMailbox() || verb.hasCutover()) {
             dirtyIds = null;
         }
         advanceLiveTimeline(record, images);
+        divergence.endRecord(applier.getMarks());
         if (verb.hasCutover()) {
+            applier.getMarks().recordLiveMessages(id -> divergence.getTracked(id).liveFolder != null);
             divergence.discards.applyLiveDiff(verb.getCutover().getDiff());
             divergence.getTrackedMessages().forEach(TrackedMessage::adoptLiveSpelling);
         }
+    }
+
+    /** Rule 12. The record's before-images must be loaded. No verb is forwarded before the mailbox's first cutover. */
+    private RulesVersion chooseRulesVersion(HistoryRecord record) {
+        RulesVersion version = repairs.getRulesVersion(record.getPosition());
+        return record.getLastUndo() == 0 ? version : version.resolveForVerb(record.getVerb(),
+                id -> Objects.requireNonNull(divergence.getTracked(new MessageId(id)).liveFolder).name);
     }
 
     private List<MessageImages> loadBeforeImages(HistoryRecord record) {
@@ -197,7 +234,7 @@ public final class MailboxReplay {
         return images;
     }
 
-    /** Applies what the record did live, and stops tracking the messages that converge. */
+    /** Applies what the record did live. */
     private void advanceLiveTimeline(HistoryRecord record, List<MessageImages> images) {
         record.getLayoutEventsList().forEach(layout::applyLiveEvent);
         List<TrackedMessage> touchedMessages = divergence.getTouchedMessages();
@@ -208,7 +245,7 @@ public final class MailboxReplay {
                 divergence.setLiveImage(message, image.getAfter());
             } else if (!image.getUnchanged()) {
                 message.liveFolder = null;
-                message.seen |= Verbs.isClientVerb(record.getVerb());
+                message.isClientObserved |= Verbs.isClientVerb(record.getVerb());
             }
         }
         if (dirtyIds != null) {
@@ -216,53 +253,5 @@ public final class MailboxReplay {
                 dirtyIds.add(message.id);
             }
         }
-        divergence.endRecord();
-    }
-
-    /**
-     * Returns whether the verb must do exactly what it did live, because all that it reads is the same on both
-     * timelines. That holds for most verbs, and leaves nothing to compute.
-     */
-    private boolean hasLiveEffect(RecordOutline outline) {
-        return switch (outline.getActionNumber()) {
-            case Verb.APPEND_FIELD_NUMBER,
-                    Verb.FETCH_FIELD_NUMBER,
-                    Verb.SET_FLAGS_FIELD_NUMBER,
-                    Verb.COPY_FIELD_NUMBER,
-                    Verb.MOVE_FIELD_NUMBER,
-                    Verb.EXPUNGE_FIELD_NUMBER,
-                    Verb.PURGE_FIELD_NUMBER ->
-                // A skip changes no state, but it is a reason.
-                touchesOnlyAgreedState(outline) && !outline.hasSkippedMessage();
-            default -> false;
-        };
-    }
-
-    /** The same for a first delivery whose verdict is the live one. */
-    private boolean hasLiveEffect(RecordOutline outline, Verdict verdict) {
-        for (int index = 0; index < verdict.getTargetsCount(); index++) {
-            String folder = FolderNames.normalize(verdict.getTargets(index).getFolder());
-            if (layout.liveFolders.containsKey(folder) != layout.repairedFolders.containsKey(folder)) {
-                return false;
-            }
-        }
-        return touchesOnlyAgreedState(outline);
-    }
-
-    private boolean touchesOnlyAgreedState(RecordOutline outline) {
-        if (outline.hasLayoutEvents()) {
-            return false;
-        }
-        for (int index = 0; index < outline.getMessageCount(); index++) {
-            if (divergence.findTracked(outline.getMessageId(index)) != null) {
-                return false;
-            }
-        }
-        for (int index = 0; index < outline.getFolderCount(); index++) {
-            if (!layout.getLiveFolder(outline.getFolder(index)).isAligned()) {
-                return false;
-            }
-        }
-        return true;
     }
 }

@@ -14,13 +14,13 @@ public final class MailboxTimelines {
     private MailboxTimelines() {}
 
     /** Returns the state before {@code records}, which must be all records from some position up to {@code live}. */
-    public static InMemoryMailbox rewind(LiveMailbox live, List<HistoryRecord> records) {
+    public static InMemoryMailbox rewind(LiveMailboxView live, List<HistoryRecord> records) {
         InMemoryMailbox mailbox = copyMailbox(live);
         records.reversed().forEach(record -> reverseRecord(mailbox, record));
         return mailbox;
     }
 
-    private static InMemoryMailbox copyMailbox(LiveMailbox live) {
+    private static InMemoryMailbox copyMailbox(LiveMailboxView live) {
         InMemoryMailbox copy = new InMemoryMailbox();
         for (String folder : live.getFolderNames()) {
             if (!copy.hasFolder(folder)) {

@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import java.util.Objects;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -46,6 +47,7 @@ public final class RecordOutline {
     private boolean hasLayoutEvents;
     private boolean hasSkippedMessage;
     private long[] messageIds = new long[8];
+    private long[] emailIds = new long[8];
     private int messageCount;
     private String[] folders = new String[4];
     private int folderCount;
@@ -107,9 +109,8 @@ public final class RecordOutline {
         return ByteString.copyFrom(bytes, clientAddressStart, clientAddressEnd - clientAddressStart);
     }
 
-    /** Returns the field number of the verb's action in {@link Verb}. */
-    int getActionNumber() {
-        return actionNumber;
+    Verb.ActionCase getAction() {
+        return Objects.requireNonNullElse(Verb.ActionCase.forNumber(actionNumber), Verb.ActionCase.ACTION_NOT_SET);
     }
 
     boolean hasLayoutEvents() {
@@ -127,6 +128,10 @@ public final class RecordOutline {
 
     long getMessageId(int index) {
         return messageIds[index];
+    }
+
+    long getEmailId(int index) {
+        return emailIds[index];
     }
 
     /** Returns the number of folders in the before and after images. A folder may count more than once. */
@@ -164,16 +169,20 @@ public final class RecordOutline {
     private void readImages() {
         int end = enterField();
         long messageId = 0;
+        long emailId = 0;
         while (offset < end) {
             switch (readField(end)) {
                 case MessageImages.MESSAGE_ID_FIELD_NUMBER -> messageId = value;
+                case MessageImages.EMAIL_ID_FIELD_NUMBER -> emailId = value;
                 case MessageImages.BEFORE_FIELD_NUMBER, MessageImages.AFTER_FIELD_NUMBER -> readImage();
                 default -> {}
             }
         }
         if (messageCount == messageIds.length) {
             messageIds = Arrays.copyOf(messageIds, 2 * messageCount);
+            emailIds = Arrays.copyOf(emailIds, 2 * messageCount);
         }
+        emailIds[messageCount] = emailId;
         messageIds[messageCount++] = messageId;
     }
 

@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.RulesVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,18 +14,20 @@ public final class ReplayPlan {
     private final Map<Long, Repair> committedByUndo = new HashMap<>();
     private final Repair open;
     private final UndoRules rules;
+    private final RulesVersion rulesVersion;
     private final long startPosition;
     private final long reasonStartPosition;
 
     /**
      * @param committed the repairs of all earlier undos whose history is retained, in any order
+     * @param rulesVersion the version that the open undo's cutovers record
      * @throws IllegalArgumentException if a needed repair reverts an undo that is not in {@code committed}
      */
-    public ReplayPlan(List<Repair> committed, Repair open) {
-        this(committed, open, new UndoRules());
+    public ReplayPlan(List<Repair> committed, Repair open, RulesVersion rulesVersion) {
+        this(committed, open, rulesVersion, new UndoRules());
     }
 
-    ReplayPlan(List<Repair> committed, Repair open, UndoRules rules) {
+    ReplayPlan(List<Repair> committed, Repair open, RulesVersion rulesVersion, UndoRules rules) {
         for (Repair repair : committed) {
             if (repair.undo() >= open.undo()) {
                 throw new IllegalArgumentException("undo " + repair.undo() + " is not earlier than " + open.undo());
@@ -33,6 +36,7 @@ public final class ReplayPlan {
         }
         this.open = open;
         this.rules = rules;
+        this.rulesVersion = rulesVersion;
 
         long revertedStart = findRevertedStart(open);
         PositionRange filterRange = open.filterRange();
@@ -70,6 +74,10 @@ public final class ReplayPlan {
             throw new IllegalArgumentException("undo " + undo + " is not among the committed undos of the replay plan");
         }
         return repair;
+    }
+
+    RulesVersion getRulesVersion() {
+        return rulesVersion;
     }
 
     UndoRules getRules() {

@@ -21,14 +21,14 @@ import org.mailrewind.model.proto.MailboxDiff;
  * diff name, and the newest other messages of each folder. Those others stay together on every timeline, so one of them
  * carries the count of the omitted ones.
  */
-public final class SampledMailbox implements LiveMailbox {
-    private final LiveMailbox live;
+public final class SampledMailbox implements LiveMailboxView {
+    private final LiveMailboxView live;
     private final LongSet namedEmailIds = new LongOpenHashSet();
     private final Map<String, List<Message>> messagesByFolder = new HashMap<>();
     private final Map<MessageId, Integer> omittedCounts = new HashMap<>();
 
     /** Scans {@code live} once, and keeps {@code sampleSize} (at least 1) unnamed messages per folder. */
-    public SampledMailbox(LiveMailbox live, List<HistoryRecord> records, MailboxDiff diff, int sampleSize) {
+    public SampledMailbox(LiveMailboxView live, List<HistoryRecord> records, MailboxDiff diff, int sampleSize) {
         this.live = live;
         records.forEach(record -> LiveImages.list(record).forEach(images -> namedEmailIds.add(images.getEmailId())));
         diff.getChangesList().forEach(change -> namedEmailIds.add(change.getEmailId()));

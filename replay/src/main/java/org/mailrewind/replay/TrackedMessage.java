@@ -3,7 +3,7 @@ package org.mailrewind.replay;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
-import org.mailrewind.model.Handling;
+import org.mailrewind.model.InteractionFlags;
 import org.mailrewind.model.proto.ChangeReason;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FlagSet;
@@ -14,17 +14,17 @@ import org.mailrewind.replay.Layout.RepairedFolder;
 final class TrackedMessage {
     final long id;
     final EmailId emailId;
-    boolean seen;
+    boolean isClientObserved;
 
     @Nullable
     LiveFolder liveFolder;
 
     FlagSet liveFlags = Flags.NONE;
-    long liveHandling;
+    long liveInteractionFlags;
 
     private @Nullable RepairedFolder repairedFolder;
     FlagSet repairedFlags = Flags.NONE;
-    long repairedHandling;
+    long repairedInteractionFlags;
 
     /** The last rule that affected the message since reasons began to count. */
     @Nullable
@@ -36,6 +36,12 @@ final class TrackedMessage {
     /** The message's record in the last base diff or update. */
     @Nullable
     ChangeRecord reportedChange;
+
+    /** Set if the open repair changes the verdict of the message's email. Such a message stays tracked. */
+    ChangedVerdicts.@Nullable Entry changedVerdict;
+
+    /** The last event that can explain why both timelines agree on the message. */
+    NoChangeReason noChangeReason = NoChangeReason.SAME_RESULT;
 
     TrackedMessage(long id, EmailId emailId) {
         this.id = id;
@@ -65,7 +71,7 @@ final class TrackedMessage {
         }
     }
 
-    /** Returns whether the before-image of a later record can restore everything that this object holds. */
+    /** Returns whether the before-image of a later record can restore the state and the reasons that this object holds. */
     boolean isRedundant(long lastUndo) {
         RepairedFolder folder = resolveRepairedFolder();
         if (ruleReason != null || hasCancelledVerb || reportedChange != null) {
@@ -76,6 +82,6 @@ final class TrackedMessage {
         }
         return folder.equals(liveFolder.counterpart)
                 && liveFlags.equals(repairedFlags)
-                && Handling.getMarks(liveHandling, lastUndo) == Handling.getMarks(repairedHandling, lastUndo);
+                && InteractionFlags.getUnexpired(liveInteractionFlags, lastUndo) == InteractionFlags.getUnexpired(repairedInteractionFlags, lastUndo);
     }
 }

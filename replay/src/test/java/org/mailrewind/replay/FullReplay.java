@@ -1,5 +1,10 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.ReplayMarks;
+import org.mailrewind.model.MailboxState;
+import java.lang.reflect.Proxy;
+import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.model.RulesVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +26,7 @@ import org.mailrewind.model.proto.Verdict;
 
 /**
  * The oracle for streaming replay: applies a mailbox's whole history to an empty mailbox. It shares the applier with
- * the product, but uses no images, rewind point or live state.
+ * the product, but has no rewind point or fast path, and reads images only where a rule refers to the live mailbox.
  */
 final class FullReplay implements RuleListener {
     final InMemoryMailbox state = new InMemoryMailbox();
@@ -30,9 +35,12 @@ final class FullReplay implements RuleListener {
 
     final List<HistoryRecord> appliedRecords = new ArrayList<>();
 
+    final ReplayMarks marks;
+
     private final Repair open;
     private final Map<MessageId, ChangeReason> ruleReasons = new HashMap<>();
     private final Set<MessageId> idsOfCancelledVerbs = new HashSet<>();
+    private final InputRecorder inputs = new InputRecorder();
     private boolean countsReasons;
 
     FullReplay(TestMailbox mailbox, Repair open) {
@@ -48,10 +56,17 @@ final class FullReplay implements RuleListener {
             }
         }
         long revertedStart = findRevertedStart(mailbox, open);
-        VerbApplier applier = new VerbApplier(new UndoRules(), state, this);
+        VerbApplier applier = new VerbApplier(new UndoRules(), observeState(), this);
+        marks = applier.getMarks();
+        long lastVersion1Position = findLastVersion1Position(mailbox);
+        Map<Long, String> liveFolders = new HashMap<>();
         for (HistoryRecord record : mailbox.history) {
             long position = record.getPosition();
             Verb verb = record.getVerb();
+            List<MessageImages> images = LiveImages.list(record);
+            images.forEach(image -> liveFolders.put(image.getMessageId(), image.getBefore().getFolder()));
+            RulesVersion version = (position <= lastVersion1Position ? RulesVersion.V1 : RulesVersion.V2).resolveForVerb(verb, liveFolders::get);
+            images.stream().filter(image -> !image.hasAfter() && !image.getUnchanged()).forEach(image -> liveFolders.remove(image.getMessageId()));
             List<Repair> repairs = repairEnds.keySet().stream()
                     .filter(repair -> position > repair.rewindPosition() && position < repairEnds.get(repair))
                     .toList();
@@ -80,20 +95,32 @@ final class FullReplay implements RuleListener {
                         .map(repair ->
                                 mailbox.filters.get(repair.undo()).apply(Verbs.getEmailId(position, verb.getDeliver())))
                         .orElse(verb.getDeliver().getVerdict());
-                applier.deliver(position, verb.getDeliver(), verdict);
-            } else if (verb.hasDeleteFolder()
-                    && state.hasFolder(verb.getDeleteFolder().getName())) {
-                var formerIds = state.listMessageIds(verb.getDeleteFolder().getName());
-                applier.apply(position, verb);
-                if (!verb.getDeleteFolder().getPartial()) {
-                    formerIds.stream()
-                            .filter(id -> state.getMessage(id) != null)
-                            .forEach(id -> setReason(id, ChangeReason.CHANGE_REASON_FOLDER_DELETED));
-                }
+                applier.applyDelivery(record, verdict, version);
             } else {
-                applier.apply(position, verb);
+                applier.apply(record, version);
+            }
+            inputs.checkDeclared(record, state);
+            if (verb.hasCutover()) {
+                marks.recordLiveMessages(id -> liveFolders.containsKey(id.value()));
             }
         }
+    }
+
+    /** Returns a view of {@link #state} that reports reads to {@link #inputs}, and rule 8's moves as reasons. */
+    private MailboxState observeState() {
+        return (MailboxState) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {MailboxState.class}, (_, method, arguments) -> {
+            inputs.recordCall(method.getName(), arguments);
+            if (method.getName().equals("mergeFolder") && appliedRecords.getLast().getVerb().hasDeleteFolder()) {
+                state.listMessageIds((String) arguments[0]).forEach(id -> setReason(id, ChangeReason.CHANGE_REASON_FOLDER_DELETED));
+            }
+            return method.invoke(state, arguments);
+        });
+    }
+
+    private static long findLastVersion1Position(TestMailbox mailbox) {
+        return mailbox.rulesVersion == RulesVersion.V1 ? Long.MAX_VALUE : mailbox.history.stream()
+                .filter(record -> record.getVerb().hasCutover() && record.getVerb().getCutover().getDiff().getRulesVersion() == 0)
+                .mapToLong(HistoryRecord::getPosition).max().orElse(0);
     }
 
     ChangeReason getReason(MessageId id, ChangeKind kind) {

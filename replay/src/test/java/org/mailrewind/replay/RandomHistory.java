@@ -1,5 +1,8 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.ReplayMarks;
+import org.mailrewind.model.RulesVersion;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -36,6 +39,9 @@ final class RandomHistory {
     private final RandomTraffic traffic;
     private final Map<Long, MailboxContents> snapshots = new HashMap<>();
 
+    /** The ids of the messages that each Cutover removed as surplus, by its position. */
+    private final Map<Long, List<Long>> surplusRemovals = new HashMap<>();
+
     RandomHistory(long seed, UndoRules replayRules) {
         random = new SplittableRandom(seed);
         traffic = new RandomTraffic(mailbox, random);
@@ -43,8 +49,18 @@ final class RandomHistory {
     }
 
     void checkUndoCycles() {
+        if (random.nextInt(4) == 0) {
+            mailbox.rulesVersion = RulesVersion.V1;
+            mailbox.marksForwardedVerbs = false;
+        }
         for (int remainingUndos = random.nextInt(1, 6); remainingUndos > 0; remainingUndos--) {
             traffic.logVerbs(random.nextInt(20));
+            if (mailbox.rulesVersion == RulesVersion.V1 && random.nextBoolean()) {
+                // The cluster is upgraded. An undo that was previewed before that still commits under version 1.
+                mailbox.marksForwardedVerbs = true;
+                mailbox.rulesVersion = random.nextInt(4) == 0 ? RulesVersion.V1 : RulesVersion.V2;
+                traffic.logVerbs(random.nextInt(8));
+            }
             snapshots.put(mailbox.position, MailboxContents.of(mailbox.state));
             checkEmptyRepairChangesNothing();
             Repair repair = traffic.createRepair();
@@ -169,6 +185,8 @@ final class RandomHistory {
             boolean hasNotice = after.messages().remove(noticeId) != null;
             assertEquals(!before.equals(after), hasNotice, "a notice exactly if something changed");
             assertEquals(expected.state.getDiscardedEmails(), mailbox.state.getDiscardedEmails(), "discarded emails");
+            surplusRemovals.put(mailbox.position, listSurplusRemovals(expected.marks));
+            expected.appliedRecords.add(mailbox.history.getLast());
             checkShownMessagesSurvive(expected.appliedRecords);
             checkMessageCounts();
         }
@@ -186,6 +204,17 @@ final class RandomHistory {
         }
     }
 
+    /** Returns the surplus messages that the mailbox lacks after a cutover that left another message of their email. */
+    private List<Long> listSurplusRemovals(ReplayMarks marks) {
+        return mailbox.history.stream()
+                .flatMap(record -> record.getVerb().getMessagesList().stream())
+                .filter(named -> mailbox.state.getMessage(new MessageId(named.getMessageId())) == null
+                        && marks.isMarked(new MessageId(named.getMessageId()))
+                        && mailbox.state.listMessages().stream().anyMatch(other -> other.emailId().value() == named.getEmailId()))
+                .map(NamedMessage::getMessageId)
+                .toList();
+    }
+
     /** Invariant 4. */
     private void checkShownMessagesSurvive(List<HistoryRecord> uncancelledRecords) {
         Map<Long, Long> emailIdByShownId = new HashMap<>();
@@ -197,6 +226,8 @@ final class RandomHistory {
                 verb.getMessagesList().forEach(named -> emailIdByShownId.remove(named.getMessageId()));
             } else if (verb.hasFollowUp()) {
                 emailIdByShownId.remove(verb.getFollowUp().getReplacedMessageId());
+            } else if (verb.hasCutover()) {
+                surplusRemovals.getOrDefault(record.getPosition(), List.of()).forEach(emailIdByShownId::remove);
             }
         }
         emailIdByShownId.forEach((id, emailId) -> {
@@ -291,7 +322,7 @@ final class RandomHistory {
     }
 
     private MailboxDiff createEmptyDiff() {
-        return MailboxDiff.newBuilder().setDeleted(mailbox.isDeleted()).build();
+        return MailboxDiff.newBuilder().setDeleted(mailbox.isDeleted()).setRulesVersion(mailbox.rulesVersion.getStoredNumber()).build();
     }
 
     private static Repair copyRepair(Repair repair, long undo, long rewindPosition) {

@@ -58,6 +58,7 @@ final class RandomTraffic {
         for (int index = 0; index < count && !mailbox.isDeleted(); index++) {
             // Other mailboxes of the shard take positions too.
             mailbox.position += random.nextInt(2);
+            mailbox.timeMs += 1000L * random.nextInt(3);
             mailbox.client = random.nextInt(4) == 0 ? TestMailbox.INTRUDER : TestMailbox.OWNER;
             int choice = random.nextInt(100);
             if (choice < 22) {
@@ -174,7 +175,7 @@ final class RandomTraffic {
             case 1 -> mailbox.log(TestVerbs.fetchBody(), ids);
             case 2, 3 -> {
                 mailbox.log(TestVerbs.fetchBody(), first.id());
-                mailbox.log(TestVerbs.addFlags("\\Seen"), first.id());
+                mailbox.log(createSeenWrite(), first.id());
             }
             case 4, 5 -> mailbox.log(createSetFlags(), ids);
             case 6 -> mailbox.log(TestVerbs.copyTo(pickFolder()), ids);
@@ -207,7 +208,7 @@ final class RandomTraffic {
         Verb.Builder verb = switch (random.nextInt(6)) {
             case 0 -> TestVerbs.copyTo(pickFolder());
             case 1 -> TestVerbs.moveTo(pickFolder());
-            case 2 -> TestVerbs.addFlags("\\Seen");
+            case 2 -> createSeenWrite();
             case 3 ->
                 Flags.hasAny(message.flags(), Flags.DELETED) ? TestVerbs.expunge() : TestVerbs.addFlags("\\Deleted");
             default -> createSetFlags();
@@ -225,6 +226,10 @@ final class RandomTraffic {
     private void logAndEndForwarding(Verb.Builder verb, MessageId[] ids) {
         mailbox.log(verb, ids);
         List.of(ids).forEach(forwardedFolders::remove);
+    }
+
+    private Verb.Builder createSeenWrite() {
+        return random.nextBoolean() ? TestVerbs.markRead() : TestVerbs.addFlags("\\Seen");
     }
 
     private Verb.Builder createSetFlags() {

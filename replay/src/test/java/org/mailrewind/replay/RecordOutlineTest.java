@@ -30,7 +30,7 @@ final class RecordOutlineTest {
         assertThat(outline.getPosition()).isEqualTo(record.getPosition());
         assertThat(outline.getOperationId()).isEqualTo(-1);
         assertThat(outline.getClientAddress()).isEqualTo(record.getClientAddress());
-        assertThat(outline.getActionNumber()).isEqualTo(Verb.MOVE_FIELD_NUMBER);
+        assertThat(outline.getAction()).isEqualTo(Verb.ActionCase.MOVE);
         assertThat(outline.hasSkippedMessage()).isTrue();
         assertThat(outline.hasLayoutEvents()).isTrue();
         assertThat(IntStream.range(0, outline.getMessageCount()).mapToObj(outline::getMessageId))
@@ -50,7 +50,7 @@ final class RecordOutlineTest {
                 .setVerb(Verb.newBuilder().setFollowUp(FollowUp.getDefaultInstance()))
                 .build());
 
-        assertThat(outline.getActionNumber()).isEqualTo(Verb.FOLLOW_UP_FIELD_NUMBER);
+        assertThat(outline.getAction()).isEqualTo(Verb.ActionCase.FOLLOW_UP);
         assertThat(outline.getOperationId()).isZero();
         assertThat(outline.getClientAddress()).isEmpty();
         assertThat(outline.hasSkippedMessage()).isFalse();
@@ -89,7 +89,7 @@ final class RecordOutlineTest {
                     .setMessageId(Long.MAX_VALUE - index)
                     .setBefore(MessageImage.newBuilder()
                             .setFolder(FOLDERS.get(index % FOLDERS.size()))
-                            .setSeen(true))
+                            .setClientObserved(true))
                     .setAfter(MessageImage.newBuilder().setFolder(FOLDERS.get((index + 1) % FOLDERS.size()))));
         }
         return record.build();

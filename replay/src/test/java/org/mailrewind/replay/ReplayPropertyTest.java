@@ -89,7 +89,19 @@ class ReplayPropertyTest {
                 named("4: the user's destination", new UndoRules() {
                     @Override
                     public String chooseMoveDestination(Message message, NamedMessage named, String destination) {
-                        return isDisplaced(message, named) ? message.folder() : destination;
+                        return isOutsideObservedFolder(message, named) ? message.folder() : destination;
+                    }
+                }),
+                named("4: return folders", new UndoRules() {
+                    @Override
+                    public String chooseReturnFolder(Message message, NamedMessage named, String current, String destination) {
+                        return null;
+                    }
+                }),
+                named("6: opening after 2 s", new UndoRules() {
+                    @Override
+                    public boolean confirmsOpening(NamedMessage named, long elapsedMs) {
+                        return false;
                     }
                 }),
                 named("5: return after copying", new UndoRules() {
@@ -130,7 +142,7 @@ class ReplayPropertyTest {
                 }),
                 named("10: purge", new UndoRules() {
                     @Override
-                    public boolean isPurged(Message message, NamedMessage named) {
+                    public boolean isPurged(boolean isDisplaced) {
                         return true;
                     }
                 }));

@@ -23,7 +23,7 @@ abstract class ReplayScenario {
 
     void openMessage(MessageId id) {
         mailbox.log(TestVerbs.fetchBody(), id);
-        mailbox.log(TestVerbs.addFlags("\\Seen"), id);
+        mailbox.log(TestVerbs.markRead(), id);
     }
 
     void deleteMessage(MessageId id) {

@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.RulesVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.mailrewind.replay.TestVerbs.addFlags;
@@ -45,9 +46,10 @@ class RuleDetailsTest extends ReplayScenario {
         Verb.Builder lastPage = addFlags("\\Seen");
         lastPage.getSetFlagsBuilder().setSplit(true);
         mailbox.log(lastPage, inLastPage);
+        mailbox.timeMs += 2000;
         List.of(withoutBody, first, second, inLastPage).forEach(this::deleteMessage);
         repairFilter("INBOX");
-        assertMessages("INBOX \\Seen", "INBOX \\Seen", "INBOX \\Seen", "INBOX \\Seen");
+        assertMessages("INBOX", "INBOX", "INBOX", "INBOX");
     }
 
     @Test
@@ -110,6 +112,7 @@ class RuleDetailsTest extends ReplayScenario {
         mailbox.log(fetchBody(), id);
         repairFilter("INBOX");
         mailbox.logForwarded(addFlags("\\Seen"), id, "Junk");
+        mailbox.timeMs += 2000;
         mailbox.logForwarded(moveTo("Trash"), id, "Junk");
         assertMessages("Trash \\Seen");
     }
@@ -158,7 +161,7 @@ class RuleDetailsTest extends ReplayScenario {
         mailbox.runUndo(Repair.createEmpty(1, start));
         Repair revert = mailbox.createRevertRepair(1);
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> new ReplayPlan(List.of(), revert))
+                .isThrownBy(() -> new ReplayPlan(List.of(), revert, RulesVersion.LATEST))
                 .withMessageContaining("undo 1");
     }
 

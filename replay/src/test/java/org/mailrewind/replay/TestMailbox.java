@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.RulesVersion;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,7 +31,7 @@ import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 
 /** A live mailbox with its history and committed undos: the part of a shard that replay depends on. */
-final class TestMailbox implements LiveMailbox, RepairFilter {
+final class TestMailbox implements LiveMailboxView, RepairFilter {
     static final ByteString OWNER = ClientAddresses.encode("192.0.2.1");
     static final ByteString INTRUDER = ClientAddresses.encode("2001:db8::2");
 
@@ -40,6 +41,9 @@ final class TestMailbox implements LiveMailbox, RepairFilter {
     final Map<Long, Function<EmailId, Verdict>> filters = new HashMap<>();
     UndoRules replayRules = new UndoRules();
     ByteString client = OWNER;
+    RulesVersion rulesVersion = RulesVersion.LATEST;
+    boolean marksForwardedVerbs = true;
+    long timeMs = 1_800_000_000_000L;
     long position;
     long visitedMessageCount;
 
@@ -63,7 +67,7 @@ final class TestMailbox implements LiveMailbox, RepairFilter {
             verb.addMessages(nameMessage(id));
         }
         HistoryRecord.Builder builder =
-                HistoryRecord.newBuilder().setPosition(++position).setVerb(verb);
+                HistoryRecord.newBuilder().setPosition(++position).setTimeMs(timeMs).setVerb(verb);
         if (verb.hasPurge() || verb.hasDeleteMailbox()) {
             builder.setOperationId(position);
         } else {
@@ -79,7 +83,7 @@ final class TestMailbox implements LiveMailbox, RepairFilter {
 
     /** Logs a verb whose UID a cutover retired from {@code oldFolder}. */
     HistoryRecord logForwarded(Verb.Builder verb, MessageId id, String oldFolder) {
-        return log(verb.addMessages(nameMessage(id).toBuilder().setObservedFolder(oldFolder)));
+        return log(verb.addMessages(nameMessage(id).toBuilder().setObservedFolder(oldFolder).setForwarded(marksForwardedVerbs)));
     }
 
     NamedMessage nameMessage(MessageId id) {
@@ -130,7 +134,7 @@ final class TestMailbox implements LiveMailbox, RepairFilter {
     }
 
     ReplayPlan createPlan(Repair repair) {
-        return new ReplayPlan(committedRepairs, repair, replayRules);
+        return new ReplayPlan(committedRepairs, repair, rulesVersion, replayRules);
     }
 
     List<HistoryRecord> listHistory(long afterPosition) {

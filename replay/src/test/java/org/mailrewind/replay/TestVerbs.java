@@ -58,6 +58,13 @@ final class TestVerbs {
         return setFlags(FlagOperation.FLAG_OPERATION_ADD, flags);
     }
 
+    /** Adds \Seen in a session that has just fetched the message's body. */
+    static Verb.Builder markRead() {
+        Verb.Builder verb = addFlags("\\Seen");
+        verb.getSetFlagsBuilder().setBodyFetched(true);
+        return verb;
+    }
+
     static Verb.Builder setFlags(FlagOperation operation, String... flags) {
         return Verb.newBuilder()
                 .setSetFlags(SetFlags.newBuilder().setOperation(operation).setFlags(Flags.parse(List.of(flags))));

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo;
 
+import org.mailrewind.model.RulesVersion;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_ABORT;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_COMMIT;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REPLAY;
@@ -123,7 +124,11 @@ final class DirectiveApplier {
                     .setUndo(directive.getUndo())
                     .setRewindPosition(transaction.resolvePoint(directive.getRewindPoint()));
         }
-        if (!isOpen || !repair.equals(resolved.getRepair())) {
+        boolean isNewRepair = !isOpen || !repair.equals(resolved.getRepair());
+        if (isNewRepair || current.getStep() != UNDO_STEP_REPLAY) {
+            resolved.setRulesVersion(RulesVersion.forFeatureLevel(reader.getFeatureLevel()).getStoredNumber());
+        }
+        if (isNewRepair) {
             resolved.setRepair(repair)
                     .setSincePosition(repair.hasSince() ? transaction.resolvePoint(repair.getSince()) : 0)
                     .clearUntilPosition();

@@ -3,11 +3,11 @@ package org.mailrewind.shard.undo;
 import java.util.Collection;
 import java.util.function.Consumer;
 import org.mailrewind.model.Message;
-import org.mailrewind.replay.LiveMailbox;
+import org.mailrewind.replay.LiveMailboxView;
 import org.mailrewind.store.StoredMailbox;
 
 /** Shows a stored mailbox to the replay module, which knows nothing of the store. */
-record LiveMailboxAdapter(StoredMailbox mailbox) implements LiveMailbox {
+record LiveMailboxAdapter(StoredMailbox mailbox) implements LiveMailboxView {
     @Override
     public Collection<String> getFolderNames() {
         return mailbox.getFolders().listAllNames();

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo;
 
+import org.mailrewind.model.RulesVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ final class ShardPlan {
     private ShardPlan(List<ResolvedRepair> committed, ResolvedRepair open) {
         committed.forEach(repair -> repairsByUndo.put(repair.getUndo(), repair));
         repairsByUndo.put(open.getUndo(), open);
-        replayPlan = new ReplayPlan(committed.stream().map(ShardPlan::toRepair).toList(), toRepair(open));
+        replayPlan = new ReplayPlan(committed.stream().map(ShardPlan::toRepair).toList(), toRepair(open), RulesVersion.fromStoredNumber(open.getRulesVersion()));
     }
 
     static ShardPlan create(ShardReader reader, UndoState state) {
@@ -41,6 +42,7 @@ final class ShardPlan {
         ResolvedRepair emptyRepair = ResolvedRepair.newBuilder()
                 .setUndo(committed.getLast().getUndo() + 1)
                 .setRewindPosition(repair.getRewindPosition())
+.setRulesVersion(RulesVersion.LATEST.getStoredNumber())
                 .build();
         return new ShardPlan(committed, emptyRepair);
     }

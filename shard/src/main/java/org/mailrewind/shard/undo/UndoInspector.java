@@ -33,7 +33,7 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.replay.ChangesJson;
 import org.mailrewind.replay.Diffs;
-import org.mailrewind.replay.LiveMailbox;
+import org.mailrewind.replay.LiveMailboxView;
 import org.mailrewind.replay.MailboxTimelines;
 import org.mailrewind.replay.SampledMailbox;
 import org.mailrewind.shard.proto.ResolvedRepair;
@@ -49,7 +49,7 @@ final class UndoInspector {
     private final ShardView view;
     private final InspectUndo request;
     private final StoredMailbox mailbox;
-    private final LiveMailbox live;
+    private final LiveMailboxView live;
     private final Map<EmailId, String> subjects = new HashMap<>();
 
     private UndoInspector(ShardView view, InspectUndo request, StoredMailbox mailbox) {

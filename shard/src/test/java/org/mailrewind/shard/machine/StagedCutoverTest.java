@@ -287,7 +287,7 @@ class StagedCutoverTest extends ShardFixture {
         change.getAfterBuilder()
                 .setFolder(random.nextInt(4) == 0 ? "New" : writes.pickFolder())
                 .setFlags(Flags.of(random.nextInt(16)))
-                .setSeen(random.nextBoolean());
+                .setClientObserved(random.nextBoolean());
         return change.build();
     }
 

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.mailrewind.model.Message;
 
 /** One consistent view of a live mailbox. A deleted mailbox still shows its stored contents here. */
-public interface LiveMailbox {
+public interface LiveMailboxView {
     Collection<String> getFolderNames();
 
     Collection<String> getSubscriptions();

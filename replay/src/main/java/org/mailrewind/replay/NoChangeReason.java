@@ -1,0 +1,35 @@
+package org.mailrewind.replay;
+
+import java.util.Locale;
+
+/** Why a changed verdict causes no change. If an email's messages have different reasons, the first here applies. */
+public enum NoChangeReason {
+    /** The mailbox is deleted on both timelines. */
+    MAILBOX_DELETED,
+
+    /** Rule 3 keeps the message out of Junk or Trash, because the user flagged or answered it. */
+    FLAGGED,
+
+    /** The user has already moved or copied the message. */
+    MOVED_BY_USER,
+
+    /** Rule 2 reinstates the message in the folder that holds it live. */
+    KEPT_SEEN,
+
+    /** An earlier undo has already made the change. */
+    EARLIER_UNDO,
+
+    /** The user opened the message, and then removed it or moved it to Trash. */
+    DELETED_AFTER_READING,
+
+    /** The message was removed or moved to Trash unopened, and no rule protects it. */
+    DELETED,
+
+    /** Both verdicts lead to the same folders, as when a missing target stands for INBOX. */
+    SAME_RESULT;
+
+    /** Returns the name that operators see, such as {@code moved-by-user}. */
+    public String getName() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}
