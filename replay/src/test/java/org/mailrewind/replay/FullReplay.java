@@ -35,8 +35,6 @@ final class FullReplay implements RuleListener {
 
     final List<HistoryRecord> appliedRecords = new ArrayList<>();
 
-    final ReplayMarks marks;
-
     private final Repair open;
     private final Map<MessageId, ChangeReason> ruleReasons = new HashMap<>();
     private final Set<MessageId> idsOfCancelledVerbs = new HashSet<>();
@@ -57,7 +55,6 @@ final class FullReplay implements RuleListener {
         }
         long revertedStart = findRevertedStart(mailbox, open);
         VerbApplier applier = new VerbApplier(new UndoRules(), observeState(), this);
-        marks = applier.getMarks();
         long lastVersion1Position = findLastVersion1Position(mailbox);
         Map<Long, String> liveFolders = new HashMap<>();
         for (HistoryRecord record : mailbox.history) {
@@ -101,7 +98,7 @@ final class FullReplay implements RuleListener {
             }
             inputs.checkDeclared(record, state);
             if (verb.hasCutover()) {
-                marks.recordLiveMessages(id -> liveFolders.containsKey(id.value()));
+                applier.getMarks().recordLiveMessages(id -> liveFolders.containsKey(id.value()));
             }
         }
     }

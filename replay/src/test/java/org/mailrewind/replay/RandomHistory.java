@@ -39,9 +39,6 @@ final class RandomHistory {
     private final RandomTraffic traffic;
     private final Map<Long, MailboxContents> snapshots = new HashMap<>();
 
-    /** The ids of the messages that each Cutover removed as surplus, by its position. */
-    private final Map<Long, List<Long>> surplusRemovals = new HashMap<>();
-
     RandomHistory(long seed, UndoRules replayRules) {
         random = new SplittableRandom(seed);
         traffic = new RandomTraffic(mailbox, random);
@@ -185,8 +182,6 @@ final class RandomHistory {
             boolean hasNotice = after.messages().remove(noticeId) != null;
             assertEquals(!before.equals(after), hasNotice, "a notice exactly if something changed");
             assertEquals(expected.state.getDiscardedEmails(), mailbox.state.getDiscardedEmails(), "discarded emails");
-            surplusRemovals.put(mailbox.position, listSurplusRemovals(expected.marks));
-            expected.appliedRecords.add(mailbox.history.getLast());
             checkShownMessagesSurvive(expected.appliedRecords);
             checkMessageCounts();
         }
@@ -204,36 +199,37 @@ final class RandomHistory {
         }
     }
 
-    /** Returns the surplus messages that the mailbox lacks after a cutover that left another message of their email. */
-    private List<Long> listSurplusRemovals(ReplayMarks marks) {
-        return mailbox.history.stream()
-                .flatMap(record -> record.getVerb().getMessagesList().stream())
-                .filter(named -> mailbox.state.getMessage(new MessageId(named.getMessageId())) == null
-                        && marks.isMarked(new MessageId(named.getMessageId()))
-                        && mailbox.state.listMessages().stream().anyMatch(other -> other.emailId().value() == named.getEmailId()))
-                .map(NamedMessage::getMessageId)
-                .toList();
-    }
-
-    /** Invariant 4. */
+    /** Invariant 4, per message: only a surplus one may be missing, and then its email's other messages replace it. */
     private void checkShownMessagesSurvive(List<HistoryRecord> uncancelledRecords) {
         Map<Long, Long> emailIdByShownId = new HashMap<>();
+        Set<Long> absentAtCutoverIds = new HashSet<>();
         for (HistoryRecord record : uncancelledRecords) {
             Verb verb = record.getVerb();
             if (verb.hasFetch()) {
                 verb.getMessagesList().forEach(named -> emailIdByShownId.put(named.getMessageId(), named.getEmailId()));
+                verb.getMessagesList().forEach(named -> absentAtCutoverIds.remove(named.getMessageId()));
             } else if (verb.hasExpunge() || verb.hasDeleteFolder() || verb.hasPurge()) {
-                verb.getMessagesList().forEach(named -> emailIdByShownId.remove(named.getMessageId()));
+                for (NamedMessage named : verb.getMessagesList()) {
+                    emailIdByShownId.remove(named.getMessageId());
+                    absentAtCutoverIds.forEach(id -> emailIdByShownId.remove(id, named.getEmailId()));
+                }
             } else if (verb.hasFollowUp()) {
                 emailIdByShownId.remove(verb.getFollowUp().getReplacedMessageId());
             } else if (verb.hasCutover()) {
-                surplusRemovals.getOrDefault(record.getPosition(), List.of()).forEach(emailIdByShownId::remove);
+                InMemoryMailbox live = MailboxTimelines.rewind(mailbox, mailbox.listHistory(record.getPosition()));
+                emailIdByShownId.keySet().stream().filter(id -> live.getMessage(new MessageId(id)) == null && mayBeSurplus(id)).forEach(absentAtCutoverIds::add);
             }
         }
         emailIdByShownId.forEach((id, emailId) -> {
             Message message = mailbox.state.getMessage(new MessageId(id));
-            assertTrue(message != null && message.emailId().value() == emailId, "invariant 4: " + new MessageId(id));
+            boolean hasAnyMessage = mailbox.state.listMessages().stream().anyMatch(other -> other.emailId().value() == emailId);
+            assertTrue(message != null ? message.emailId().value() == emailId : hasAnyMessage && mayBeSurplus(id), "invariant 4: " + new MessageId(id));
         });
+    }
+
+    private boolean mayBeSurplus(long messageId) {
+        return mailbox.history.stream().anyMatch(record -> record.getVerb().getDeliver().getFoldersCount() > 1
+                && Verbs.getEmailId(record.getPosition(), record.getVerb().getDeliver()).value() == new MessageId(messageId).getPosition());
     }
 
     /** Invariant 5. */

@@ -80,21 +80,35 @@ final class CutoverChecks {
                 "the notice");
     }
 
+    /** Invariant 4, per message: only a surplus one may be missing, and then its email's other messages replace it. */
     private static void checkShownMessagesSurvive(List<Entry> effectiveVerbs, Contents contents) {
         Map<MessageKey, Long> requiredEmailIds = new HashMap<>();
+        Set<Long> multiTargetEmailIds = new HashSet<>();
+        Set<MessageKey> removedAsSurplus = new HashSet<>();
         for (Entry entry : effectiveVerbs) {
-            if (entry.verb() instanceof Verb.Fetch) {
+            if (entry.verb() instanceof Verb.Deliver deliver && deliver.liveOrdinals().size() > 1) {
+                multiTargetEmailIds.add(deliver.firstEmailId() != 0 ? deliver.firstEmailId() : entry.position());
+            } else if (entry.verb() instanceof Verb.Cutover cutover) {
+                requiredEmailIds.keySet().stream()
+                        .filter(key -> multiTargetEmailIds.contains(key.position()) && !cutover.liveMessages().contains(key))
+                        .forEach(removedAsSurplus::add);
+            } else if (entry.verb() instanceof Verb.Fetch) {
+                entry.messages().forEach(named -> removedAsSurplus.remove(named.key()));
                 entry.messages().forEach(named -> requiredEmailIds.put(named.key(), named.emailId()));
             } else if (entry.verb() instanceof Verb.FollowUp(MessageKey previousNotice)) {
                 requiredEmailIds.remove(previousNotice);
             } else if (removesMessages(entry)) {
-                entry.messages().forEach(named -> requiredEmailIds.remove(named.key()));
+                for (Entry.Named named : entry.messages()) {
+                    requiredEmailIds.remove(named.key());
+                    removedAsSurplus.forEach(key -> requiredEmailIds.remove(key, named.emailId()));
+                }
             }
         }
         requiredEmailIds.forEach((key, emailId) -> {
             Placement placement = contents.messages().get(key);
-            SHOWN_MESSAGE_SURVIVES.check(
-                    placement != null && placement.emailId() == emailId, () -> "message " + key + " is " + placement);
+            boolean mayBeSurplus = multiTargetEmailIds.contains(key.position())
+                    && contents.messages().values().stream().anyMatch(other -> other.emailId() == emailId);
+            SHOWN_MESSAGE_SURVIVES.check(placement != null ? placement.emailId() == emailId : mayBeSurplus, () -> "message " + key + " is " + placement);
         });
     }
 

@@ -53,7 +53,7 @@ final class MailboxActions {
      * The UIDs of a write.
      *
      * @param folderId may be that of a folder that has been removed
-     * @param uids single UIDs, which may be stale
+     * @param uids single UIDs and those that the session's view gives for ranges and sequence numbers; they may be stale
      * @param unlistedRange a range that the session's view does not hold, or empty
      * @param listed whether the session has listed the folder since every cutover
      */
@@ -156,13 +156,15 @@ final class MailboxActions {
                 "the fetched messages");
     }
 
-    void storeFlags(UidSelection selection, Verb.FlagOperation operation, Set<String> flags) {
-        var request = StoreFlags.newBuilder()
+    void storeFlags(UidSelection selection, Verb.FlagOperation operation, Set<String> flags, boolean afterBodyFetch) {
+        List<Resolved> messages = resolveUids(selection);
+        boolean bodyFetched = afterBodyFetch && messages.size() == 1 && model.getRulesVersion() == 2;
+        var request = StoreFlags.newBuilder().setBodyFetched(bodyFetched)
                 .setSelection(toProto(selection))
                 .setOperation(FlagOperation.valueOf("FLAG_OPERATION_" + operation))
                 .setFlags(Flags.parse(flags));
-        var verb = new Verb.SetFlags(operation, Placement.normalizeFlags(flags));
-        executeOnMessages(createRequest().setStoreFlags(request), verb, resolveUids(selection));
+        var verb = new Verb.SetFlags(operation, Placement.normalizeFlags(flags), bodyFetched);
+        executeOnMessages(createRequest().setStoreFlags(request), verb, messages);
     }
 
     void transferMessages(UidSelection selection, String destination, boolean isMove) {
@@ -264,7 +266,13 @@ final class MailboxActions {
             MessageKey key = forward != null ? forward.message() : present.get(uid);
             if (key != null) {
                 var named = model.nameMessage(
-                        key, mailbox.getObservation().findFolderName(folderId).orElseGet(() -> forward.folder()));
+                        key, mailbox.getObservation().findFolderName(folderId).orElseGet(() -> forward.folder()), forward != null);
+                if (forward != null && !selection.uids().contains(uid)) {
+                    statistics.count("forwarded ranges");
+                } else if (forward != null && !model.isSeen(key)) {
+                    // A client that has never fetched a message can name it only by its sequence number.
+                    statistics.count("forwarded sequence numbers");
+                }
                 messages.putIfAbsent(key, new Resolved(named, forward == null ? 0 : forward.undo()));
             }
         }

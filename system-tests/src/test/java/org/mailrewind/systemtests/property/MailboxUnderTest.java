@@ -1,5 +1,6 @@
 package org.mailrewind.systemtests.property;
 
+import org.mailrewind.systemtests.reference.Entry;
 import static org.mailrewind.systemtests.property.Checker.ACKNOWLEDGED_VERB_SURVIVES;
 import static org.mailrewind.systemtests.property.Checker.HISTORY_KEEPS_ORDER;
 import static org.mailrewind.systemtests.property.Checker.RESPONSE_EQUALS_MODEL;
@@ -28,7 +29,7 @@ import org.mailrewind.systemtests.reference.Verb;
  * specification leaves their values open.
  */
 final class MailboxUnderTest {
-    private record LoggedVerb(long position, String action) {}
+    private record LoggedVerb(Entry.Stamp stamp, String action) {}
 
     final String address;
     final MailboxId id;
@@ -36,7 +37,8 @@ final class MailboxUnderTest {
     final UidChecker uidChecker = new UidChecker();
     final Forwards forwards = new Forwards();
 
-    private final SteppedShard shard;
+    final SteppedShard shard;
+
     private final Queue<LoggedVerb> unmatchedVerbs = new ArrayDeque<>();
     private long lastPosition;
     private Observation observation;
@@ -46,7 +48,8 @@ final class MailboxUnderTest {
         this.shard = shard;
         this.address = address;
         id = MailboxId.of(new Address(address));
-        model = new ReferenceMailbox(this::takePosition, disabledRules);
+        model = new ReferenceMailbox(this::takeStamp, disabledRules);
+        model.setRulesVersion(shard.getFeatureLevel().getNumber());
         compareAfter(() -> {});
     }
 
@@ -83,7 +86,7 @@ final class MailboxUnderTest {
                 history.forEachRemaining(record -> {
                     lastPosition = record.getPosition();
                     String action = record.getVerb().getActionCase().name().replace("_", "");
-                    unmatchedVerbs.add(new LoggedVerb(lastPosition, action));
+                    unmatchedVerbs.add(new LoggedVerb(new Entry.Stamp(lastPosition, record.getTimeMs()), action));
                 });
             }
             actual = Observation.read(mailbox);
@@ -118,11 +121,11 @@ final class MailboxUnderTest {
         return shard.call(request.setAddress(address));
     }
 
-    private long takePosition(Verb verb) {
+    private Entry.Stamp takeStamp(Verb verb) {
         LoggedVerb logged = unmatchedVerbs.poll();
         ACKNOWLEDGED_VERB_SURVIVES.check(logged != null, () -> "the history lacks " + verb);
         HISTORY_KEEPS_ORDER.check(
                 logged.action().equalsIgnoreCase(verb.getName()), () -> "the history has " + logged + ", not " + verb);
-        return logged.position();
+        return logged.stamp();
     }
 }

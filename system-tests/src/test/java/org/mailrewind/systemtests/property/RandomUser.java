@@ -72,13 +72,10 @@ final class RandomUser {
     private void runMessageAction(UidSelection selection, boolean mayAddMessages) {
         switch (choices.pickBelow(mayAddMessages ? 13 : 11)) {
             case 0, 1 -> actions.fetchMessages(selection, choices.withPercent(40));
-            case 2, 3 -> {
-                actions.fetchMessages(selection, true);
-                actions.storeFlags(selection, ADD, Set.of("\\Seen"));
-            }
+            case 2, 3 -> markRead(selection);
             case 4, 5 ->
                 actions.storeFlags(
-                        selection, choices.pickOne(List.of(Verb.FlagOperation.values())), choices.pickFlags());
+                        selection, choices.pickOne(List.of(Verb.FlagOperation.values())), choices.pickFlags(), choices.withPercent(20));
             case 6, 7 -> deleteMessages(selection);
             case 8 -> actions.expungeMessages(selection, choices.withPercent(50));
             case 9, 10 -> {
@@ -94,8 +91,23 @@ final class RandomUser {
         }
     }
 
+    /** Some programs show a cached body, and some mark a message read only as part of moving or deleting it. */
+    private void markRead(UidSelection selection) {
+        boolean fetchesBody = choices.withPercent(80);
+        if (fetchesBody) {
+            actions.fetchMessages(selection, true);
+        }
+        actions.storeFlags(selection, ADD, Set.of("\\Seen"), fetchesBody && choices.withPercent(50));
+        mailbox.shard.advanceTime(choices.pickOne(List.of(0, 1999, 2000)));
+        if (choices.withPercent(15)) {
+            deleteMessages(selection);
+        } else if (choices.withPercent(15)) {
+            actions.transferMessages(selection, choices.pickFolder(), true);
+        }
+    }
+
     private void deleteMessages(UidSelection selection) {
-        actions.storeFlags(selection, ADD, Set.of("\\Deleted"));
+        actions.storeFlags(selection, ADD, Set.of("\\Deleted"), false);
         if (choices.withPercent(80)) {
             actions.expungeMessages(selection, choices.withPercent(50));
         }

@@ -57,7 +57,8 @@ final class Scenario {
         Choices choices = new Choices(seed);
         int maxInlineChangeCount = choices.pickOne(List.of(0, 2, 256, 256));
         var options = new UndoOptions(1, choices.withPercent(75) ? 64 << 20 : 0, maxInlineChangeCount);
-        try (SteppedShard shard = new SteppedShard(directory, options)) {
+        FeatureLevel level = choices.withPercent(30) ? FeatureLevel.RELEASE_0_1 : FeatureLevel.RELEASE_0_2;
+        try (SteppedShard shard = new SteppedShard(directory, options, level)) {
             Scenario scenario = new Scenario(shard, choices, disabledRules, statistics);
             try {
                 scenario.runHistories();
@@ -77,13 +78,27 @@ final class Scenario {
                 runOperatorAction();
                 runTraffic(7);
             }
+            if (choices.withPercent(repairs.isEmpty() ? 15 : 70)) {
+                finishUpgrade();
+            }
             runUndo();
         }
         runTraffic(7);
+        finishUpgrade();
         checkEmptyRepair();
         forEachUser(this::checkHistory);
         checkDeliveriesOnly();
         statistics.add("histories", HISTORY_COUNT);
+    }
+
+    /** Until then the shard computes undos and forwards UIDs as release 0.1.0 did, under rules version 1. */
+    private void finishUpgrade() {
+        if (shard.getFeatureLevel() == FeatureLevel.RELEASE_0_1) {
+            statistics.add("version 1 undos", repairs.size());
+            shard.setFeatureLevel(FeatureLevel.RELEASE_0_2);
+            users.forEach(user -> user.mailbox.model.setRulesVersion(2));
+            runTraffic(4);
+        }
     }
 
     private RandomUser createUser(String address) {

@@ -1,5 +1,8 @@
 package org.mailrewind.systemtests.property;
 
+import org.mailrewind.model.FeatureLevel;
+import java.util.concurrent.atomic.AtomicLong;
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -63,12 +66,16 @@ final class SteppedShard implements AutoCloseable {
     private long requestCount;
     private volatile List<MailboxId> proposedMailboxes = List.of();
 
-    SteppedShard(Path directory, UndoOptions undoOptions) throws IOException {
+    private final AtomicLong timeMs = new AtomicLong(System.currentTimeMillis());
+    private volatile FeatureLevel featureLevel;
+
+    SteppedShard(Path directory, UndoOptions undoOptions, FeatureLevel initialLevel) throws IOException {
+        featureLevel = initialLevel;
         InMemoryNetwork network = new InMemoryNetwork(Runnable::run);
         SimpleMeterRegistry registry = new SimpleMeterRegistry();
         client = network.newClient(ADDRESS);
         host = new ShardHost(
-                ShardOptions.defaults(directory).withMemoryBytes(64 << 20),
+                ShardOptions.defaults(directory).withMemoryBytes(64 << 20).withClock(() -> Instant.ofEpochMilli(timeMs.get())).withClusterFeatureLevel(this::getFeatureLevel),
                 new SingleReplicaNode(ADDRESS),
                 network.newServer(ADDRESS),
                 client,
@@ -122,6 +129,20 @@ final class SteppedShard implements AutoCloseable {
     /** Returns the mailboxes of the engine's latest proposal, which a write would now most likely disturb. */
     List<MailboxId> getProposedMailboxes() {
         return proposedMailboxes;
+    }
+
+    FeatureLevel getFeatureLevel() {
+        return featureLevel;
+    }
+
+    /** Takes effect with the next log entry. */
+    void setFeatureLevel(FeatureLevel level) {
+        featureLevel = level;
+    }
+
+    /** The shard's clock advances only here, so that a seed is repeatable. */
+    void advanceTime(long durationMs) {
+        timeMs.addAndGet(durationMs);
     }
 
     ShardView openView() {

@@ -13,13 +13,23 @@ import org.jspecify.annotations.Nullable;
  */
 public record Entry(
         long position,
+        long timeMs,
         @Nullable String client,
         long operationId,
         Verb verb,
         List<Named> messages,
         Set<MessageKey> skipped) {
 
-    public record Named(MessageKey key, long emailId, String observedFolder, boolean bodyShown) {}
+    /** @param forwardingVersion the rules version of the server that forwarded a retired UID, or zero for a current UID */
+    public record Named(MessageKey key, long emailId, String observedFolder, boolean bodyShown, int forwardingVersion) {}
+
+    /** The position and the time that the server gave a verb. */
+    public record Stamp(long position, long timeMs) {}
+
+    /** Rule 12: a forwarded verb keeps the version under which it ran. */
+    int getRulesVersion(int unforwardedVersion) {
+        return messages.stream().mapToInt(Named::forwardingVersion).filter(version -> version != 0).findAny().orElse(unforwardedVersion);
+    }
 
     public boolean namesMessage(MessageKey key) {
         return messages.stream().anyMatch(named -> named.key().equals(key));

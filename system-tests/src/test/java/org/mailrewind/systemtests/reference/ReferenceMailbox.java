@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.systemtests.reference.Entry.Named;
@@ -30,7 +30,7 @@ public final class ReferenceMailbox {
     /** A repair, and the position at which it ends in this mailbox. */
     private record AppliedRepair(Repair repair, long cutoverPosition) {}
 
-    private final ToLongFunction<Verb> positionSource;
+    private final Function<Verb, Entry.Stamp> stampSource;
     private final Set<Rule> disabledRules;
     private final List<Entry> history = new ArrayList<>();
     private final List<AppliedRepair> committedRepairs = new ArrayList<>();
@@ -41,10 +41,15 @@ public final class ReferenceMailbox {
     private final Map<MessageKey, Long> lastRepeatPositions = new HashMap<>();
     private Timeline live;
     private boolean overQuota;
+    private int rulesVersion = 2;
+    private long lastVersion1Position;
 
-    /** @param positionSource gives the position of each new verb; positions ascend */
-    public ReferenceMailbox(ToLongFunction<Verb> positionSource, Set<Rule> disabledRules) {
-        this.positionSource = positionSource;
+    /** What the store holds while the mailbox is deleted, which no cutover changes. */
+    private Set<MessageKey> hiddenMessages = Set.of();
+
+    /** @param stampSource gives the position and time of each new verb; positions ascend */
+    public ReferenceMailbox(Function<Verb, Entry.Stamp> stampSource, Set<Rule> disabledRules) {
+        this.stampSource = stampSource;
         this.disabledRules = disabledRules;
         live = new Timeline(disabledRules);
     }
@@ -103,13 +108,22 @@ public final class ReferenceMailbox {
         overQuota = isOverQuota;
     }
 
+    /** Sets the version of the undos and the forwarded verbs from now on. It only rises once the mailbox has a history. */
+    public void setRulesVersion(int version) {
+        rulesVersion = version;
+    }
+
+    public int getRulesVersion() {
+        return rulesVersion;
+    }
+
     /** Refers to a live message, as found by a client in {@code observedFolder}. */
-    public Named nameMessage(MessageKey key, String observedFolder) {
-        return new Named(key, live.messages.get(key).emailId(), observedFolder, bodyShown.contains(key));
+    public Named nameMessage(MessageKey key, String observedFolder, boolean forwarded) {
+        return new Named(key, live.messages.get(key).emailId(), observedFolder, bodyShown.contains(key), forwarded ? rulesVersion : 0);
     }
 
     public Named nameMessage(MessageKey key) {
-        return nameMessage(key, live.messages.get(key).folder());
+        return nameMessage(key, live.messages.get(key).folder(), false);
     }
 
     /** Logs a delivery, or a repeat if {@code firstEmailId} is nonzero, and returns the email's id. */
@@ -141,6 +155,9 @@ public final class ReferenceMailbox {
 
     public void logOperatorVerb(long operationId, Verb verb, List<Named> messages) {
         applyLive(addEntry(null, operationId, verb, messages));
+        if (verb instanceof Verb.DeleteMailbox) {
+            hiddenMessages = Set.copyOf(live.messages.keySet());
+        }
     }
 
     /** Replaces the undo's follow-up notice, and returns the new one's email id. */
@@ -163,8 +180,16 @@ public final class ReferenceMailbox {
                 bodyShown.remove(key);
             }
         });
+        if (repaired.deleted && !live.deleted) {
+            hiddenMessages = Set.copyOf(live.messages.keySet());
+        }
         live = repaired;
-        Entry entry = applyLive(addEntry(null, 0, new Verb.Cutover(repair.undo(), outcome.needsNotice()), List.of()));
+        var cutover = new Verb.Cutover(repair.undo(), outcome.needsNotice(), rulesVersion, Set.copyOf(repaired.returnFolders.keySet()),
+                repaired.deleted ? hiddenMessages : Set.copyOf(repaired.messages.keySet()));
+        Entry entry = applyLive(addEntry(null, 0, cutover, List.of()));
+        if (rulesVersion == 1 && !disabledRules.contains(Rule.RULE_12_VERSIONS)) {
+            lastVersion1Position = entry.position();
+        }
         committedRepairs.add(new AppliedRepair(repair, entry.position()));
         return outcome;
     }
@@ -176,11 +201,13 @@ public final class ReferenceMailbox {
     }
 
     private Entry addEntry(@Nullable String client, long operationId, Verb verb, List<Named> messages) {
-        history.add(new Entry(positionSource.applyAsLong(verb), client, operationId, verb, messages, new TreeSet<>()));
+        Entry.Stamp stamp = stampSource.apply(verb);
+        history.add(new Entry(stamp.position(), stamp.timeMs(), client, operationId, verb, messages, new TreeSet<>()));
         return history.getLast();
     }
 
     private Entry applyLive(Entry entry) {
+        live.rulesVersion = entry.getRulesVersion(rulesVersion);
         entry.skipped().addAll(live.applyVerb(entry));
         return entry;
     }
@@ -208,6 +235,8 @@ public final class ReferenceMailbox {
             if (isCancelled(entry, repairs) || (enforcesQuota && entry.verb() instanceof Verb.Copy)) {
                 continue;
             }
+            int version = rulesVersion == 1 || entry.position() <= lastVersion1Position ? 1 : 2;
+            timeline.rulesVersion = disabledRules.contains(Rule.RULE_12_FORWARDED_VERBS) ? version : entry.getRulesVersion(version);
             if (entry.verb() instanceof Verb.Deliver deliver) {
                 List<Filter.Target> verdict = repairs.stream()
                         .filter(applied -> entry.position() < applied.cutoverPosition()

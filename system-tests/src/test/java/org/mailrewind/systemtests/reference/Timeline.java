@@ -29,11 +29,27 @@ final class Timeline {
     final Set<String> folders = new TreeSet<>(Set.of(INBOX, "Junk", "Trash", "Sent", "Drafts", "Archive"));
     final Map<MessageKey, Event> events = new HashMap<>();
     final Set<Long> discardedEmails = new HashSet<>();
+    final Map<MessageKey, String> returnFolders = new HashMap<>();
     boolean deleted;
+
+    /** The version under which the next verb applies. */
+    int rulesVersion = 2;
 
     private final Set<String> subscriptions = new TreeSet<>();
     private final Set<MessageKey> copiedWhileDisplaced = new HashSet<>();
     private final Set<MessageKey> openedWhileDisplaced = new HashSet<>();
+    private final Set<MessageKey> markedSeenUnderVersion1 = new HashSet<>();
+    private final Set<MessageKey> gainedSeen = new HashSet<>();
+    private final Map<MessageKey, Long> undecidedSeenTimesMs = new HashMap<>();
+
+    /** Each surplus message, and the folder that its delivery records. */
+    private final Map<MessageKey, String> surplus = new TreeMap<>();
+
+    private final Set<MessageKey> surplusAbsentLive = new HashSet<>();
+
+    /** The emails on which a deletion by the current verb has taken effect. */
+    private final Set<Long> deletedEmails = new HashSet<>();
+
     private final Set<Rule> disabledRules;
 
     Timeline(Set<Rule> disabledRules) {
@@ -51,6 +67,10 @@ final class Timeline {
         boolean isRepeat = deliver.firstEmailId() != 0;
         long emailId = isRepeat ? deliver.firstEmailId() : position;
         if (isRepeat && !(discardedEmails.contains(emailId) && isEnabled(Rule.RULE_1_REPEATS))) {
+            if (surplus.keySet().stream().anyMatch(key -> key.position() == emailId)
+                    || deliver.liveOrdinals().values().stream().anyMatch(ordinal -> messages.containsKey(new MessageKey(emailId, ordinal)))) {
+                markSurplus(emailId, deliver);
+            }
             return Map.of();
         }
         if (verdict.isEmpty()) {
@@ -78,7 +98,20 @@ final class Timeline {
             }
             messages.put(new MessageKey(emailId, ordinals.get(folder)), new Placement(emailId, folder, flags));
         });
+        if (!verdict.isEmpty()) {
+            markSurplus(emailId, deliver);
+        }
         return ordinals;
+    }
+
+    private void markSurplus(long emailId, Verb.Deliver deliver) {
+        deliver.liveOrdinals().forEach((folder, ordinal) -> {
+            MessageKey key = new MessageKey(emailId, ordinal);
+            if (!messages.containsKey(key) && rulesVersion == 2 && isEnabled(Rule.RULE_1_SURPLUS)) {
+                surplus.put(key, folder);
+                surplusAbsentLive.remove(key);
+            }
+        });
     }
 
     /** Applies any verb but {@code Deliver}. Returns the messages that rule 6 skipped. */
@@ -88,8 +121,9 @@ final class Timeline {
         switch (entry.verb()) {
             case Verb.Deliver _ -> throw new IllegalArgumentException("a Deliver needs applyDelivery");
             case Verb.Append(String folder, Set<String> flags) -> {
-                reinstateMissing(entry).forEach(source -> applyToCopySource(source, folder));
-                putMessage(new MessageKey(entry.position(), 0), new Placement(entry.position(), folder, flags));
+                MessageKey key = new MessageKey(entry.position(), 0);
+                putMessage(key, new Placement(entry.position(), folder, flags));
+                reinstateMissing(entry).forEach(source -> applyToCopySource(entry, source, key));
             }
             case Verb.Fetch() -> reinstateMissing(entry);
             case Verb.SetFlags setFlags -> reinstateMissing(entry).forEach(m -> setFlags(entry, m, setFlags, skipped));
@@ -98,28 +132,31 @@ final class Timeline {
                     Set<String> flags = isEnabled(Rule.RULE_5_COPY_FLAGS) || !isDisplaced(source)
                             ? getPlacement(source).flags()
                             : Set.of();
-                    putMessage(
-                            new MessageKey(entry.position(), named.indexOf(source)),
-                            new Placement(source.emailId(), destination, flags));
-                    applyToCopySource(source, destination);
+                    MessageKey key = new MessageKey(entry.position(), named.indexOf(source));
+                    putMessage(key, new Placement(source.emailId(), destination, flags));
+                    applyToCopySource(entry, source, key);
                 }
             }
             case Verb.Move(String destination) -> {
                 for (Named message : reinstateMissing(entry)) {
+                    decideOpening(entry, message);
                     boolean isSkipped = DISPOSAL_FOLDERS.contains(destination) && skipDeletion(entry, message, skipped);
                     if (!isSkipped && (isEnabled(Rule.RULE_4_MOVING) || !isDisplaced(message))) {
+                        setReturnFolder(message.key(), message, destination);
                         moveMessage(message.key(), destination);
                     }
                 }
             }
             case Verb.Expunge() -> {
                 for (Named message : listExisting(entry)) {
+                    decideOpening(entry, message);
                     boolean hasDeleted = getPlacement(message).flags().contains(DELETED);
                     removeOrKeep(entry, message, hasDeleted || !isEnabled(Rule.RULE_7_EXPUNGING));
                 }
             }
             case Verb.Purge() -> {
                 for (Named message : listExisting(entry)) {
+                    decideOpening(entry, message);
                     removeOrKeep(entry, message, !isDisplaced(message) || !isEnabled(Rule.RULE_10_PURGING));
                 }
             }
@@ -138,23 +175,36 @@ final class Timeline {
                 }
             }
             case Verb.DeleteMailbox() -> deleted = true;
-            case Verb.Cutover(long _, boolean hasNotice) -> {
-                if (isEnabled(Rule.RULE_6_HANDLING_EXPIRES)) {
-                    copiedWhileDisplaced.clear();
-                    openedWhileDisplaced.clear();
-                }
-                if (hasNotice) {
-                    addNotice(entry.position());
-                }
-            }
+            case Verb.Cutover cutover -> cutOver(entry.position(), cutover);
             case Verb.FollowUp(MessageKey previousNotice) -> {
                 if (previousNotice != null) {
-                    messages.remove(previousNotice);
+                    removeMessage(previousNotice);
                 }
                 addNotice(entry.position());
             }
         }
+        reinstateSurplus(entry);
         return skipped;
+    }
+
+    private void cutOver(long position, Verb.Cutover cutover) {
+        if (isEnabled(Rule.RULE_6_HANDLING_EXPIRES)) {
+            listExpiringMarks().forEach(Set::clear);
+        }
+        if (cutover.rulesVersion() == 1 || !isEnabled(Rule.RULE_4_CUTOVER_KEEPS_UNLISTED)) {
+            returnFolders.clear();
+        } else if (isEnabled(Rule.RULE_4_CUTOVER_CLEARS_LISTED)) {
+            returnFolders.keySet().removeAll(cutover.returningMessages());
+        }
+        surplusAbsentLive.addAll(surplus.keySet());
+        surplusAbsentLive.removeAll(cutover.liveMessages());
+        if (cutover.hasNotice()) {
+            addNotice(position);
+        }
+    }
+
+    private List<Set<MessageKey>> listExpiringMarks() {
+        return List.of(copiedWhileDisplaced, openedWhileDisplaced, markedSeenUnderVersion1, gainedSeen, undecidedSeenTimesMs.keySet());
     }
 
     List<MessageKey> listFolder(String folder) {
@@ -166,92 +216,206 @@ final class Timeline {
     /** Rule 2. Returns the named messages that exist afterwards. */
     private List<Named> reinstateMissing(Entry entry) {
         for (Named message : entry.messages()) {
-            if (!messages.containsKey(message.key()) && isEnabled(Rule.RULE_2_MISSING_MESSAGES)) {
-                messages.put(message.key(), new Placement(message.emailId(), "Junk", Set.of()));
-                discardedEmails.remove(message.emailId());
-                events.put(message.key(), new Event(entry.position(), "kept-seen"));
+            MessageKey key = message.key();
+            boolean isIgnored = surplus.containsKey(key) && entry.verb() instanceof Verb.Fetch && isEnabled(Rule.RULE_2_FETCH_IGNORES_SURPLUS);
+            if (!messages.containsKey(key) && !isIgnored && isEnabled(Rule.RULE_2_MISSING_MESSAGES)) {
+                String folder = surplus.remove(key) != null && isEnabled(Rule.RULE_2_SURPLUS_GOES_TO_OBSERVED_FOLDER) ? message.observedFolder() : "Junk";
+                reinstateMessage(entry, key, message.emailId(), folder);
             }
         }
         return listExisting(entry);
     }
 
+    /** The last part of rule 2. */
+    private void reinstateSurplus(Entry entry) {
+        for (MessageKey key : List.copyOf(surplus.keySet())) {
+            if (deletedEmails.contains(key.position()) && isEnabled(Rule.RULE_2_DELETION_REINSTATES_SURPLUS)) {
+                String folder = surplus.remove(key);
+                if (!surplusAbsentLive.contains(key) || !isEnabled(Rule.RULE_2_REMOVED_SURPLUS_STAYS_REMOVED)) {
+                    reinstateMessage(entry, key, key.position(), folder);
+                }
+            }
+        }
+        deletedEmails.clear();
+    }
+
+    private void reinstateMessage(Entry entry, MessageKey key, long emailId, String folder) {
+        putMessage(key, new Placement(emailId, folder, Set.of()));
+        discardedEmails.remove(emailId);
+        events.put(key, new Event(entry.position(), "kept-seen"));
+    }
+
+    /** Returns the named messages that exist, after ending the marks that being named ends. */
     private List<Named> listExisting(Entry entry) {
-        return entry.messages().stream()
-                .filter(message -> messages.containsKey(message.key()))
-                .toList();
+        for (Named message : entry.messages()) {
+            if (!(entry.verb() instanceof Verb.Fetch)) {
+                surplus.remove(message.key());
+            }
+            if (rulesVersion == 1) {
+                returnFolders.remove(message.key());
+            }
+        }
+        return entry.messages().stream().filter(message -> messages.containsKey(message.key())).toList();
     }
 
     /** Rules 3 and 6. */
     private void setFlags(Entry entry, Named message, Verb.SetFlags verb, Set<MessageKey> skipped) {
+        MessageKey key = message.key();
+        Set<String> added = verb.operation() == Verb.FlagOperation.REMOVE ? Set.of() : verb.flags();
+        if (added.contains(DELETED)) {
+            decideOpening(entry, message);
+        }
         Placement before = getPlacement(message);
         boolean displaced = isDisplaced(message);
-        Set<String> added = verb.operation() == Verb.FlagOperation.REMOVE ? Set.of() : verb.flags();
         Set<String> flags = new TreeSet<>(verb.operation() == Verb.FlagOperation.REPLACE ? Set.of() : before.flags());
         flags.removeAll(verb.flags());
         flags.addAll(added);
-        if (added.contains(DELETED)
-                && skipDeletion(entry, message, skipped)
-                && !before.flags().contains(DELETED)) {
-            flags.remove(DELETED);
+        messages.put(key, before.withFlags(flags));
+        if (!flags.contains(SEEN)) {
+            gainedSeen.remove(key);
+        } else if (displaced && !before.flags().contains(SEEN) && rulesVersion == 2) {
+            gainedSeen.add(key);
         }
-        messages.put(message.key(), before.withFlags(flags));
+        if (added.contains(DELETED) && skipDeletion(entry, message, skipped) && !before.flags().contains(DELETED)) {
+            removeFlag(key, DELETED);
+        }
         if (displaced && entry.messages().size() == 1 && added.contains(SEEN) && !added.contains(DELETED)) {
-            openedWhileDisplaced.add(message.key());
+            if (rulesVersion == 1) {
+                markedSeenUnderVersion1.add(key);
+            } else if (verb.bodyFetched() && isEnabled(Rule.RULE_6_OPENING_AFTER_BODY_FETCH)) {
+                openMessage(key);
+            } else if (isEnabled(Rule.RULE_6_OPENING_BY_TIME)) {
+                undecidedSeenTimesMs.putIfAbsent(key, entry.timeMs());
+            }
         }
         if (displaced
                 && (added.contains(FLAGGED) || added.contains(ANSWERED))
                 && DISPOSAL_FOLDERS.contains(before.folder())
                 && isEnabled(Rule.RULE_3_FLAGGING)) {
-            moveMessage(message.key(), message.observedFolder());
+            moveMessage(key, message.observedFolder());
         }
     }
 
-    /** Rule 5, and the mark that rule 6 reads. */
-    private void applyToCopySource(Named source, String destination) {
+    /** Rule 6: {@code entry} is a move, copy or deletion of the message. */
+    private void decideOpening(Entry entry, Named message) {
+        Long seenTimeMs = rulesVersion == 1 ? null : undecidedSeenTimesMs.remove(message.key());
+        if (seenTimeMs != null
+                && (entry.timeMs() - seenTimeMs >= 2000 || !isEnabled(Rule.RULE_6_OPENING_NEEDS_TWO_SECONDS))
+                && (message.bodyShown() || !isEnabled(Rule.RULE_6_OPENING_NEEDS_SHOWN_BODY))) {
+            openMessage(message.key());
+        }
+    }
+
+    private void openMessage(MessageKey key) {
+        gainedSeen.remove(key);
+        undecidedSeenTimesMs.remove(key);
+        markHandled(key, openedWhileDisplaced);
+    }
+
+    private void markHandled(MessageKey key, Set<MessageKey> marks) {
+        marks.add(key);
+        if (isEnabled(Rule.RULE_4_HANDLING_ENDS_RETURN_FOLDER)) {
+            returnFolders.remove(key);
+        }
+    }
+
+    /** Rule 4: gives {@code key} the return folder that results from moving {@code source} to {@code destination}. */
+    private void setReturnFolder(MessageKey key, Named source, String destination) {
+        boolean setsNone = source.forwardingVersion() != 0 && isEnabled(Rule.FORWARDED_MOVE_SETS_NO_RETURN_FOLDER);
+        String folder = returnFolders.getOrDefault(source.key(), setsNone ? null : getPlacement(source).folder());
+        if (folder != null && rulesVersion == 2 && isProtected(source) && !endsReturnFolder(folder, destination) && isEnabled(Rule.RULE_4_RETURN_FOLDER)) {
+            returnFolders.put(key, folder);
+        } else {
+            returnFolders.remove(key);
+        }
+    }
+
+    private boolean endsReturnFolder(String returnFolder, String destination) {
+        return destination.equals(returnFolder) || (destination.equals(INBOX) && isEnabled(Rule.RULE_4_INBOX_ENDS_RETURN_FOLDER));
+    }
+
+    /** Rule 5, and the marks that rule 6 reads. */
+    private void applyToCopySource(Entry entry, Named source, MessageKey copyKey) {
+        Placement copy = messages.get(copyKey);
+        decideOpening(entry, source);
+        if (gainedSeen.contains(source.key()) && copy.flags().contains(SEEN) && rulesVersion == 2) {
+            gainedSeen.add(copyKey);
+        }
         if (!isDisplaced(source)) {
             return;
         }
-        if (!DISPOSAL_FOLDERS.contains(destination)) {
-            copiedWhileDisplaced.add(source.key());
+        if (!DISPOSAL_FOLDERS.contains(copy.folder())) {
+            if (isEnabled(Rule.RULE_5_COPY_RETURN_FOLDER)) {
+                setReturnFolder(copyKey, source, copy.folder());
+            }
+            markHandled(source.key(), copiedWhileDisplaced);
         }
-        if (getPlacement(source).folder().equals(destination) && isEnabled(Rule.RULE_5_COPY_SOURCE)) {
+        boolean stays = source.forwardingVersion() == 2 && isEnabled(Rule.FORWARDED_COPY_LEAVES_SOURCE);
+        if (getPlacement(source).folder().equals(copy.folder()) && !stays && isEnabled(Rule.RULE_5_COPY_SOURCE)) {
             moveMessage(source.key(), source.observedFolder());
         }
     }
 
-    /** Rule 6. Returns whether the deletion skips {@code message}, and then also adds it to {@code skipped}. */
-    private boolean skipDeletion(Entry entry, Named message, Set<MessageKey> skipped) {
+    private boolean isProtected(Named message) {
         MessageKey key = message.key();
+        boolean opened = openedWhileDisplaced.contains(key) || (markedSeenUnderVersion1.contains(key) && message.bodyShown());
         boolean handled = (copiedWhileDisplaced.contains(key) && isEnabled(Rule.RULE_6_COPIED_IS_HANDLED))
-                || (openedWhileDisplaced.contains(key)
-                        && message.bodyShown()
-                        && isEnabled(Rule.RULE_6_OPENED_IS_HANDLED));
-        boolean isProtected = isDisplaced(message)
+                || (opened && isEnabled(Rule.RULE_6_OPENED_IS_HANDLED));
+        return isDisplaced(message)
                 && !message.observedFolder().equals(INBOX)
                 && !DISPOSAL_FOLDERS.contains(getPlacement(message).folder())
                 && !handled
                 && isEnabled(Rule.RULE_6_DELETING);
-        if (!isProtected && !(entry.skipped().contains(key) && isEnabled(Rule.RECORDED_SKIPS))) {
+    }
+
+    /** Rule 6. Returns whether the deletion skips {@code message}, and then also keeps it and adds it to {@code skipped}. */
+    private boolean skipDeletion(Entry entry, Named message, Set<MessageKey> skipped) {
+        if (!isProtected(message) && !(entry.skipped().contains(message.key()) && isEnabled(Rule.RECORDED_SKIPS))) {
+            deletedEmails.add(message.emailId());
             return false;
         }
-        skipped.add(key);
-        events.put(key, new Event(entry.position(), "delete-overridden"));
+        skipped.add(message.key());
+        keepMessage(entry, message.key());
         return true;
+    }
+
+    /** The last part of rule 6. */
+    private void keepMessage(Entry entry, MessageKey key) {
+        events.put(key, new Event(entry.position(), "delete-overridden"));
+        if (returnFolders.containsKey(key)) {
+            moveMessage(key, returnFolders.get(key));
+        }
+        if (rulesVersion == 2 && gainedSeen.remove(key) && isEnabled(Rule.RULE_6_GAINED_SEEN_IS_REMOVED)) {
+            removeFlag(key, SEEN);
+        }
+    }
+
+    private void removeFlag(MessageKey key, String flag) {
+        Set<String> flags = new TreeSet<>(messages.get(key).flags());
+        flags.remove(flag);
+        messages.put(key, messages.get(key).withFlags(flags));
+    }
+
+    private void removeMessage(MessageKey key) {
+        messages.remove(key);
+        returnFolders.remove(key);
+        listExpiringMarks().forEach(marks -> marks.remove(key));
     }
 
     /** Rule 8. */
     private void deleteFolder(Entry entry, String name, Set<MessageKey> skipped) {
         for (Named message : listExisting(entry)) {
             if (!skipDeletion(entry, message, skipped)) {
-                messages.remove(message.key());
+                removeMessage(message.key());
             }
         }
+        reinstateSurplus(entry);
         for (MessageKey key : listFolder(name)) {
             if (isEnabled(Rule.RULE_8_DELETING_FOLDER)) {
                 moveMessage(key, INBOX);
                 events.put(key, new Event(entry.position(), "folder-deleted"));
             } else {
-                messages.remove(key);
+                removeMessage(key);
             }
         }
         folders.remove(name);
@@ -259,9 +423,10 @@ final class Timeline {
 
     private void removeOrKeep(Entry entry, Named message, boolean remove) {
         if (remove) {
-            messages.remove(message.key());
+            removeMessage(message.key());
+            deletedEmails.add(message.emailId());
         } else {
-            events.put(message.key(), new Event(entry.position(), "delete-overridden"));
+            keepMessage(entry, message.key());
         }
     }
 
@@ -271,6 +436,9 @@ final class Timeline {
 
     private void moveMessage(MessageKey key, String folder) {
         putMessage(key, messages.get(key).withFolder(folder));
+        if (endsReturnFolder(returnFolders.get(key), folder)) {
+            returnFolders.remove(key);
+        }
     }
 
     /** Rule 9. */

@@ -31,7 +31,8 @@ public sealed interface Verb {
 
     record Fetch() implements Verb {}
 
-    record SetFlags(FlagOperation operation, Set<String> flags) implements Verb {}
+    /** @param bodyFetched whether the session had just fetched the body of the one named message */
+    record SetFlags(FlagOperation operation, Set<String> flags, boolean bodyFetched) implements Verb {}
 
     record Copy(String destination) implements Verb {}
 
@@ -51,7 +52,13 @@ public sealed interface Verb {
 
     record DeleteMailbox() implements Verb {}
 
-    record Cutover(long undo, boolean hasNotice) implements Verb {}
+    /**
+     * The end of an undo.
+     *
+     * @param returningMessages those with a return folder on the repaired timeline
+     * @param liveMessages those that the live mailbox had afterwards
+     */
+    record Cutover(long undo, boolean hasNotice, int rulesVersion, Set<MessageKey> returningMessages, Set<MessageKey> liveMessages) implements Verb {}
 
     record FollowUp(@Nullable MessageKey previousNotice) implements Verb {}
 

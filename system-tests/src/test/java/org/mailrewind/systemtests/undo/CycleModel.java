@@ -1,5 +1,7 @@
 package org.mailrewind.systemtests.undo;
 
+import org.mailrewind.systemtests.reference.Entry;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -30,12 +32,14 @@ final class CycleModel {
 
     private final Set<Long> loggedEmailIds = new HashSet<>();
     private final ReferenceMailbox model;
+    private final Set<String> retiredUids = new HashSet<>();
     private long position;
+    private long timeMs;
     private int forwardedWriteCount;
 
     CycleModel(CycleUser user) {
         this.user = user;
-        model = new ReferenceMailbox(_ -> position, Set.of());
+        model = new ReferenceMailbox(_ -> new Entry.Stamp(position, timeMs), Set.of());
     }
 
     /** Returns the position of the last verb that the model has. */
@@ -52,6 +56,7 @@ final class CycleModel {
         for (JsonNode entry : history) {
             if (entry.required("position").asLong() > position) {
                 position = entry.required("position").asLong();
+                timeMs = Instant.parse(entry.required("time").asText()).toEpochMilli();
                 applyEntry(entry, filtersByVersion, repairsByUndo);
             }
         }
@@ -100,10 +105,13 @@ final class CycleModel {
             assertThat(requiresVerb(write)).as("%s lacks a verb", write).isFalse();
             write = user.writes.remove();
         }
+        // A UID stays retired when rule 3 returns its message to the same folder.
+        String folderUid = write.observedFolder() + " " + write.uid();
         if (!model.findMessage(key).folder().equals(write.observedFolder())) {
+            retiredUids.add(folderUid);
             forwardedWriteCount++;
         }
-        model.logClientVerb(CLIENT, write.verb(), List.of(model.nameMessage(key, write.observedFolder())));
+        model.logClientVerb(CLIENT, write.verb(), List.of(model.nameMessage(key, write.observedFolder(), retiredUids.contains(folderUid))));
     }
 
     private boolean requiresVerb(Write write) {

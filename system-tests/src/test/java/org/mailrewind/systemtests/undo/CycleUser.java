@@ -32,7 +32,7 @@ final class CycleUser implements AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 20;
 
     /** @param acknowledged false if the connection closed before the response, so that it may or may not have applied */
-    record Write(Verb verb, long emailId, String observedFolder, boolean acknowledged) {}
+    record Write(Verb verb, long emailId, String observedFolder, long uid, boolean acknowledged) {}
 
     final String address;
     final Queue<Write> writes = new ArrayDeque<>();
@@ -111,11 +111,11 @@ final class CycleUser implements AutoCloseable {
     private void writeToMessage(Message message) throws IOException {
         imap.runCommands("SELECT " + message.folder());
         switch (random.nextInt(6)) {
-            case 0 -> storeFlag(message, Verb.FlagOperation.ADD, pickOne(List.of("\\Flagged", "$Todo")));
-            case 1 -> storeFlag(message, Verb.FlagOperation.REMOVE, pickOne(List.of("\\Seen", "$Todo")));
+            case 0 -> storeFlag(message, Verb.FlagOperation.ADD, pickOne(List.of("\\Flagged", "$Todo")), false);
+            case 1 -> storeFlag(message, Verb.FlagOperation.REMOVE, pickOne(List.of("\\Seen", "$Todo")), false);
             case 2 -> {
-                imap.runCommands("UID FETCH " + message.uid() + " BODY.PEEK[]");
-                storeFlag(message, Verb.FlagOperation.ADD, "\\Seen");
+                List<String> response = imap.runCommand("UID FETCH " + message.uid() + " BODY.PEEK[]");
+                storeFlag(message, Verb.FlagOperation.ADD, "\\Seen", response.stream().anyMatch(line -> line.contains("BODY[] {")));
             }
             case 3 -> {
                 String destination = pickOne(FOLDERS);
@@ -124,17 +124,17 @@ final class CycleUser implements AutoCloseable {
             }
             default -> {
                 knownMessages.remove(message.emailId());
-                storeFlag(message, Verb.FlagOperation.ADD, "\\Deleted");
+                storeFlag(message, Verb.FlagOperation.ADD, "\\Deleted", false);
                 sendWrite(message, new Verb.Expunge(), "UID EXPUNGE " + message.uid());
             }
         }
     }
 
-    private void storeFlag(Message message, Verb.FlagOperation operation, String flag) throws IOException {
+    private void storeFlag(Message message, Verb.FlagOperation operation, String flag, boolean bodyFetched) throws IOException {
         String sign = operation == Verb.FlagOperation.ADD ? "+" : "-";
         sendWrite(
                 message,
-                new Verb.SetFlags(operation, Placement.normalizeFlags(Set.of(flag))),
+                new Verb.SetFlags(operation, Placement.normalizeFlags(Set.of(flag)), bodyFetched),
                 "UID STORE " + message.uid() + " " + sign + "FLAGS.SILENT (" + flag + ")");
     }
 
@@ -144,7 +144,7 @@ final class CycleUser implements AutoCloseable {
             imap.runCommands(command);
             acknowledged = true;
         } finally {
-            writes.add(new Write(verb, message.emailId(), message.folder(), acknowledged));
+            writes.add(new Write(verb, message.emailId(), message.folder(), message.uid(), acknowledged));
         }
     }
 

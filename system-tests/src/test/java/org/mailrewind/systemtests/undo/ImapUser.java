@@ -83,7 +83,7 @@ final class ImapUser implements AutoCloseable {
         }
     }
 
-    private List<String> runCommand(String command) throws IOException {
+    List<String> runCommand(String command) throws IOException {
         session.sendLine("tag " + command);
         List<String> lines = session.readUntil(line -> line.startsWith("tag ") || line.startsWith("* BYE "));
         if (lines.getLast().contains("[UNAVAILABLE]")) {
@@ -103,7 +103,7 @@ final class ImapUser implements AutoCloseable {
 
     /** Selects the folder, and shows the metadata of all its messages. */
     List<Message> listMessages(String folder) throws IOException {
-        runCommands("SELECT " + folder);
+        runCommands("SELECT \"" + folder + "\"");
         return runCommand("UID FETCH 1:* (FLAGS EMAILID ENVELOPE)").stream()
                 .filter(line -> EMAIL_ID.matcher(line).find())
                 .map(line -> new Message(

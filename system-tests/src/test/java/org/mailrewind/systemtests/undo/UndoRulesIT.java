@@ -1,5 +1,7 @@
 package org.mailrewind.systemtests.undo;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.systemtests.undo.Scripts.DISCARD;
 import static org.mailrewind.systemtests.undo.Scripts.INBOX;
@@ -31,6 +33,8 @@ class UndoRulesIT extends UserFixture {
     private static final String READ = "FETCH 1 BODY[]";
     private static final String ADD_DELETED = "STORE 1 +FLAGS.SILENT \\Deleted";
     private static final String ADD_FLAGGED = "STORE 1 +FLAGS.SILENT \\Flagged";
+    private static final String ADD_SEEN = "STORE 1 +FLAGS.SILENT \\Seen";
+    private static final String INBOX_AND_WORK = createScript("fileinto \"INBOX\"; fileinto \"Work\";");
     private static final String EXPUNGE = "EXPUNGE";
     private static final String RESTORED = "restored, delete-overridden*";
 
@@ -69,7 +73,7 @@ class UndoRulesIT extends UserFixture {
         deliverWithFilter(JUNK);
         user.runCommands("SELECT Junk", FETCH_BODY, "STORE 1 +FLAGS (\\Seen \\Deleted)", EXPUNGE);
         repairFilter(INBOX);
-        checkResult(List.of("INBOX mail \\Seen"), RESTORED);
+        checkResult(List.of("INBOX mail"), RESTORED);
     }
 
     @Test
@@ -130,11 +134,11 @@ class UndoRulesIT extends UserFixture {
     }
 
     @Test
-    void example12ShownSecondTargetIsKept() throws Exception {
+    void example12SurplusMessageThatWasOnlyListedIsRemoved() throws Exception {
         deliverWithFilter(createScript("fileinto \"Work\"; fileinto \"Junk\";"));
         user.runCommands("SELECT Work", FETCH);
         repairFilter(JUNK);
-        checkResult(List.of("Junk mail", "Junk mail"), "moved, kept-seen*");
+        checkResult(List.of("Junk mail"), "removed, filter*");
     }
 
     @Test
@@ -176,6 +180,122 @@ class UndoRulesIT extends UserFixture {
         user.runCommands("SELECT Trash", ADD_DELETED, EXPUNGE);
         cancelOtherClient(point);
         checkResult(List.of("INBOX mail \\Seen"), RESTORED);
+    }
+
+    @Test
+    void example17DeletionThroughAnotherFolderKeepsGoodMail() throws Exception {
+ deliverWithFilter(JUNK);
+ user.runCommands("SELECT Junk", "MOVE 1 Work", "SELECT Work", ADD_DELETED, EXPUNGE);
+ repairFilter(INBOX);
+ checkResult(List.of("INBOX mail"), RESTORED);
+    }
+
+    @Test
+    void example18DeletionThroughACopyKeepsGoodMail() throws Exception {
+ deliverWithFilter(JUNK);
+ user.runCommands("SELECT Junk", "COPY 1 Work", ADD_DELETED, EXPUNGE, "SELECT Work", ADD_DELETED, EXPUNGE);
+ repairFilter(INBOX);
+ checkResult(List.of("INBOX mail"), RESTORED);
+    }
+
+    @Test
+    void example19MoveHolds() throws Exception {
+ deliverWithFilter(JUNK);
+ user.runCommands("SELECT Junk", "MOVE 1 Work");
+ repairFilter(INBOX);
+ checkResult(List.of("Work mail"));
+    }
+
+    @Test
+    void example20DeletionInInboxHolds() throws Exception {
+ deliverWithFilter(JUNK);
+ user.runCommands("SELECT Junk", "MOVE 1 INBOX", "SELECT INBOX", ADD_DELETED, EXPUNGE);
+ repairFilter(INBOX);
+ checkResult(List.of());
+    }
+
+    @Test
+    void example21MarkingDownloadedMailWhileDeletingIsNotReading() throws Exception {
+ deliverWithFilter(JUNK);
+runAsOtherClient("SELECT Junk", FETCH_BODY);
+user.runCommands("SELECT Junk");
+user.session.sendLine("seen " + ADD_SEEN);
+user.runCommands("MOVE 1 Trash");
+ user.runCommands("SELECT Trash", ADD_DELETED, EXPUNGE);
+ repairFilter(INBOX);
+ checkResult(List.of("INBOX mail"), RESTORED);
+    }
+
+    @Test
+    void example22DeletionAfterReadingFromACacheHolds() throws Exception {
+ deliverWithFilter(JUNK);
+runAsOtherClient("SELECT Junk", FETCH_BODY);
+user.runCommands("SELECT Junk", ADD_SEEN);
+Thread.sleep(2200);
+ user.runCommands("MOVE 1 Trash", "SELECT Trash", ADD_DELETED, EXPUNGE);
+ repairFilter(INBOX);
+ checkResult(List.of());
+    }
+
+    @Test
+    void example23FetchedSurplusMessageLeavesNoDuplicate() throws Exception {
+ deliverWithFilter(INBOX_AND_WORK);
+ user.runCommands("SELECT Work", FETCH);
+ repairFilter(INBOX);
+ checkResult(List.of("INBOX mail"), "removed, filter*");
+    }
+
+    @Test
+    void example24DeletingOneMessageKeepsTheSurplusOne() throws Exception {
+ deliverWithFilter(INBOX_AND_WORK);
+ user.runCommands("SELECT INBOX", ADD_DELETED, EXPUNGE);
+ repairFilter(INBOX);
+ checkResult(List.of("Work mail"));
+    }
+
+    @Test
+    void example25SurplusMessageThatWasReadStays() throws Exception {
+ deliverWithFilter(INBOX_AND_WORK);
+ user.runCommands("SELECT Work", READ);
+ repairFilter(INBOX);
+ checkResult(List.of("INBOX mail", "Work mail \\Seen"));
+    }
+
+    @Test
+    void example26DeletedCopyReturns() throws Exception {
+ deliverWithFilter(JUNK);
+ user.runCommands("SELECT Junk", "COPY 1 Work", "SELECT Work", ADD_DELETED, EXPUNGE);
+ repairFilter(INBOX);
+ checkResult(List.of("INBOX mail", "INBOX mail"), "moved, filter*", RESTORED);
+    }
+
+    @Test
+    void peekFollowedBySeenInOneSessionIsReading() throws Exception {
+ deliverWithFilter(JUNK);
+ user.runCommands("SELECT Junk", FETCH_BODY, ADD_SEEN, ADD_DELETED, EXPUNGE);
+ repairFilter(INBOX);
+ checkResult(List.of());
+    }
+
+    /** Outlook, a client without MOVE, Roundcube and Thunderbird. Semicolons separate the commands. */
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "MOVE 1:* \"Deleted Items\";SELECT \"Deleted Items\";STORE 1:* +FLAGS (\\Deleted \\Seen);EXPUNGE",
+        "COPY 1:* \"Deleted Items\";STORE 1:* +FLAGS \\Deleted;CLOSE;DELETE \"Deleted Items\"",
+        "STORE 1:* +FLAGS \\Seen;MOVE 1:* Trash;SELECT Trash;STORE 1:* +FLAGS \\Deleted;EXPUNGE",
+        "STORE 1:* +FLAGS (\\Seen \\Deleted);EXPUNGE"
+    })
+    void unopenedMailThatWasDeletedInBulkReturnsUnread(String commands) throws Exception {
+        rewindPoint = operator.setFilter(JUNK);
+        List<String> expectedMessages = new ArrayList<>();
+        for (int index = 0; index < 10; index++) {
+            CLUSTER.deliver(address, "mail" + index);
+            expectedMessages.add("INBOX mail" + index);
+        }
+        user.runCommands("CREATE \"Deleted Items\"", "SELECT Junk", "FETCH 1:* BODY.PEEK[]");
+        user.runCommands(commands.split(";", -1));
+        repairFilter(INBOX);
+        checkResult(expectedMessages, Collections.nCopies(10, RESTORED).toArray(String[]::new));
     }
 
     @Test
