@@ -47,7 +47,9 @@ public final class HistoryRecorder {
                 .setPosition(record.getPosition())
                 .addAllLayoutEvents(record.getLayoutEventsList());
         if (verb.hasCutover()) {
-            Cutover.Builder cutover = entry.getVerbBuilder().getCutoverBuilder().setUndo(verb.getCutover().getUndo());
+            Cutover.Builder cutover = entry.getVerbBuilder()
+                    .getCutoverBuilder()
+                    .setUndo(verb.getCutover().getUndo());
             int rulesVersion = verb.getCutover().getDiff().getRulesVersion();
             if (rulesVersion != 0) {
                 cutover.getDiffBuilder().setRulesVersion(rulesVersion);

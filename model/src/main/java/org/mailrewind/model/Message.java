@@ -10,7 +10,8 @@ import org.mailrewind.model.proto.NamedMessage;
  * @param isClientObserved whether a client verb has named or created the message; unrelated to the \Seen flag
  * @param interactionFlags see {@link InteractionFlags}; opaque to stores, and usually zero
  */
-public record Message(MessageId id, EmailId emailId, String folder, FlagSet flags, boolean isClientObserved, long interactionFlags) {
+public record Message(
+        MessageId id, EmailId emailId, String folder, FlagSet flags, boolean isClientObserved, long interactionFlags) {
     public static Message fromImage(long messageId, long emailId, MessageImage image) {
         return new Message(
                 new MessageId(messageId),
@@ -22,8 +23,10 @@ public record Message(MessageId id, EmailId emailId, String folder, FlagSet flag
     }
 
     public MessageImage toImage() {
-        MessageImage.Builder image =
-                MessageImage.newBuilder().setFolder(folder).setClientObserved(isClientObserved).setInteractionFlags(interactionFlags);
+        MessageImage.Builder image = MessageImage.newBuilder()
+                .setFolder(folder)
+                .setClientObserved(isClientObserved)
+                .setInteractionFlags(interactionFlags);
         if (!Flags.isEmpty(flags)) {
             image.setFlags(flags);
         }

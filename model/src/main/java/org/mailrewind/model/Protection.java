@@ -71,7 +71,9 @@ final class Protection {
     }
 
     Message recordCopy(Message source, NamedMessage named, String destination) {
-        return isDisplaced(source, named) && !FolderNames.isJunkOrTrash(destination) ? markHandled(source, COPIED) : source;
+        return isDisplaced(source, named) && !FolderNames.isJunkOrTrash(destination)
+                ? markHandled(source, COPIED)
+                : source;
     }
 
     /** Gives the message {@code flags}, and records whether it thereby gains \Seen while displaced. */
@@ -89,7 +91,8 @@ final class Protection {
         if (isVersion1 || !hasFlag(message, GAINED_SEEN)) {
             return message;
         }
-        return InteractionFlags.remove(message, GAINED_SEEN).withFlags(Flags.remove(message.flags(), Flags.of(Flags.SEEN)));
+        return InteractionFlags.remove(message, GAINED_SEEN)
+                .withFlags(Flags.remove(message.flags(), Flags.of(Flags.SEEN)));
     }
 
     /** Records a SetFlags that names the message alone, and adds \Seen and not \Deleted. */
@@ -100,7 +103,9 @@ final class Protection {
         if (isVersion1) {
             return addFlag(message, SEEN_ALONE);
         }
-        return isBodyFetched ? markOpened(message) : InteractionFlags.addUndecidedSeen(message, state.getLastUndo(), timeMs);
+        return isBodyFetched
+                ? markOpened(message)
+                : InteractionFlags.addUndecidedSeen(message, state.getLastUndo(), timeMs);
     }
 
     /** Decides whether an earlier \Seen was an opening. Every move, copy and deletion calls this first. */
@@ -115,8 +120,11 @@ final class Protection {
 
     /** Rule 4, after a verb that has moved all the messages of a folder. */
     void clearReachedReturnFolders() {
-        returnFolders.entrySet().removeIf(entry -> UndoRules.endsReturnFolder(
-                entry.getValue(), Objects.requireNonNull(state.getMessage(entry.getKey())).folder()));
+        returnFolders
+                .entrySet()
+                .removeIf(entry -> UndoRules.endsReturnFolder(
+                        entry.getValue(),
+                        Objects.requireNonNull(state.getMessage(entry.getKey())).folder()));
     }
 
     private boolean isProtected(Message message, NamedMessage named) {

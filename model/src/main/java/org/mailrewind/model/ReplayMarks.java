@@ -42,18 +42,23 @@ public final class ReplayMarks {
 
     /** Must follow each replayed Cutover, with the messages that the live mailbox had just after it. */
     public void recordLiveMessages(Predicate<MessageId> existsLive) {
-        surplusByEmail.values().forEach(entries -> entries.replaceAll(
-                surplus -> new Surplus(surplus.id(), surplus.folder(), !existsLive.test(surplus.id()))));
+        surplusByEmail
+                .values()
+                .forEach(entries -> entries.replaceAll(
+                        surplus -> new Surplus(surplus.id(), surplus.folder(), !existsLive.test(surplus.id()))));
     }
 
     boolean isSurplus(MessageId id) {
-        return hasAnySurplus() && surplusByEmail.getOrDefault(getDeliveredEmailId(id), List.of()).stream()
-                .anyMatch(surplus -> surplus.id().equals(id));
+        return hasAnySurplus()
+                && surplusByEmail.getOrDefault(getDeliveredEmailId(id), List.of()).stream()
+                        .anyMatch(surplus -> surplus.id().equals(id));
     }
 
     void addSurplus(MessageId id, String folder) {
         removeSurplus(id);
-        surplusByEmail.computeIfAbsent(getDeliveredEmailId(id), _ -> new ArrayList<>(1)).add(new Surplus(id, folder, false));
+        surplusByEmail
+                .computeIfAbsent(getDeliveredEmailId(id), _ -> new ArrayList<>(1))
+                .add(new Surplus(id, folder, false));
     }
 
     /** Returns whether the message was surplus. */

@@ -11,7 +11,11 @@ public enum RulesVersion {
 
     public static final RulesVersion LATEST = V2;
 
-    /** @throws IllegalArgumentException if {@code number} belongs to a later release */
+    /**
+     * Inverts {@link #getStoredNumber}.
+     *
+     * @throws IllegalArgumentException if {@code number} belongs to a later release
+     */
     public static RulesVersion fromStoredNumber(int number) {
         return switch (number) {
             case 0 -> V1;

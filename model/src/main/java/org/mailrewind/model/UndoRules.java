@@ -1,7 +1,7 @@
 package org.mailrewind.model;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.NamedMessage;
@@ -72,7 +72,8 @@ public class UndoRules {
      * Rule 4: returns the return folder of a protected message after a move to {@code destination}, or null. A forwarded
      * verb sets none, because the live mailbox does not store it.
      */
-    public @Nullable String chooseReturnFolder(Message message, NamedMessage named, @Nullable String current, String destination) {
+    public @Nullable String chooseReturnFolder(
+            Message message, NamedMessage named, @Nullable String current, String destination) {
         String folder = current != null || named.getForwarded() ? current : message.folder();
         return folder == null || endsReturnFolder(folder, destination) ? null : folder;
     }
@@ -87,7 +88,9 @@ public class UndoRules {
      * forwarded copy leaves it, because returning it would reverse the cutover.
      */
     public boolean returnsAfterCopy(Message source, NamedMessage named, String destination) {
-        return !named.getForwarded() && isOutsideObservedFolder(source, named) && source.folder().equals(destination);
+        return !named.getForwarded()
+                && isOutsideObservedFolder(source, named)
+                && source.folder().equals(destination);
     }
 
     /** Rule 6, for a displaced message: emptying Junk is no decision about the good mail that a fault had put there. */

@@ -1,15 +1,15 @@
 package org.mailrewind.model;
 
-import java.util.stream.IntStream;
-import java.util.function.BiPredicate;
-import org.mailrewind.model.proto.HistoryRecordOrBuilder;
-import org.mailrewind.model.proto.Cutover;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.DeleteFolder;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.HistoryRecordOrBuilder;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.RenameFolder;
 import org.mailrewind.model.proto.SetFlags;
@@ -133,7 +133,13 @@ public final class VerbApplier {
 
     void append(Verb verb) {
         String destination = verb.getAppend().getFolder();
-        Message appended = new Message(MessageId.of(position, 0), new EmailId(position), destination, verb.getAppend().getFlags(), true, 0);
+        Message appended = new Message(
+                MessageId.of(position, 0),
+                new EmailId(position),
+                destination,
+                verb.getAppend().getFlags(),
+                true,
+                0);
         for (NamedMessage named : verb.getMessagesList()) {
             Message source = loadOrReinstate(named);
             if (source != null) {
@@ -155,7 +161,8 @@ public final class VerbApplier {
     void setFlags(Verb verb) {
         SetFlags setFlags = verb.getSetFlags();
         boolean isDeletion = UndoRules.addsAny(setFlags, Flags.DELETED);
-        boolean mayOpen = verb.getMessagesCount() == 1 && !setFlags.getSplit() && UndoRules.addsAny(setFlags, Flags.SEEN);
+        boolean mayOpen =
+                verb.getMessagesCount() == 1 && !setFlags.getSplit() && UndoRules.addsAny(setFlags, Flags.SEEN);
         for (NamedMessage named : verb.getMessagesList()) {
             Message message = loadOrReinstate(named);
             if (message == null) {
@@ -196,7 +203,8 @@ public final class VerbApplier {
             NamedMessage named = verb.getMessages(ordinal);
             Message source = loadOrReinstate(named);
             if (source != null) {
-                Message copy = new Message(MessageId.of(position, ordinal), source.emailId(), destination, source.flags(), true, 0);
+                Message copy = new Message(
+                        MessageId.of(position, ordinal), source.emailId(), destination, source.flags(), true, 0);
                 state.putMessage(moveTo(useAsCopySource(source, named, copy), destination));
             }
         }
@@ -300,10 +308,6 @@ public final class VerbApplier {
         state.putMessage(createNotice(position));
     }
 
-    void rejectUnknownVerb() {
-        throw new IllegalArgumentException("the verb at " + position + " has no known action");
-    }
-
     /** Removes each named message that exists and satisfies {@code isRemoved}, and keeps the others. */
     private void removeMessages(Verb verb, BiPredicate<Message, NamedMessage> isRemoved) {
         for (NamedMessage named : verb.getMessagesList()) {
@@ -364,7 +368,8 @@ public final class VerbApplier {
         for (EmailId emailId : deletedEmailIds) {
             for (ReplayMarks.Surplus surplus : marks.removeAllSurplus(emailId)) {
                 if (!surplus.isAbsentLive()) {
-                    state.putMessage(new Message(surplus.id(), emailId, prepareDestination(surplus.folder()), Flags.NONE, false, 0));
+                    state.putMessage(new Message(
+                            surplus.id(), emailId, prepareDestination(surplus.folder()), Flags.NONE, false, 0));
                     listener.onReinstated(surplus.id());
                 }
             }

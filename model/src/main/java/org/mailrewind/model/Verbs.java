@@ -1,8 +1,8 @@
 package org.mailrewind.model;
 
-import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.proto.Verdict;
 
 /** Classifies verbs. */
 public final class Verbs {

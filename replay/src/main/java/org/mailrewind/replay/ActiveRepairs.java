@@ -1,12 +1,12 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.proto.Cutover;
-import org.mailrewind.model.RulesVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.RulesVersion;
+import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.HistoryRecord;
 
 /** The repairs that apply to one mailbox: the open one, and the earlier ones that reached it and are not reverted. */

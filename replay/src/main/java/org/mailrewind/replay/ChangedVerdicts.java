@@ -48,7 +48,8 @@ final class ChangedVerdicts {
         Entry entry = new Entry(oldVerdict, newVerdict);
         if (entry.oldFolder.equals(entry.newFolder)
                 && !entriesByEmailId.containsKey(emailId.value())
-                && divergence.getTouchedMessages().stream().allMatch(message -> message.isRedundant(divergence.getLastUndo()))) {
+                && divergence.getTouchedMessages().stream()
+                        .allMatch(message -> message.isRedundant(divergence.getLastUndo()))) {
             return;
         }
         Entry earlier = entriesByEmailId.putIfAbsent(emailId.value(), entry);
@@ -75,12 +76,14 @@ final class ChangedVerdicts {
             if (entry == null) {
                 continue;
             }
-            entry.isAppendSource |= verb.hasAppend() && !verb.getAppend().getFolder().equals(FolderNames.TRASH);
+            entry.isAppendSource |=
+                    verb.hasAppend() && !verb.getAppend().getFolder().equals(FolderNames.TRASH);
             message.noChangeReason = switch (verb.getActionCase()) {
                 case MOVE -> classifyDestination(verb.getMove().getDestination());
-                case COPY -> new MessageId(message.id).getPosition() == record.getPosition()
-                        ? classifyDestination(verb.getCopy().getDestination())
-                        : message.noChangeReason;
+                case COPY ->
+                    new MessageId(message.id).getPosition() == record.getPosition()
+                            ? classifyDestination(verb.getCopy().getDestination())
+                            : message.noChangeReason;
                 case EXPUNGE, PURGE, DELETE_FOLDER -> NoChangeReason.DELETED;
                 case CUTOVER -> NoChangeReason.EARLIER_UNDO;
                 default -> message.noChangeReason;
@@ -126,9 +129,11 @@ final class ChangedVerdicts {
 
     private static UnchangedEmail describeEmail(EmailId emailId, Entry entry, boolean isMailboxDeleted) {
         if (isMailboxDeleted) {
-            return new UnchangedEmail(emailId, entry.oldFolder, entry.newFolder, NoChangeReason.MAILBOX_DELETED, List.of());
+            return new UnchangedEmail(
+                    emailId, entry.oldFolder, entry.newFolder, NoChangeReason.MAILBOX_DELETED, List.of());
         }
-        Set<NoChangeReason> reasons = EnumSet.of(entry.isAppendSource ? NoChangeReason.MOVED_BY_USER : NoChangeReason.SAME_RESULT);
+        Set<NoChangeReason> reasons =
+                EnumSet.of(entry.isAppendSource ? NoChangeReason.MOVED_BY_USER : NoChangeReason.SAME_RESULT);
         Set<String> folders = new TreeSet<>();
         for (TrackedMessage message : entry.messages) {
             reasons.add(message.noChangeReason);
@@ -139,7 +144,8 @@ final class ChangedVerdicts {
         if (entry.isOpened && reasons.contains(NoChangeReason.DELETED)) {
             reasons.add(NoChangeReason.DELETED_AFTER_READING);
         }
-        return new UnchangedEmail(emailId, entry.oldFolder, entry.newFolder, reasons.iterator().next(), List.copyOf(folders));
+        return new UnchangedEmail(
+                emailId, entry.oldFolder, entry.newFolder, reasons.iterator().next(), List.copyOf(folders));
     }
 
     private static NoChangeReason classifyDestination(String destination) {

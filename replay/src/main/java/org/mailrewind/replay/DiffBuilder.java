@@ -1,7 +1,5 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.RulesVersion;
-import org.mailrewind.model.ReplayMarks;
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_CREATED;
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_REMOVED;
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_SUBSCRIBED;
@@ -16,6 +14,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.ReplayMarks;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeReason;
 import org.mailrewind.model.proto.ChangeRecord;
@@ -122,13 +122,15 @@ final class DiffBuilder {
             divergence.discards.addDifferences(diff);
         }
         if (rulesVersion != RulesVersion.V1) {
-            diff.setRulesVersion(rulesVersion.getStoredNumber()).addAllReturnFolderMessageIds(marks.listReturnFolderMessageIds());
+            diff.setRulesVersion(rulesVersion.getStoredNumber())
+                    .addAllReturnFolderMessageIds(marks.listReturnFolderMessageIds());
         }
         return new DiffUpdate(diff.build(), withdrawnIds);
     }
 
     /** Returns the kind of the message's change record, or null if it has none. */
-    @Nullable ChangeKind classify(TrackedMessage message) {
+    @Nullable
+    ChangeKind classify(TrackedMessage message) {
         LiveFolder before = layout.liveDeleted ? null : message.liveFolder;
         RepairedFolder after = layout.repairedDeleted ? null : message.resolveRepairedFolder();
         if (before == null) {

@@ -1,6 +1,5 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.ReplayMarks;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.MailboxState;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.ReplayMarks;
 import org.mailrewind.model.RuleListener;
 import org.mailrewind.model.proto.ChangeReason;
 import org.mailrewind.model.proto.HistoryRecord;

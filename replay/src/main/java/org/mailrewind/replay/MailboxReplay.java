@@ -1,18 +1,18 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.MessageId;
-import org.mailrewind.model.RulesVersion;
-import java.util.Objects;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.HistoryRecorder;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.VerbApplier;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Deliver;
@@ -223,8 +223,11 @@ public final class MailboxReplay {
     /** Rule 12. The record's before-images must be loaded. No verb is forwarded before the mailbox's first cutover. */
     private RulesVersion chooseRulesVersion(HistoryRecord record) {
         RulesVersion version = repairs.getRulesVersion(record.getPosition());
-        return record.getLastUndo() == 0 ? version : version.resolveForVerb(record.getVerb(),
-                id -> Objects.requireNonNull(divergence.getTracked(new MessageId(id)).liveFolder).name);
+        return record.getLastUndo() == 0
+                ? version
+                : version.resolveForVerb(
+                        record.getVerb(),
+                        id -> Objects.requireNonNull(divergence.getTracked(new MessageId(id)).liveFolder).name);
     }
 
     private List<MessageImages> loadBeforeImages(HistoryRecord record) {

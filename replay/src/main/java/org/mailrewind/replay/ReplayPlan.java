@@ -1,12 +1,12 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.RulesVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.UndoRules;
 
 /** What one shard replays for an open undo. It is immutable, and shared by the replays of all its mailboxes. */

@@ -82,6 +82,7 @@ final class TrackedMessage {
         }
         return folder.equals(liveFolder.counterpart)
                 && liveFlags.equals(repairedFlags)
-                && InteractionFlags.getUnexpired(liveInteractionFlags, lastUndo) == InteractionFlags.getUnexpired(repairedInteractionFlags, lastUndo);
+                && InteractionFlags.getUnexpired(liveInteractionFlags, lastUndo)
+                        == InteractionFlags.getUnexpired(repairedInteractionFlags, lastUndo);
     }
 }

@@ -10,4 +10,5 @@ import org.mailrewind.model.EmailId;
  * @param newFolder the same for the repair's verdict
  * @param folders the folders that hold the email on both timelines, in ascending order
  */
-public record UnchangedEmail(EmailId emailId, String oldFolder, String newFolder, NoChangeReason reason, List<String> folders) {}
+public record UnchangedEmail(
+        EmailId emailId, String oldFolder, String newFolder, NoChangeReason reason, List<String> folders) {}

@@ -1,10 +1,6 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.ReplayMarks;
-import org.mailrewind.model.MailboxState;
 import java.lang.reflect.Proxy;
-import org.mailrewind.model.proto.MessageImages;
-import org.mailrewind.model.RulesVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,14 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.mailrewind.model.InMemoryMailbox;
+import org.mailrewind.model.MailboxState;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.RuleListener;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.VerbApplier;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeReason;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 
@@ -61,9 +60,13 @@ final class FullReplay implements RuleListener {
             long position = record.getPosition();
             Verb verb = record.getVerb();
             List<MessageImages> images = LiveImages.list(record);
-            images.forEach(image -> liveFolders.put(image.getMessageId(), image.getBefore().getFolder()));
-            RulesVersion version = (position <= lastVersion1Position ? RulesVersion.V1 : RulesVersion.V2).resolveForVerb(verb, liveFolders::get);
-            images.stream().filter(image -> !image.hasAfter() && !image.getUnchanged()).forEach(image -> liveFolders.remove(image.getMessageId()));
+            images.forEach(image ->
+                    liveFolders.put(image.getMessageId(), image.getBefore().getFolder()));
+            RulesVersion version = (position <= lastVersion1Position ? RulesVersion.V1 : RulesVersion.V2)
+                    .resolveForVerb(verb, liveFolders::get);
+            images.stream()
+                    .filter(image -> !image.hasAfter() && !image.getUnchanged())
+                    .forEach(image -> liveFolders.remove(image.getMessageId()));
             List<Repair> repairs = repairEnds.keySet().stream()
                     .filter(repair -> position > repair.rewindPosition() && position < repairEnds.get(repair))
                     .toList();
@@ -105,19 +108,27 @@ final class FullReplay implements RuleListener {
 
     /** Returns a view of {@link #state} that reports reads to {@link #inputs}, and rule 8's moves as reasons. */
     private MailboxState observeState() {
-        return (MailboxState) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {MailboxState.class}, (_, method, arguments) -> {
-            inputs.recordCall(method.getName(), arguments);
-            if (method.getName().equals("mergeFolder") && appliedRecords.getLast().getVerb().hasDeleteFolder()) {
-                state.listMessageIds((String) arguments[0]).forEach(id -> setReason(id, ChangeReason.CHANGE_REASON_FOLDER_DELETED));
-            }
-            return method.invoke(state, arguments);
-        });
+        return (MailboxState) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {MailboxState.class}, (_, method, arguments) -> {
+                    inputs.recordCall(method.getName(), arguments);
+                    if (method.getName().equals("mergeFolder")
+                            && appliedRecords.getLast().getVerb().hasDeleteFolder()) {
+                        state.listMessageIds((String) arguments[0])
+                                .forEach(id -> setReason(id, ChangeReason.CHANGE_REASON_FOLDER_DELETED));
+                    }
+                    return method.invoke(state, arguments);
+                });
     }
 
     private static long findLastVersion1Position(TestMailbox mailbox) {
-        return mailbox.rulesVersion == RulesVersion.V1 ? Long.MAX_VALUE : mailbox.history.stream()
-                .filter(record -> record.getVerb().hasCutover() && record.getVerb().getCutover().getDiff().getRulesVersion() == 0)
-                .mapToLong(HistoryRecord::getPosition).max().orElse(0);
+        return mailbox.rulesVersion == RulesVersion.V1
+                ? Long.MAX_VALUE
+                : mailbox.history.stream()
+                        .filter(record -> record.getVerb().hasCutover()
+                                && record.getVerb().getCutover().getDiff().getRulesVersion() == 0)
+                        .mapToLong(HistoryRecord::getPosition)
+                        .max()
+                        .orElse(0);
     }
 
     ChangeReason getReason(MessageId id, ChangeKind kind) {

@@ -46,8 +46,10 @@ final class InputRecorder {
         if (!folders.isEmpty()) {
             usedInputs.add(isDelivery ? VerbInput.TARGET_FOLDERS : VerbInput.WHOLE_MAILBOX);
         }
-        List<VerbInput> declared = VerbDefinition.of(record.getVerb().getActionCase()).getInputs();
-        assertTrue(declared.contains(VerbInput.WHOLE_MAILBOX) || declared.containsAll(usedInputs),
+        List<VerbInput> declared =
+                VerbDefinition.of(record.getVerb().getActionCase()).getInputs();
+        assertTrue(
+                declared.contains(VerbInput.WHOLE_MAILBOX) || declared.containsAll(usedInputs),
                 () -> record.getVerb().getActionCase() + " uses " + usedInputs + " but declares " + declared);
         usedInputs.clear();
         messageIds.clear();

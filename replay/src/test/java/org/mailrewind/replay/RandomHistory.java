@@ -1,8 +1,5 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.proto.NamedMessage;
-import org.mailrewind.model.ReplayMarks;
-import org.mailrewind.model.RulesVersion;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,12 +19,14 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.InMemoryMailbox;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.MailboxContents.Placement;
@@ -217,19 +216,29 @@ final class RandomHistory {
                 emailIdByShownId.remove(verb.getFollowUp().getReplacedMessageId());
             } else if (verb.hasCutover()) {
                 InMemoryMailbox live = MailboxTimelines.rewind(mailbox, mailbox.listHistory(record.getPosition()));
-                emailIdByShownId.keySet().stream().filter(id -> live.getMessage(new MessageId(id)) == null && mayBeSurplus(id)).forEach(absentAtCutoverIds::add);
+                emailIdByShownId.keySet().stream()
+                        .filter(id -> live.getMessage(new MessageId(id)) == null && mayBeSurplus(id))
+                        .forEach(absentAtCutoverIds::add);
             }
         }
         emailIdByShownId.forEach((id, emailId) -> {
             Message message = mailbox.state.getMessage(new MessageId(id));
-            boolean hasAnyMessage = mailbox.state.listMessages().stream().anyMatch(other -> other.emailId().value() == emailId);
-            assertTrue(message != null ? message.emailId().value() == emailId : hasAnyMessage && mayBeSurplus(id), "invariant 4: " + new MessageId(id));
+            boolean hasAnyMessage = mailbox.state.listMessages().stream()
+                    .anyMatch(other -> other.emailId().value() == emailId);
+            assertTrue(
+                    message != null ? message.emailId().value() == emailId : hasAnyMessage && mayBeSurplus(id),
+                    "invariant 4: " + new MessageId(id));
         });
     }
 
     private boolean mayBeSurplus(long messageId) {
-        return mailbox.history.stream().anyMatch(record -> record.getVerb().getDeliver().getFoldersCount() > 1
-                && Verbs.getEmailId(record.getPosition(), record.getVerb().getDeliver()).value() == new MessageId(messageId).getPosition());
+        return mailbox.history.stream()
+                .anyMatch(record -> record.getVerb().getDeliver().getFoldersCount() > 1
+                        && Verbs.getEmailId(
+                                                record.getPosition(),
+                                                record.getVerb().getDeliver())
+                                        .value()
+                                == new MessageId(messageId).getPosition());
     }
 
     /** Invariant 5. */
@@ -318,7 +327,10 @@ final class RandomHistory {
     }
 
     private MailboxDiff createEmptyDiff() {
-        return MailboxDiff.newBuilder().setDeleted(mailbox.isDeleted()).setRulesVersion(mailbox.rulesVersion.getStoredNumber()).build();
+        return MailboxDiff.newBuilder()
+                .setDeleted(mailbox.isDeleted())
+                .setRulesVersion(mailbox.rulesVersion.getStoredNumber())
+                .build();
     }
 
     private static Repair copyRepair(Repair repair, long undo, long rewindPosition) {

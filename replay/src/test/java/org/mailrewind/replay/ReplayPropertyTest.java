@@ -94,7 +94,8 @@ class ReplayPropertyTest {
                 }),
                 named("4: return folders", new UndoRules() {
                     @Override
-                    public String chooseReturnFolder(Message message, NamedMessage named, String current, String destination) {
+                    public String chooseReturnFolder(
+                            Message message, NamedMessage named, String current, String destination) {
                         return null;
                     }
                 }),

@@ -1,6 +1,5 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.RulesVersion;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +18,7 @@ import org.mailrewind.model.HistoryRecorder;
 import org.mailrewind.model.InMemoryMailbox;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.Cutover;
@@ -66,8 +66,10 @@ final class TestMailbox implements LiveMailboxView, RepairFilter {
         for (MessageId id : ids) {
             verb.addMessages(nameMessage(id));
         }
-        HistoryRecord.Builder builder =
-                HistoryRecord.newBuilder().setPosition(++position).setTimeMs(timeMs).setVerb(verb);
+        HistoryRecord.Builder builder = HistoryRecord.newBuilder()
+                .setPosition(++position)
+                .setTimeMs(timeMs)
+                .setVerb(verb);
         if (verb.hasPurge() || verb.hasDeleteMailbox()) {
             builder.setOperationId(position);
         } else {
@@ -83,7 +85,8 @@ final class TestMailbox implements LiveMailboxView, RepairFilter {
 
     /** Logs a verb whose UID a cutover retired from {@code oldFolder}. */
     HistoryRecord logForwarded(Verb.Builder verb, MessageId id, String oldFolder) {
-        return log(verb.addMessages(nameMessage(id).toBuilder().setObservedFolder(oldFolder).setForwarded(marksForwardedVerbs)));
+        return log(verb.addMessages(
+                nameMessage(id).toBuilder().setObservedFolder(oldFolder).setForwarded(marksForwardedVerbs)));
     }
 
     NamedMessage nameMessage(MessageId id) {

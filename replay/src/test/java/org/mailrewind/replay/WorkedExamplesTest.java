@@ -168,95 +168,95 @@ class WorkedExamplesTest extends ReplayScenario {
     @Test
     void example17OverridesDeletionThroughAnotherFolder() {
         MessageId id = mailbox.deliver("Junk");
-mailbox.log(moveTo("Work"), id);
-deleteMessage(id);
-assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
-assertMessages("INBOX");
-}
+        mailbox.log(moveTo("Work"), id);
+        deleteMessage(id);
+        assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
+        assertMessages("INBOX");
+    }
 
     @Test
     void example18OverridesDeletionThroughACopy() {
         MessageId id = mailbox.deliver("Junk");
-MessageId copyId = MessageId.of(mailbox.log(copyTo("Work"), id).getPosition(), 0);
-deleteMessage(id);
-deleteMessage(copyId);
-assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
-assertMessages("INBOX");
-}
+        MessageId copyId = MessageId.of(mailbox.log(copyTo("Work"), id).getPosition(), 0);
+        deleteMessage(id);
+        deleteMessage(copyId);
+        assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
+        assertMessages("INBOX");
+    }
 
     @Test
     void example19KeepsAMove() {
         MessageId id = mailbox.deliver("Junk");
-mailbox.log(moveTo("Work"), id);
-assertRecords(repairFilter("INBOX"));
-assertMessages("Work");
-}
+        mailbox.log(moveTo("Work"), id);
+        assertRecords(repairFilter("INBOX"));
+        assertMessages("Work");
+    }
 
     @Test
     void example20KeepsDeletionInInbox() {
         MessageId id = mailbox.deliver("Junk");
-mailbox.log(moveTo("INBOX"), id);
-deleteMessage(id);
-assertRecords(repairFilter("INBOX"));
-assertMessages();
-}
+        mailbox.log(moveTo("INBOX"), id);
+        deleteMessage(id);
+        assertRecords(repairFilter("INBOX"));
+        assertMessages();
+    }
 
     @Test
     void example21DoesNotCountMarkingWhileDeletingAsReading() {
         MessageId id = mailbox.deliver("Junk");
-mailbox.log(fetchBody(), id);
-mailbox.log(addFlags("\\Seen"), id);
-mailbox.timeMs += 1999;
-mailbox.log(moveTo("Trash"), id);
-mailbox.timeMs += 60_000;
-deleteMessage(id);
-assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
-assertMessages("INBOX");
-}
+        mailbox.log(fetchBody(), id);
+        mailbox.log(addFlags("\\Seen"), id);
+        mailbox.timeMs += 1999;
+        mailbox.log(moveTo("Trash"), id);
+        mailbox.timeMs += 60_000;
+        deleteMessage(id);
+        assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
+        assertMessages("INBOX");
+    }
 
     @Test
     void example22CountsReadingFromACache() {
         MessageId id = mailbox.deliver("Junk");
-mailbox.log(fetchBody(), id);
-mailbox.log(addFlags("\\Seen"), id);
-mailbox.timeMs += 2000;
-mailbox.log(moveTo("Trash"), id);
-mailbox.timeMs += 60_000;
-deleteMessage(id);
-assertRecords(repairFilter("INBOX"));
-assertMessages();
-}
+        mailbox.log(fetchBody(), id);
+        mailbox.log(addFlags("\\Seen"), id);
+        mailbox.timeMs += 2000;
+        mailbox.log(moveTo("Trash"), id);
+        mailbox.timeMs += 60_000;
+        deleteMessage(id);
+        assertRecords(repairFilter("INBOX"));
+        assertMessages();
+    }
 
     @Test
     void example23RemovesASurplusMessageThatWasOnlyFetched() {
         MessageId id = mailbox.deliver("INBOX", "Work");
-mailbox.log(fetchBody(), MessageId.of(id.getPosition(), 1));
-assertRecords(repairFilter("INBOX"), "removed filter (c)");
-assertMessages("INBOX");
-}
+        mailbox.log(fetchBody(), MessageId.of(id.getPosition(), 1));
+        assertRecords(repairFilter("INBOX"), "removed filter (c)");
+        assertMessages("INBOX");
+    }
 
     @Test
     void example24KeepsASurplusMessageWhenTheOtherIsDeleted() {
         MessageId id = mailbox.deliver("INBOX", "Work");
-deleteMessage(id);
-assertRecords(repairFilter("INBOX"));
-assertMessages("Work");
-}
+        deleteMessage(id);
+        assertRecords(repairFilter("INBOX"));
+        assertMessages("Work");
+    }
 
     @Test
     void example25KeepsASurplusMessageThatWasRead() {
         MessageId id = mailbox.deliver("INBOX", "Work");
-openMessage(MessageId.of(id.getPosition(), 1));
-assertRecords(repairFilter("INBOX"));
-assertMessages("INBOX", "Work \\Seen");
-}
+        openMessage(MessageId.of(id.getPosition(), 1));
+        assertRecords(repairFilter("INBOX"));
+        assertMessages("INBOX", "Work \\Seen");
+    }
 
     @Test
     void example26ReturnsADeletedCopy() {
         MessageId id = mailbox.deliver("Junk");
-MessageId copyId = MessageId.of(mailbox.log(copyTo("Work"), id).getPosition(), 0);
-deleteMessage(copyId);
-assertRecords(repairFilter("INBOX"), "moved filter (c)", "restored delete-overridden (c)");
-assertMessages("INBOX", "INBOX");
-}
+        MessageId copyId = MessageId.of(mailbox.log(copyTo("Work"), id).getPosition(), 0);
+        deleteMessage(copyId);
+        assertRecords(repairFilter("INBOX"), "moved filter (c)", "restored delete-overridden (c)");
+        assertMessages("INBOX", "INBOX");
+    }
 }

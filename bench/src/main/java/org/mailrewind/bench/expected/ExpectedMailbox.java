@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -22,7 +23,16 @@ import org.mailrewind.bench.incident.MailKind;
  * that is used during an undo therefore has a set of candidate states, which later observations narrow.
  */
 public final class ExpectedMailbox implements Serializable {
-    private static final long serialVersionUID = 1;
+    private static final long serialVersionUID = 2;
+
+    /** Rule 6. */
+    private static final long MIN_READING_TIME_MS = 2000;
+
+    /** Bounds the difference between the clocks that stamp two verbs, when the shard's leader changes between them. */
+    private static final long MAX_CLOCK_SKEW_MS = 100;
+
+    /** The client's clock before it sent a verb, and after it had the response. */
+    private record TimeRange(long startMs, long endMs) implements Serializable {}
 
     private final IntArrayList states = new IntArrayList();
     private final IntArrayList kinds = new IntArrayList();
@@ -30,6 +40,9 @@ public final class ExpectedMailbox implements Serializable {
 
     /** Overrides {@link #states} for the messages that have several candidates. */
     private final Int2ObjectMap<int[]> candidates = new Int2ObjectOpenHashMap<>(0);
+
+    /** Covers the verbs of each message whose {@code \Seen} is not yet known to be an opening. */
+    private final Int2ObjectMap<TimeRange> undecidedSeenTimes = new Int2ObjectOpenHashMap<>(0);
 
     private Filter activeFilter;
     private boolean undoOpen;
@@ -104,6 +117,42 @@ public final class ExpectedMailbox implements Serializable {
         }
     }
 
+    /** Records an acknowledged verb that added {@code \Seen} to this message alone, between the two times. */
+    public synchronized void markSeen(int index, Folder observed, Certainty bodyFetched, long startMs, long endMs) {
+        applyAlternatives(index, bodyFetched, (state, isFetched) -> state.markSeen(observed, isFetched));
+        if (bodyFetched != Certainty.TRUE && streamCandidates(index).anyMatch(MessageState::hasUndecidedSeen)) {
+            TimeRange earlier = undecidedSeenTimes.get(index);
+            undecidedSeenTimes.put(index, new TimeRange(earlier == null ? startMs : earlier.startMs, endMs));
+        }
+    }
+
+    /** Must precede the {@link #apply} of a move or a deletion, which the server logged between the two times. */
+    public synchronized void decideOpening(int index, long startMs, long endMs) {
+        TimeRange seen = undecidedSeenTimes.remove(index);
+        if (seen == null) {
+            return;
+        }
+        Certainty isDelayed = Certainty.UNKNOWN;
+        if (startMs - seen.endMs >= MIN_READING_TIME_MS + MAX_CLOCK_SKEW_MS) {
+            isDelayed = Certainty.TRUE;
+        } else if (endMs - seen.startMs < MIN_READING_TIME_MS - MAX_CLOCK_SKEW_MS) {
+            isDelayed = Certainty.FALSE;
+        }
+        applyAlternatives(index, isDelayed, MessageState::decideOpening);
+    }
+
+    private void applyAlternatives(
+            int index, Certainty condition, BiFunction<MessageState, Boolean, MessageState> verb) {
+        if (condition != Certainty.UNKNOWN) {
+            apply(index, state -> verb.apply(state, condition == Certainty.TRUE));
+            return;
+        }
+        usedDuringUndo |= undoOpen;
+        setCandidates(
+                index,
+                streamCandidates(index).flatMap(state -> Stream.of(verb.apply(state, false), verb.apply(state, true))));
+    }
+
     /** Keeps the candidates that agree with a response. Returns false, and changes nothing, if none does. */
     public synchronized boolean narrow(int index, Predicate<MessageState.Placement> isObserved) {
         if (hasOneCandidate(index)) {
@@ -144,6 +193,9 @@ public final class ExpectedMailbox implements Serializable {
                 setCandidates(index, streamCandidates(index).map(state -> state.finishUndo(activeFilter)));
             }
         }
+        undecidedSeenTimes
+                .keySet()
+                .removeIf((int index) -> streamCandidates(index).noneMatch(MessageState::hasUndecidedSeen));
         minNoticeCount += mustChange ? 1 : 0;
         // A forwarded deletion can add a follow-up notice.
         maxNoticeCount += (mustChange || mayChange ? 1 : 0) + (usedDuringUndo ? 1 : 0);

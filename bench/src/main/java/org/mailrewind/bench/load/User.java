@@ -5,6 +5,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.mailrewind.bench.expected.Certainty;
 import org.mailrewind.bench.expected.ClientView;
 import org.mailrewind.bench.expected.ClientView.Entry;
 import org.mailrewind.bench.expected.ExpectedMailbox;
@@ -173,14 +174,22 @@ final class User {
     }
 
     private void storeFlag(Entry entry, Flag flag, boolean add) throws IOException {
-        session.storeFlag(entry.folder(), new int[] {entry.uid()}, flag, add);
-        expected.apply(entry.index(), state -> add ? state.addFlag(entry.folder(), flag) : state.removeFlag(flag));
+        if (add && flag == Flag.SEEN) {
+            long startMs = System.currentTimeMillis();
+            Certainty bodyFetched = session.markSeen(entry.folder(), entry.uid());
+            expected.markSeen(entry.index(), entry.folder(), bodyFetched, startMs, System.currentTimeMillis());
+        } else {
+            session.storeFlag(entry.folder(), new int[] {entry.uid()}, flag, add);
+            expected.apply(entry.index(), state -> add ? state.addFlag(entry.folder(), flag) : state.removeFlag(flag));
+        }
         verbCount++;
         view.add(entry);
     }
 
     private void move(Entry entry, Folder destination) throws IOException {
+        long startMs = System.currentTimeMillis();
         int uid = session.move(entry.folder(), entry.uid(), destination);
+        expected.decideOpening(entry.index(), startMs, System.currentTimeMillis());
         expected.apply(entry.index(), state -> state.move(entry.folder(), destination));
         verbCount++;
         if (uid != 0) {
@@ -190,7 +199,10 @@ final class User {
 
     private void delete(Folder folder, List<Entry> entries) throws IOException {
         int[] uids = entries.stream().mapToInt(Entry::uid).toArray();
+        long startMs = System.currentTimeMillis();
         session.storeFlag(folder, uids, Flag.DELETED, true);
+        long endMs = System.currentTimeMillis();
+        entries.forEach(entry -> expected.decideOpening(entry.index(), startMs, endMs));
         entries.forEach(entry -> expected.apply(entry.index(), state -> state.addFlag(folder, Flag.DELETED)));
         session.expunge(folder, uids);
         entries.forEach(entry -> expected.apply(entry.index(), MessageState::expunge));

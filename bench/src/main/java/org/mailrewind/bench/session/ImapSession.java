@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.bench.expected.Certainty;
 import org.mailrewind.bench.incident.Email;
 import org.mailrewind.bench.incident.Flag;
 import org.mailrewind.bench.incident.Folder;
@@ -22,6 +24,9 @@ import org.mailrewind.bench.session.ImapConnection.Response;
 
 /** A mailbox session over IMAP. After a disconnect it logs in to the next server and repeats the command. */
 final class ImapSession implements MailboxSession {
+    /** The server forgets a body fetch after this time (docs/undo-rules.md, rule 6). */
+    private static final Duration MAX_BODY_FETCH_AGE = Duration.ofMinutes(1);
+
     private static final Pattern UID = Pattern.compile("[( ]UID (\\d+)");
     private static final Pattern EMAIL_ID = Pattern.compile("EMAILID \\(M(\\p{XDigit}+)\\)");
     private static final Pattern COPY_UID = Pattern.compile("\\[COPYUID \\d+ \\d+ (\\d+)]");
@@ -33,6 +38,11 @@ final class ImapSession implements MailboxSession {
     private final CommandRunner runner;
     private @Nullable ImapConnection connection;
     private Folder selectedFolder = Folder.NONE;
+
+    /** The UID of the last body fetched since the folder was selected, or zero. */
+    private int fetchedBodyUid;
+
+    private long bodyFetchStartNanos;
 
     ImapSession(Supplier<InetSocketAddress> servers, String address, CommandRunner runner) {
         this.servers = servers;
@@ -72,6 +82,16 @@ final class ImapSession implements MailboxSession {
 
     @Override
     public BodyResult readBody(Folder folder, int uid, Supplier<ByteBuffer> delivered) throws IOException {
+        long startNanos = System.nanoTime();
+        BodyResult result = fetchBody(folder, uid, delivered);
+        if (result != BodyResult.MISSING) {
+            fetchedBodyUid = uid;
+            bodyFetchStartNanos = startNanos;
+        }
+        return result;
+    }
+
+    private BodyResult fetchBody(Folder folder, int uid, Supplier<ByteBuffer> delivered) throws IOException {
         for (Response response : execute(CommandType.READ, folder, "UID FETCH " + uid + " (BODY.PEEK[])")) {
             if (response.text().contains("BODY[] {")) {
                 ByteBuffer expected = delivered.get();
@@ -84,6 +104,19 @@ final class ImapSession implements MailboxSession {
             }
         }
         return BodyResult.MISSING;
+    }
+
+    @Override
+    public Certainty markSeen(Folder folder, int uid) throws IOException {
+        boolean wasFetched = folder == selectedFolder && uid == fetchedBodyUid;
+        storeFlag(folder, new int[] {uid}, Flag.SEEN, true);
+        if (!wasFetched) {
+            return Certainty.FALSE;
+        }
+        // After a retry in a new connection, the first attempt may still have applied.
+        return uid == fetchedBodyUid && System.nanoTime() - bodyFetchStartNanos < MAX_BODY_FETCH_AGE.toNanos()
+                ? Certainty.TRUE
+                : Certainty.UNKNOWN;
     }
 
     @Override
@@ -181,6 +214,7 @@ final class ImapSession implements MailboxSession {
         if (folder != selectedFolder && folder != Folder.NONE) {
             prepared.execute("SELECT " + folder.getImapName());
             selectedFolder = folder;
+            fetchedBodyUid = 0;
         }
         return prepared;
     }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.mailrewind.bench.expected.Certainty;
 import org.mailrewind.bench.incident.Flag;
 import org.mailrewind.bench.incident.Folder;
 
@@ -45,6 +46,9 @@ public interface MailboxSession extends Closeable {
 
     /** Fetches a body without setting {@code \Seen}; it must end with the bytes that were delivered. */
     BodyResult readBody(Folder folder, int uid, Supplier<ByteBuffer> delivered) throws IOException;
+
+    /** Adds {@code \Seen}, and returns whether the server knew that this session had just fetched the body. */
+    Certainty markSeen(Folder folder, int uid) throws IOException;
 
     void storeFlag(Folder folder, int[] uids, Flag flag, boolean add) throws IOException;
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.mailrewind.bench.expected.Certainty;
 import org.mailrewind.bench.incident.Email;
 import org.mailrewind.bench.incident.Flag;
 import org.mailrewind.bench.incident.Folder;
@@ -52,6 +53,8 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
     private final String address;
     private final CommandRunner runner;
     private final Map<String, FolderStatus> folders = new HashMap<>();
+    private Folder fetchedBodyFolder = Folder.NONE;
+    private int fetchedBodyUid;
 
     /** A session that only delivers needs no {@code address}. */
     VerbApiSession(MailboxClient client, String address, CommandRunner runner) {
@@ -116,12 +119,29 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
     public BodyResult readBody(Folder folder, int uid, Supplier<ByteBuffer> delivered) throws IOException {
         List<Listed> found =
                 fetch(folder, UidSet.of(uid), ShownLevel.SHOWN_LEVEL_BODY, ContentScope.CONTENT_SCOPE_NONE);
-        return found.isEmpty() ? BodyResult.MISSING : BodyResult.INTACT;
+        if (found.isEmpty()) {
+            return BodyResult.MISSING;
+        }
+        fetchedBodyFolder = folder;
+        fetchedBodyUid = uid;
+        return BodyResult.INTACT;
+    }
+
+    @Override
+    public Certainty markSeen(Folder folder, int uid) throws IOException {
+        boolean bodyFetched = folder == fetchedBodyFolder && uid == fetchedBodyUid;
+        sendStore(folder, new int[] {uid}, Flag.SEEN, true, bodyFetched);
+        return bodyFetched ? Certainty.TRUE : Certainty.FALSE;
     }
 
     @Override
     public void storeFlag(Folder folder, int[] uids, Flag flag, boolean add) throws IOException {
+        sendStore(folder, uids, flag, add, false);
+    }
+
+    private void sendStore(Folder folder, int[] uids, Flag flag, boolean add, boolean bodyFetched) throws IOException {
         StoreFlags.Builder store = StoreFlags.newBuilder()
+                .setBodyFetched(bodyFetched)
                 .setSelection(select(folder, uids))
                 .setOperation(add ? FlagOperation.FLAG_OPERATION_ADD : FlagOperation.FLAG_OPERATION_REMOVE)
                 .setFlags(FlagSet.newBuilder().setSystem(flag.getBit()));

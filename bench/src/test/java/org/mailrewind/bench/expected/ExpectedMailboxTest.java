@@ -2,6 +2,7 @@ package org.mailrewind.bench.expected;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,7 +18,7 @@ class ExpectedMailboxTest {
     @ParameterizedTest
     @CsvSource({"NONE, 0, true", "INBOX, 1, true", "INBOX, 0, false", "INBOX, 9, false", "JUNK, 1, false"})
     void deletionDuringAnUndoMayPrecedeOrFollowTheCutover(Folder folder, int flags, boolean legal) {
-        mailbox.apply(index, state -> state.fetch(true).addFlag(Folder.JUNK, Flag.SEEN));
+        mailbox.apply(index, state -> state.fetch(true).markSeen(Folder.JUNK, true));
         mailbox.openUndo();
         mailbox.apply(index, state -> state.addFlag(Folder.JUNK, Flag.DELETED));
         mailbox.apply(index, MessageState::expunge);
@@ -53,5 +54,23 @@ class ExpectedMailboxTest {
         assertThat(mailbox.getViolation()).isNull();
         mailbox.observeEmailId(index, 8);
         assertThat(mailbox.getViolation()).contains("EMAILID");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, true, false", "2000, true, true", "3000, false, true"})
+    void timeUntilTheDeletionDecidesWhetherMarkingWasReading(long deletionMs, boolean mayReturn, boolean mayBeGone) {
+        for (Folder folder : List.of(Folder.INBOX, Folder.NONE)) {
+            ExpectedMailbox expected = new ExpectedMailbox(Filter.FAULTY);
+            int index = expected.addMessage(MailKind.MISFILED);
+            expected.apply(index, state -> state.fetch(true));
+            expected.markSeen(index, Folder.JUNK, Certainty.FALSE, 0, 10);
+            expected.decideOpening(index, deletionMs, deletionMs + 10);
+            expected.apply(
+                    index, state -> state.addFlag(Folder.JUNK, Flag.DELETED).expunge());
+            expected.openUndo();
+            expected.finishUndo();
+            assertThat(expected.narrow(index, placement -> placement.matches(folder, 0)))
+                    .isEqualTo(folder == Folder.INBOX ? mayReturn : mayBeGone);
+        }
     }
 }

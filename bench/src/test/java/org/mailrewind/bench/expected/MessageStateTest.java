@@ -28,6 +28,15 @@ class MessageStateTest {
     }
 
     @Test
+    void deletionThroughAnotherFolderReturnsMisfiledMailUnread() {
+        MessageState moved = MISFILED.markSeen(JUNK, false).decideOpening(false).move(JUNK, Folder.ARCHIVE);
+        assertThat(MessageState.unpack(moved.pack())).isEqualTo(moved);
+        assertPlacement(moved.addFlag(Folder.ARCHIVE, Flag.DELETED).expunge().finishUndo(REPAIRED), INBOX, 0);
+        assertPlacement(
+                moved.finishUndo(REPAIRED).addFlag(Folder.ARCHIVE, Flag.DELETED).expunge(), NONE, 0);
+    }
+
+    @Test
     void misfiledMailThatWasOpenedStaysDeleted() {
         assertPlacement(deleteFromJunk(openInJunk(MISFILED)).finishUndo(REPAIRED), NONE, 0);
     }
@@ -67,7 +76,7 @@ class MessageStateTest {
     }
 
     private static MessageState openInJunk(MessageState state) {
-        return state.fetch(true).addFlag(JUNK, Flag.SEEN);
+        return state.fetch(true).markSeen(JUNK, true);
     }
 
     private static MessageState deleteFromJunk(MessageState state) {

@@ -1,20 +1,28 @@
 package org.mailrewind.faulttests.check;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Timelines;
 import org.mailrewind.faulttests.history.Write;
 
 /**
- * The undo rules for one email, restricted to what the workload does: it never deletes a message that an undo can
- * displace, copies an email at most once, and writes nothing to mail that a filter discards.
+ * The undo rules for one email, restricted to what the workload does: it deletes misfiled mail only after moving it,
+ * copies an email at most once, and writes nothing to mail that it has removed or that a filter discards.
  */
 final class EmailModel {
+    private static final Interval END_OF_TIME = new Interval(Long.MAX_VALUE, Long.MAX_VALUE);
+
     private EmailModel() {}
 
     /**
@@ -33,8 +41,14 @@ final class EmailModel {
             boolean reinstated,
             String folder) {
         int cancellingGeneration = timelines.getCancellingGeneration(generation);
+        ProtectedDeletion deletion = ProtectedDeletion.find(email, writeCount, timelines, generation);
         for (int filter : timelines.listFilters(generation, email)) {
-            if (observation.test(predictFlags(email, writeCount, filter, cancellingGeneration, reinstated, folder))) {
+            IntFunction<Map<String, Set<String>>> predictor =
+                    count -> predictMessages(email, count, filter, cancellingGeneration, reinstated);
+            List<Map<String, Set<String>>> states = deletion == null
+                    ? List.of(predictor.apply(writeCount))
+                    : listStatesAfterDeletion(deletion, isFaulty(filter), writeCount, predictor);
+            if (states.stream().anyMatch(flagsByFolder -> observation.test(flagsByFolder.get(folder)))) {
                 return true;
             }
         }
@@ -47,20 +61,57 @@ final class EmailModel {
                                 && timelines.isReapplied(write, generation));
     }
 
-    private static @Nullable Set<String> predictFlags(
-            EmailHistory email,
+    static boolean isFaulty(int filter) {
+        return filter % 2 == 1;
+    }
+
+    /** @param predictor gives the email's flags by folder after a number of writes, if every deletion takes effect */
+    private static List<Map<String, Set<String>>> listStatesAfterDeletion(
+            ProtectedDeletion deletion,
+            boolean faulty,
             int writeCount,
-            int filter,
-            int cancellingGeneration,
-            boolean reinstated,
-            String folder) {
+            IntFunction<Map<String, Set<String>>> predictor) {
+        List<Map<String, Set<String>>> states = new ArrayList<>();
+        if (faulty || deletion.mayTakeEffect()) {
+            states.add(predictor.apply(writeCount));
+        }
+        if (!faulty) {
+            Map<String, Set<String>> copies =
+                    new HashMap<>(predictor.apply(deletion.writes().size()));
+            Set<String> flags = Objects.requireNonNull(copies.remove(deletion.getFolder()));
+            deletion.listReturnedFlags(flags).forEach(returned -> states.add(addMessage(copies, "INBOX", returned)));
+            return states;
+        }
+        Write last = List.copyOf(deletion.email().writes()).get(writeCount - 1);
+        // An EXPUNGE names no message that a cutover has returned, so it has no effect on any timeline.
+        if (last.verb() == Write.Verb.EXPUNGE && deletion.mayHaveReturnedBefore(last.getApplyInterval())) {
+            states.add(predictor.apply(writeCount - 1));
+        }
+        // Rule 2: a client may have been shown the message after a cutover restored it.
+        if (last.verb() != Write.Verb.ADD_FLAG && deletion.mayHaveReturnedBefore(END_OF_TIME)) {
+            states.add(addMessage(predictor.apply(writeCount), "Junk", Set.of()));
+        }
+        return states;
+    }
+
+    private static Map<String, Set<String>> addMessage(
+            Map<String, Set<String>> flagsByFolder, String folder, Set<String> flags) {
+        Map<String, Set<String>> result = new HashMap<>(flagsByFolder);
+        result.put(folder, flags);
+        return result;
+    }
+
+    /** Returns the flags of the email's messages by folder, if every deletion takes effect. */
+    private static Map<String, Set<String>> predictMessages(
+            EmailHistory email, int writeCount, int filter, int cancellingGeneration, boolean reinstated) {
         if (writeCount == 0) {
-            return null;
+            return Map.of();
         }
-        boolean faulty = filter % 2 == 1;
+        boolean faulty = isFaulty(filter);
         if (faulty && email.kind() == EmailKind.DISCARDED) {
-            return reinstated && folder.equals("Junk") ? Set.of() : null;
+            return reinstated ? Map.of("Junk", Set.of()) : Map.of();
         }
+        Map<String, Set<String>> copies = Map.of();
         String location = faulty && email.kind() == EmailKind.MISFILED
                 ? "Junk"
                 : email.kind() == EmailKind.TRASHED ? "Trash" : "INBOX";
@@ -78,15 +129,11 @@ final class EmailModel {
                 case MOVE, RENAME_FOLDER -> location = write.argument();
                 case EXPUNGE, DELETE_FOLDER, PURGE -> location = "";
                 case CREATE_FOLDER -> {}
-                case COPY -> {
-                    if (write.argument().equals(folder)) {
-                        return flags;
-                    }
-                }
+                case COPY -> copies = Map.of(write.argument(), Set.copyOf(flags));
                 case CREATE -> throw new IllegalArgumentException(email.subject() + " was created twice");
             }
         }
-        return location.equals(folder) ? flags : null;
+        return location.isEmpty() ? copies : addMessage(copies, location, flags);
     }
 
     /** Returns the name of the email's private folder, or nothing if it has none, on any timeline. */

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Write;
@@ -27,7 +28,7 @@ final class MailboxUser implements Closeable {
     private static final int MAX_WRITES_PER_EMAIL = 12;
 
     /** Where the user last saw an email's original message. */
-    private record Location(String subject, String folder, long uid, String generationKeyword) {}
+    private record Location(String subject, String folder, long uid, String generationKeyword, Interval listing) {}
 
     private record Action(Write.Verb verb, String argument) {}
 
@@ -75,7 +76,8 @@ final class MailboxUser implements Closeable {
                         message.subject(),
                         folder,
                         message.uid(),
-                        EmailKind.getGenerationKeyword(EmailKind.findGeneration(message.flags()))));
+                        EmailKind.getGenerationKeyword(EmailKind.findGeneration(message.flags())),
+                        listing.interval()));
             }
         }
     }
@@ -84,6 +86,8 @@ final class MailboxUser implements Closeable {
         return email.kind() != EmailKind.DISCARDED
                 && email.kind() != EmailKind.TRASHED
                 && email.writes().size() < MAX_WRITES_PER_EMAIL
+                && !hasWrite(email, Write.Verb.EXPUNGE)
+                && !hasWrite(email, Write.Verb.DELETE_FOLDER)
                 && email.isFullyAcknowledged();
     }
 
@@ -103,7 +107,7 @@ final class MailboxUser implements Closeable {
         boolean relocated = action.verb() == Write.Verb.MOVE || action.verb() == Write.Verb.RENAME_FOLDER;
         boolean removed = action.verb() == Write.Verb.EXPUNGE || action.verb() == Write.Verb.DELETE_FOLDER;
         for (Location target : targets) {
-            getEmail(target).writes().add(write);
+            getEmail(target).writes().add(write.withSource(new Write.Source(location.folder(), location.listing())));
             if (relocated || removed || !isWritable(getEmail(target))) {
                 locations.remove(target);
             }

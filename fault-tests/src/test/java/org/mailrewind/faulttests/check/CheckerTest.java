@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.FolderList;
@@ -95,6 +97,35 @@ class CheckerTest {
         assertThat(listBrokenPromises()).isEmpty();
         addListing("Junk", 40);
         assertThat(listBrokenPromises()).containsExactly(Promise.TIMELINE_NEVER_REGRESSES);
+    }
+
+    @Test
+    void misfiledMailThatWasDeletedThroughAnotherFolderMustReturnUnread() {
+        moveOutOfJunk();
+        addWrite(Write.Verb.ADD_FLAG, "\\Seen", 40, Outcome.ACKNOWLEDGED);
+        List<Write> writes = mailbox.emailsBySubject().get(SUBJECT).writes();
+        writes.add(writes.removeLast().withTargetCount(2));
+        addDeletion(50);
+        addUndo(70, new Repair(Repair.Kind.FULL));
+        assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2), toMessage(3, "gen4")))
+                .isEmpty();
+        assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2), toMessage(3, "gen4", "\\Seen")))
+                .isNotEmpty();
+        assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2))).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionAfterACopyOrARepairingCutoverMustHold(boolean isCopied) {
+        moveOutOfJunk();
+        if (isCopied) {
+            addWrite(Write.Verb.COPY, "Drafts", 40, Outcome.ACKNOWLEDGED);
+        }
+        addDeletion(60);
+        addUndo(isCopied ? 70 : 40, new Repair(Repair.Kind.FULL));
+        assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2))).isSubsetOf(Promise.ONE_NOTICE_PER_UNDO);
+        assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2), toMessage(3, "gen4")))
+                .contains(Promise.READS_ARE_NEVER_STALE);
     }
 
     @Test
@@ -350,6 +381,22 @@ class CheckerTest {
         mailbox.listings()
                 .add(new Listing(
                         "INBOX", "frontend1", toInterval(start, start + 2), 1, 0, false, List.of(messages), source));
+    }
+
+    /** Undo u1 misfiles the email, and the user moves it to Archive at 30 ms. */
+    private void moveOutOfJunk() {
+        addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
+        addUndo(10, new Repair(Repair.Kind.FULL));
+        Write move = new Write(Write.Verb.MOVE, "Archive", toInterval(30, 32), Outcome.ACKNOWLEDGED, "");
+        mailbox.emailsBySubject()
+                .get(SUBJECT)
+                .writes()
+                .add(move.withSource(new Write.Source("Junk", toInterval(25, 27))));
+    }
+
+    private void addDeletion(long start) {
+        addWrite(Write.Verb.ADD_FLAG, "\\Deleted", start, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.EXPUNGE, "", start + 4, Outcome.ACKNOWLEDGED);
     }
 
     private void addSecondDelivery(long start) {

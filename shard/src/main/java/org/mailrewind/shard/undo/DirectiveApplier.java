@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.model.RulesVersion;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_ABORT;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_COMMIT;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REPLAY;
@@ -14,6 +13,7 @@ import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.shard.extension.ShardTransaction;
 import org.mailrewind.shard.proto.FinishStep;
@@ -126,7 +126,8 @@ final class DirectiveApplier {
         }
         boolean isNewRepair = !isOpen || !repair.equals(resolved.getRepair());
         if (isNewRepair || current.getStep() != UNDO_STEP_REPLAY) {
-            resolved.setRulesVersion(RulesVersion.forFeatureLevel(reader.getFeatureLevel()).getStoredNumber());
+            resolved.setRulesVersion(
+                    RulesVersion.forFeatureLevel(reader.getFeatureLevel()).getStoredNumber());
         }
         if (isNewRepair) {
             resolved.setRepair(repair)

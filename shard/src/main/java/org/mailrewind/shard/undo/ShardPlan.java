@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.model.RulesVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.replay.PositionRange;
 import org.mailrewind.replay.Repair;
@@ -29,7 +29,10 @@ final class ShardPlan {
     private ShardPlan(List<ResolvedRepair> committed, ResolvedRepair open) {
         committed.forEach(repair -> repairsByUndo.put(repair.getUndo(), repair));
         repairsByUndo.put(open.getUndo(), open);
-        replayPlan = new ReplayPlan(committed.stream().map(ShardPlan::toRepair).toList(), toRepair(open), RulesVersion.fromStoredNumber(open.getRulesVersion()));
+        replayPlan = new ReplayPlan(
+                committed.stream().map(ShardPlan::toRepair).toList(),
+                toRepair(open),
+                RulesVersion.fromStoredNumber(open.getRulesVersion()));
     }
 
     static ShardPlan create(ShardReader reader, UndoState state) {
@@ -42,7 +45,7 @@ final class ShardPlan {
         ResolvedRepair emptyRepair = ResolvedRepair.newBuilder()
                 .setUndo(committed.getLast().getUndo() + 1)
                 .setRewindPosition(repair.getRewindPosition())
-.setRulesVersion(RulesVersion.LATEST.getStoredNumber())
+                .setRulesVersion(RulesVersion.LATEST.getStoredNumber())
                 .build();
         return new ShardPlan(committed, emptyRepair);
     }

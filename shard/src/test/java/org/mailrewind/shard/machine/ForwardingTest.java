@@ -108,6 +108,7 @@ class ForwardingTest extends ShardFixture {
         misfileAndRepair(1, "Junk", false);
         shard.write(fetch(INBOX, UidSet.of(1), ShownLevel.SHOWN_LEVEL_BODY));
         shard.write(addFlags(select(JUNK, UidSet.of(1)), "\\Seen"));
+        shard.timeMs += 2000;
         shard.write(addFlags(select(JUNK, UidSet.of(1)), "\\Deleted"));
         shard.write(expunge(select(JUNK, UidSet.of(1))));
 

@@ -174,7 +174,7 @@ final class StoreBenchmark {
         measure("stage 500", messages.size() / 2500, page -> {
             MailboxDiff.Builder part = MailboxDiff.newBuilder();
             for (int i = 0; i < 2500; i += 5) {
-                part.addChanges(describeMove(messages.get(2500 * page + i).withSeen(), "Archive"));
+                part.addChanges(describeMove(messages.get(2500 * page + i).withClientObserved(), "Archive"));
             }
             shard.execute(transaction -> transaction.stageChanges(MAILBOX, 1, 1, part.build(), List.of(), List.of()));
         });

@@ -60,7 +60,10 @@ final class CutoverChecks {
         }
         knownToClients.contents().messages().forEach((key, from) -> {
             Placement to = after.contents().messages().get(key);
-            if (to != null && !to.folder().equals(from.folder())) {
+            boolean isSeen = mailbox.model.mayHaveBecomeUnseen(key)
+                    ? knownToClients.seenMessages().contains(key)
+                    : mailbox.model.isSeen(key);
+            if (to != null && !to.folder().equals(from.folder()) && (isSeen || mailbox.model.getRulesVersion() == 2)) {
                 mailbox.forwards.add(knownToClients.uids().get(key), new Forward(key, from.folder(), repair.undo()));
             }
         });
@@ -86,11 +89,13 @@ final class CutoverChecks {
         Set<Long> multiTargetEmailIds = new HashSet<>();
         Set<MessageKey> removedAsSurplus = new HashSet<>();
         for (Entry entry : effectiveVerbs) {
-            if (entry.verb() instanceof Verb.Deliver deliver && deliver.liveOrdinals().size() > 1) {
+            if (entry.verb() instanceof Verb.Deliver deliver
+                    && deliver.liveOrdinals().size() > 1) {
                 multiTargetEmailIds.add(deliver.firstEmailId() != 0 ? deliver.firstEmailId() : entry.position());
             } else if (entry.verb() instanceof Verb.Cutover cutover) {
                 requiredEmailIds.keySet().stream()
-                        .filter(key -> multiTargetEmailIds.contains(key.position()) && !cutover.liveMessages().contains(key))
+                        .filter(key -> multiTargetEmailIds.contains(key.position())
+                                && !cutover.liveMessages().contains(key))
                         .forEach(removedAsSurplus::add);
             } else if (entry.verb() instanceof Verb.Fetch) {
                 entry.messages().forEach(named -> removedAsSurplus.remove(named.key()));
@@ -108,7 +113,9 @@ final class CutoverChecks {
             Placement placement = contents.messages().get(key);
             boolean mayBeSurplus = multiTargetEmailIds.contains(key.position())
                     && contents.messages().values().stream().anyMatch(other -> other.emailId() == emailId);
-            SHOWN_MESSAGE_SURVIVES.check(placement != null ? placement.emailId() == emailId : mayBeSurplus, () -> "message " + key + " is " + placement);
+            SHOWN_MESSAGE_SURVIVES.check(
+                    placement != null ? placement.emailId() == emailId : mayBeSurplus,
+                    () -> "message " + key + " is " + placement);
         });
     }
 

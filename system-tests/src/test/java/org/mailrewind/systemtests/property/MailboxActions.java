@@ -159,7 +159,8 @@ final class MailboxActions {
     void storeFlags(UidSelection selection, Verb.FlagOperation operation, Set<String> flags, boolean afterBodyFetch) {
         List<Resolved> messages = resolveUids(selection);
         boolean bodyFetched = afterBodyFetch && messages.size() == 1 && model.getRulesVersion() == 2;
-        var request = StoreFlags.newBuilder().setBodyFetched(bodyFetched)
+        var request = StoreFlags.newBuilder()
+                .setBodyFetched(bodyFetched)
                 .setSelection(toProto(selection))
                 .setOperation(FlagOperation.valueOf("FLAG_OPERATION_" + operation))
                 .setFlags(Flags.parse(flags));
@@ -266,7 +267,9 @@ final class MailboxActions {
             MessageKey key = forward != null ? forward.message() : present.get(uid);
             if (key != null) {
                 var named = model.nameMessage(
-                        key, mailbox.getObservation().findFolderName(folderId).orElseGet(() -> forward.folder()), forward != null);
+                        key,
+                        mailbox.getObservation().findFolderName(folderId).orElseGet(() -> forward.folder()),
+                        forward != null);
                 if (forward != null && !selection.uids().contains(uid)) {
                     statistics.count("forwarded ranges");
                 } else if (forward != null && !model.isSeen(key)) {

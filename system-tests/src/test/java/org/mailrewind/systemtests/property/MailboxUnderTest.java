@@ -1,6 +1,5 @@
 package org.mailrewind.systemtests.property;
 
-import org.mailrewind.systemtests.reference.Entry;
 import static org.mailrewind.systemtests.property.Checker.ACKNOWLEDGED_VERB_SURVIVES;
 import static org.mailrewind.systemtests.property.Checker.HISTORY_KEEPS_ORDER;
 import static org.mailrewind.systemtests.property.Checker.RESPONSE_EQUALS_MODEL;
@@ -20,6 +19,7 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.ReferenceMailbox;
 import org.mailrewind.systemtests.reference.Rule;
 import org.mailrewind.systemtests.reference.Verb;

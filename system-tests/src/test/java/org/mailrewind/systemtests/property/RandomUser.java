@@ -75,7 +75,10 @@ final class RandomUser {
             case 2, 3 -> markRead(selection);
             case 4, 5 ->
                 actions.storeFlags(
-                        selection, choices.pickOne(List.of(Verb.FlagOperation.values())), choices.pickFlags(), choices.withPercent(20));
+                        selection,
+                        choices.pickOne(List.of(Verb.FlagOperation.values())),
+                        choices.pickFlags(),
+                        choices.withPercent(20));
             case 6, 7 -> deleteMessages(selection);
             case 8 -> actions.expungeMessages(selection, choices.withPercent(50));
             case 9, 10 -> {

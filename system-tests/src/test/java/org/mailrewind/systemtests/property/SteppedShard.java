@@ -1,20 +1,19 @@
 package org.mailrewind.systemtests.property;
 
-import org.mailrewind.model.FeatureLevel;
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.mailrewind.client.ShardMethods;
 import org.mailrewind.client.proto.ControlRequest;
@@ -22,6 +21,7 @@ import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.RequestId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.LocalRaftGroup;
 import org.mailrewind.rpc.InMemoryNetwork;
@@ -75,7 +75,10 @@ final class SteppedShard implements AutoCloseable {
         SimpleMeterRegistry registry = new SimpleMeterRegistry();
         client = network.newClient(ADDRESS);
         host = new ShardHost(
-                ShardOptions.defaults(directory).withMemoryBytes(64 << 20).withClock(() -> Instant.ofEpochMilli(timeMs.get())).withClusterFeatureLevel(this::getFeatureLevel),
+                ShardOptions.defaults(directory)
+                        .withMemoryBytes(64 << 20)
+                        .withClock(() -> Instant.ofEpochMilli(timeMs.get()))
+                        .withClusterFeatureLevel(this::getFeatureLevel),
                 new SingleReplicaNode(ADDRESS),
                 network.newServer(ADDRESS),
                 client,

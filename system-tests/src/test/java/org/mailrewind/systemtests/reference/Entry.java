@@ -20,15 +20,24 @@ public record Entry(
         List<Named> messages,
         Set<MessageKey> skipped) {
 
-    /** @param forwardingVersion the rules version of the server that forwarded a retired UID, or zero for a current UID */
-    public record Named(MessageKey key, long emailId, String observedFolder, boolean bodyShown, int forwardingVersion) {}
+    /**
+     * A verb's reference to a message.
+     *
+     * @param forwardingVersion the rules version of the server that forwarded a retired UID, or zero for a current UID
+     */
+    public record Named(
+            MessageKey key, long emailId, String observedFolder, boolean bodyShown, int forwardingVersion) {}
 
     /** The position and the time that the server gave a verb. */
     public record Stamp(long position, long timeMs) {}
 
     /** Rule 12: a forwarded verb keeps the version under which it ran. */
     int getRulesVersion(int unforwardedVersion) {
-        return messages.stream().mapToInt(Named::forwardingVersion).filter(version -> version != 0).findAny().orElse(unforwardedVersion);
+        return messages.stream()
+                .mapToInt(Named::forwardingVersion)
+                .filter(version -> version != 0)
+                .findAny()
+                .orElse(unforwardedVersion);
     }
 
     public boolean namesMessage(MessageKey key) {

@@ -119,7 +119,12 @@ public final class ReferenceMailbox {
 
     /** Refers to a live message, as found by a client in {@code observedFolder}. */
     public Named nameMessage(MessageKey key, String observedFolder, boolean forwarded) {
-        return new Named(key, live.messages.get(key).emailId(), observedFolder, bodyShown.contains(key), forwarded ? rulesVersion : 0);
+        return new Named(
+                key,
+                live.messages.get(key).emailId(),
+                observedFolder,
+                bodyShown.contains(key),
+                forwarded ? rulesVersion : 0);
     }
 
     public Named nameMessage(MessageKey key) {
@@ -184,7 +189,11 @@ public final class ReferenceMailbox {
             hiddenMessages = Set.copyOf(live.messages.keySet());
         }
         live = repaired;
-        var cutover = new Verb.Cutover(repair.undo(), outcome.needsNotice(), rulesVersion, Set.copyOf(repaired.returnFolders.keySet()),
+        var cutover = new Verb.Cutover(
+                repair.undo(),
+                outcome.needsNotice(),
+                rulesVersion,
+                Set.copyOf(repaired.returnFolders.keySet()),
                 repaired.deleted ? hiddenMessages : Set.copyOf(repaired.messages.keySet()));
         Entry entry = applyLive(addEntry(null, 0, cutover, List.of()));
         if (rulesVersion == 1 && !disabledRules.contains(Rule.RULE_12_VERSIONS)) {
@@ -236,7 +245,8 @@ public final class ReferenceMailbox {
                 continue;
             }
             int version = rulesVersion == 1 || entry.position() <= lastVersion1Position ? 1 : 2;
-            timeline.rulesVersion = disabledRules.contains(Rule.RULE_12_FORWARDED_VERBS) ? version : entry.getRulesVersion(version);
+            timeline.rulesVersion =
+                    disabledRules.contains(Rule.RULE_12_FORWARDED_VERBS) ? version : entry.getRulesVersion(version);
             if (entry.verb() instanceof Verb.Deliver deliver) {
                 List<Filter.Target> verdict = repairs.stream()
                         .filter(applied -> entry.position() < applied.cutoverPosition()

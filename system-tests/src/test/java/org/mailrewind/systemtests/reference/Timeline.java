@@ -68,7 +68,8 @@ final class Timeline {
         long emailId = isRepeat ? deliver.firstEmailId() : position;
         if (isRepeat && !(discardedEmails.contains(emailId) && isEnabled(Rule.RULE_1_REPEATS))) {
             if (surplus.keySet().stream().anyMatch(key -> key.position() == emailId)
-                    || deliver.liveOrdinals().values().stream().anyMatch(ordinal -> messages.containsKey(new MessageKey(emailId, ordinal)))) {
+                    || deliver.liveOrdinals().values().stream()
+                            .anyMatch(ordinal -> messages.containsKey(new MessageKey(emailId, ordinal)))) {
                 markSurplus(emailId, deliver);
             }
             return Map.of();
@@ -204,7 +205,12 @@ final class Timeline {
     }
 
     private List<Set<MessageKey>> listExpiringMarks() {
-        return List.of(copiedWhileDisplaced, openedWhileDisplaced, markedSeenUnderVersion1, gainedSeen, undecidedSeenTimesMs.keySet());
+        return List.of(
+                copiedWhileDisplaced,
+                openedWhileDisplaced,
+                markedSeenUnderVersion1,
+                gainedSeen,
+                undecidedSeenTimesMs.keySet());
     }
 
     List<MessageKey> listFolder(String folder) {
@@ -217,9 +223,13 @@ final class Timeline {
     private List<Named> reinstateMissing(Entry entry) {
         for (Named message : entry.messages()) {
             MessageKey key = message.key();
-            boolean isIgnored = surplus.containsKey(key) && entry.verb() instanceof Verb.Fetch && isEnabled(Rule.RULE_2_FETCH_IGNORES_SURPLUS);
+            boolean isIgnored = surplus.containsKey(key)
+                    && entry.verb() instanceof Verb.Fetch
+                    && isEnabled(Rule.RULE_2_FETCH_IGNORES_SURPLUS);
             if (!messages.containsKey(key) && !isIgnored && isEnabled(Rule.RULE_2_MISSING_MESSAGES)) {
-                String folder = surplus.remove(key) != null && isEnabled(Rule.RULE_2_SURPLUS_GOES_TO_OBSERVED_FOLDER) ? message.observedFolder() : "Junk";
+                String folder = surplus.remove(key) != null && isEnabled(Rule.RULE_2_SURPLUS_GOES_TO_OBSERVED_FOLDER)
+                        ? message.observedFolder()
+                        : "Junk";
                 reinstateMessage(entry, key, message.emailId(), folder);
             }
         }
@@ -255,7 +265,9 @@ final class Timeline {
                 returnFolders.remove(message.key());
             }
         }
-        return entry.messages().stream().filter(message -> messages.containsKey(message.key())).toList();
+        return entry.messages().stream()
+                .filter(message -> messages.containsKey(message.key()))
+                .toList();
     }
 
     /** Rules 3 and 6. */
@@ -276,7 +288,9 @@ final class Timeline {
         } else if (displaced && !before.flags().contains(SEEN) && rulesVersion == 2) {
             gainedSeen.add(key);
         }
-        if (added.contains(DELETED) && skipDeletion(entry, message, skipped) && !before.flags().contains(DELETED)) {
+        if (added.contains(DELETED)
+                && skipDeletion(entry, message, skipped)
+                && !before.flags().contains(DELETED)) {
             removeFlag(key, DELETED);
         }
         if (displaced && entry.messages().size() == 1 && added.contains(SEEN) && !added.contains(DELETED)) {
@@ -322,8 +336,13 @@ final class Timeline {
     /** Rule 4: gives {@code key} the return folder that results from moving {@code source} to {@code destination}. */
     private void setReturnFolder(MessageKey key, Named source, String destination) {
         boolean setsNone = source.forwardingVersion() != 0 && isEnabled(Rule.FORWARDED_MOVE_SETS_NO_RETURN_FOLDER);
-        String folder = returnFolders.getOrDefault(source.key(), setsNone ? null : getPlacement(source).folder());
-        if (folder != null && rulesVersion == 2 && isProtected(source) && !endsReturnFolder(folder, destination) && isEnabled(Rule.RULE_4_RETURN_FOLDER)) {
+        String folder = returnFolders.getOrDefault(
+                source.key(), setsNone ? null : getPlacement(source).folder());
+        if (folder != null
+                && rulesVersion == 2
+                && isProtected(source)
+                && !endsReturnFolder(folder, destination)
+                && isEnabled(Rule.RULE_4_RETURN_FOLDER)) {
             returnFolders.put(key, folder);
         } else {
             returnFolders.remove(key);
@@ -331,7 +350,8 @@ final class Timeline {
     }
 
     private boolean endsReturnFolder(String returnFolder, String destination) {
-        return destination.equals(returnFolder) || (destination.equals(INBOX) && isEnabled(Rule.RULE_4_INBOX_ENDS_RETURN_FOLDER));
+        return destination.equals(returnFolder)
+                || (destination.equals(INBOX) && isEnabled(Rule.RULE_4_INBOX_ENDS_RETURN_FOLDER));
     }
 
     /** Rule 5, and the marks that rule 6 reads. */
@@ -358,7 +378,8 @@ final class Timeline {
 
     private boolean isProtected(Named message) {
         MessageKey key = message.key();
-        boolean opened = openedWhileDisplaced.contains(key) || (markedSeenUnderVersion1.contains(key) && message.bodyShown());
+        boolean opened =
+                openedWhileDisplaced.contains(key) || (markedSeenUnderVersion1.contains(key) && message.bodyShown());
         boolean handled = (copiedWhileDisplaced.contains(key) && isEnabled(Rule.RULE_6_COPIED_IS_HANDLED))
                 || (opened && isEnabled(Rule.RULE_6_OPENED_IS_HANDLED));
         return isDisplaced(message)
@@ -405,6 +426,7 @@ final class Timeline {
     /** Rule 8. */
     private void deleteFolder(Entry entry, String name, Set<MessageKey> skipped) {
         for (Named message : listExisting(entry)) {
+            decideOpening(entry, message);
             if (!skipDeletion(entry, message, skipped)) {
                 removeMessage(message.key());
             }
@@ -454,7 +476,8 @@ final class Timeline {
     }
 
     private boolean isDisplaced(Named message) {
-        return !getPlacement(message).folder().equals(message.observedFolder());
+        return !getPlacement(message).folder().equals(message.observedFolder())
+                || returnFolders.containsKey(message.key());
     }
 
     private boolean isEnabled(Rule rule) {

@@ -31,7 +31,7 @@ public sealed interface Verb {
 
     record Fetch() implements Verb {}
 
-    /** @param bodyFetched whether the session had just fetched the body of the one named message */
+    /** With {@code bodyFetched}, the session had just fetched the body of the one named message. */
     record SetFlags(FlagOperation operation, Set<String> flags, boolean bodyFetched) implements Verb {}
 
     record Copy(String destination) implements Verb {}
@@ -58,7 +58,13 @@ public sealed interface Verb {
      * @param returningMessages those with a return folder on the repaired timeline
      * @param liveMessages those that the live mailbox had afterwards
      */
-    record Cutover(long undo, boolean hasNotice, int rulesVersion, Set<MessageKey> returningMessages, Set<MessageKey> liveMessages) implements Verb {}
+    record Cutover(
+            long undo,
+            boolean hasNotice,
+            int rulesVersion,
+            Set<MessageKey> returningMessages,
+            Set<MessageKey> liveMessages)
+            implements Verb {}
 
     record FollowUp(@Nullable MessageKey previousNotice) implements Verb {}
 

@@ -1,15 +1,15 @@
 package org.mailrewind.systemtests.undo;
 
-import org.mailrewind.systemtests.reference.Entry;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.MessageKey;
 import org.mailrewind.systemtests.reference.Placement;
@@ -111,7 +111,10 @@ final class CycleModel {
             retiredUids.add(folderUid);
             forwardedWriteCount++;
         }
-        model.logClientVerb(CLIENT, write.verb(), List.of(model.nameMessage(key, write.observedFolder(), retiredUids.contains(folderUid))));
+        model.logClientVerb(
+                CLIENT,
+                write.verb(),
+                List.of(model.nameMessage(key, write.observedFolder(), retiredUids.contains(folderUid))));
     }
 
     private boolean requiresVerb(Write write) {

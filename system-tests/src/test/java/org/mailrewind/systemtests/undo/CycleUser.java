@@ -115,7 +115,11 @@ final class CycleUser implements AutoCloseable {
             case 1 -> storeFlag(message, Verb.FlagOperation.REMOVE, pickOne(List.of("\\Seen", "$Todo")), false);
             case 2 -> {
                 List<String> response = imap.runCommand("UID FETCH " + message.uid() + " BODY.PEEK[]");
-                storeFlag(message, Verb.FlagOperation.ADD, "\\Seen", response.stream().anyMatch(line -> line.contains("BODY[] {")));
+                storeFlag(
+                        message,
+                        Verb.FlagOperation.ADD,
+                        "\\Seen",
+                        response.stream().anyMatch(line -> line.contains("BODY[] {")));
             }
             case 3 -> {
                 String destination = pickOne(FOLDERS);
@@ -130,7 +134,8 @@ final class CycleUser implements AutoCloseable {
         }
     }
 
-    private void storeFlag(Message message, Verb.FlagOperation operation, String flag, boolean bodyFetched) throws IOException {
+    private void storeFlag(Message message, Verb.FlagOperation operation, String flag, boolean bodyFetched)
+            throws IOException {
         String sign = operation == Verb.FlagOperation.ADD ? "+" : "-";
         sendWrite(
                 message,

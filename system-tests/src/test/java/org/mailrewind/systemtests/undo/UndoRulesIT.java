@@ -1,7 +1,5 @@
 package org.mailrewind.systemtests.undo;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.systemtests.undo.Scripts.DISCARD;
 import static org.mailrewind.systemtests.undo.Scripts.INBOX;
@@ -11,6 +9,8 @@ import static org.mailrewind.systemtests.undo.Scripts.createScript;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -184,107 +184,108 @@ class UndoRulesIT extends UserFixture {
 
     @Test
     void example17DeletionThroughAnotherFolderKeepsGoodMail() throws Exception {
- deliverWithFilter(JUNK);
- user.runCommands("SELECT Junk", "MOVE 1 Work", "SELECT Work", ADD_DELETED, EXPUNGE);
- repairFilter(INBOX);
- checkResult(List.of("INBOX mail"), RESTORED);
+        deliverWithFilter(JUNK);
+        user.runCommands("SELECT Junk", "MOVE 1 Work", "SELECT Work", ADD_DELETED, EXPUNGE);
+        repairFilter(INBOX);
+        checkResult(List.of("INBOX mail"), RESTORED);
     }
 
     @Test
     void example18DeletionThroughACopyKeepsGoodMail() throws Exception {
- deliverWithFilter(JUNK);
- user.runCommands("SELECT Junk", "COPY 1 Work", ADD_DELETED, EXPUNGE, "SELECT Work", ADD_DELETED, EXPUNGE);
- repairFilter(INBOX);
- checkResult(List.of("INBOX mail"), RESTORED);
+        deliverWithFilter(JUNK);
+        user.runCommands("SELECT Junk", "COPY 1 Work", ADD_DELETED, EXPUNGE, "SELECT Work", ADD_DELETED, EXPUNGE);
+        repairFilter(INBOX);
+        checkResult(List.of("INBOX mail"), RESTORED);
     }
 
     @Test
     void example19MoveHolds() throws Exception {
- deliverWithFilter(JUNK);
- user.runCommands("SELECT Junk", "MOVE 1 Work");
- repairFilter(INBOX);
- checkResult(List.of("Work mail"));
+        deliverWithFilter(JUNK);
+        user.runCommands("SELECT Junk", "MOVE 1 Work");
+        repairFilter(INBOX);
+        checkResult(List.of("Work mail"));
     }
 
     @Test
     void example20DeletionInInboxHolds() throws Exception {
- deliverWithFilter(JUNK);
- user.runCommands("SELECT Junk", "MOVE 1 INBOX", "SELECT INBOX", ADD_DELETED, EXPUNGE);
- repairFilter(INBOX);
- checkResult(List.of());
+        deliverWithFilter(JUNK);
+        user.runCommands("SELECT Junk", "MOVE 1 INBOX", "SELECT INBOX", ADD_DELETED, EXPUNGE);
+        repairFilter(INBOX);
+        checkResult(List.of());
     }
 
     @Test
     void example21MarkingDownloadedMailWhileDeletingIsNotReading() throws Exception {
- deliverWithFilter(JUNK);
-runAsOtherClient("SELECT Junk", FETCH_BODY);
-user.runCommands("SELECT Junk");
-user.session.sendLine("seen " + ADD_SEEN);
-user.runCommands("MOVE 1 Trash");
- user.runCommands("SELECT Trash", ADD_DELETED, EXPUNGE);
- repairFilter(INBOX);
- checkResult(List.of("INBOX mail"), RESTORED);
+        deliverWithFilter(JUNK);
+        runAsOtherClient("SELECT Junk", FETCH_BODY);
+        user.runCommands("SELECT Junk");
+        user.session.sendLine("seen " + ADD_SEEN);
+        user.runCommands("MOVE 1 Trash");
+        user.runCommands("SELECT Trash", ADD_DELETED, EXPUNGE);
+        repairFilter(INBOX);
+        checkResult(List.of("INBOX mail"), RESTORED);
     }
 
     @Test
     void example22DeletionAfterReadingFromACacheHolds() throws Exception {
- deliverWithFilter(JUNK);
-runAsOtherClient("SELECT Junk", FETCH_BODY);
-user.runCommands("SELECT Junk", ADD_SEEN);
-Thread.sleep(2200);
- user.runCommands("MOVE 1 Trash", "SELECT Trash", ADD_DELETED, EXPUNGE);
- repairFilter(INBOX);
- checkResult(List.of());
+        deliverWithFilter(JUNK);
+        runAsOtherClient("SELECT Junk", FETCH_BODY);
+        user.runCommands("SELECT Junk", ADD_SEEN);
+        Thread.sleep(2200);
+        user.runCommands("MOVE 1 Trash", "SELECT Trash", ADD_DELETED, EXPUNGE);
+        repairFilter(INBOX);
+        checkResult(List.of());
     }
 
     @Test
     void example23FetchedSurplusMessageLeavesNoDuplicate() throws Exception {
- deliverWithFilter(INBOX_AND_WORK);
- user.runCommands("SELECT Work", FETCH);
- repairFilter(INBOX);
- checkResult(List.of("INBOX mail"), "removed, filter*");
+        deliverWithFilter(INBOX_AND_WORK);
+        user.runCommands("SELECT Work", FETCH);
+        repairFilter(INBOX);
+        checkResult(List.of("INBOX mail"), "removed, filter*");
     }
 
     @Test
     void example24DeletingOneMessageKeepsTheSurplusOne() throws Exception {
- deliverWithFilter(INBOX_AND_WORK);
- user.runCommands("SELECT INBOX", ADD_DELETED, EXPUNGE);
- repairFilter(INBOX);
- checkResult(List.of("Work mail"));
+        deliverWithFilter(INBOX_AND_WORK);
+        user.runCommands("SELECT INBOX", ADD_DELETED, EXPUNGE);
+        repairFilter(INBOX);
+        checkResult(List.of("Work mail"));
     }
 
     @Test
     void example25SurplusMessageThatWasReadStays() throws Exception {
- deliverWithFilter(INBOX_AND_WORK);
- user.runCommands("SELECT Work", READ);
- repairFilter(INBOX);
- checkResult(List.of("INBOX mail", "Work mail \\Seen"));
+        deliverWithFilter(INBOX_AND_WORK);
+        user.runCommands("SELECT Work", READ);
+        repairFilter(INBOX);
+        checkResult(List.of("INBOX mail", "Work mail \\Seen"));
     }
 
     @Test
     void example26DeletedCopyReturns() throws Exception {
- deliverWithFilter(JUNK);
- user.runCommands("SELECT Junk", "COPY 1 Work", "SELECT Work", ADD_DELETED, EXPUNGE);
- repairFilter(INBOX);
- checkResult(List.of("INBOX mail", "INBOX mail"), "moved, filter*", RESTORED);
+        deliverWithFilter(JUNK);
+        user.runCommands("SELECT Junk", "COPY 1 Work", "SELECT Work", ADD_DELETED, EXPUNGE);
+        repairFilter(INBOX);
+        checkResult(List.of("INBOX mail", "INBOX mail"), "moved, filter*", RESTORED);
     }
 
     @Test
     void peekFollowedBySeenInOneSessionIsReading() throws Exception {
- deliverWithFilter(JUNK);
- user.runCommands("SELECT Junk", FETCH_BODY, ADD_SEEN, ADD_DELETED, EXPUNGE);
- repairFilter(INBOX);
- checkResult(List.of());
+        deliverWithFilter(JUNK);
+        user.runCommands("SELECT Junk", FETCH_BODY, ADD_SEEN, ADD_DELETED, EXPUNGE);
+        repairFilter(INBOX);
+        checkResult(List.of());
     }
 
     /** Outlook, a client without MOVE, Roundcube and Thunderbird. Semicolons separate the commands. */
     @ParameterizedTest
-    @ValueSource(strings = {
-        "MOVE 1:* \"Deleted Items\";SELECT \"Deleted Items\";STORE 1:* +FLAGS (\\Deleted \\Seen);EXPUNGE",
-        "COPY 1:* \"Deleted Items\";STORE 1:* +FLAGS \\Deleted;CLOSE;DELETE \"Deleted Items\"",
-        "STORE 1:* +FLAGS \\Seen;MOVE 1:* Trash;SELECT Trash;STORE 1:* +FLAGS \\Deleted;EXPUNGE",
-        "STORE 1:* +FLAGS (\\Seen \\Deleted);EXPUNGE"
-    })
+    @ValueSource(
+            strings = {
+                "MOVE 1:* \"Deleted Items\";SELECT \"Deleted Items\";STORE 1:* +FLAGS (\\Deleted \\Seen);EXPUNGE",
+                "COPY 1:* \"Deleted Items\";STORE 1:* +FLAGS \\Deleted;CLOSE;DELETE \"Deleted Items\"",
+                "STORE 1:* +FLAGS \\Seen;MOVE 1:* Trash;SELECT Trash;STORE 1:* +FLAGS \\Deleted;EXPUNGE",
+                "STORE 1:* +FLAGS (\\Seen \\Deleted);EXPUNGE"
+            })
     void unopenedMailThatWasDeletedInBulkReturnsUnread(String commands) throws Exception {
         rewindPoint = operator.setFilter(JUNK);
         List<String> expectedMessages = new ArrayList<>();

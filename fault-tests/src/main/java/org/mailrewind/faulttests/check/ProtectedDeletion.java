@@ -1,0 +1,174 @@
+package org.mailrewind.faulttests.check;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.faulttests.history.EmailHistory;
+import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.Interval;
+import org.mailrewind.faulttests.history.Timelines;
+import org.mailrewind.faulttests.history.UndoHistory;
+import org.mailrewind.faulttests.history.Write;
+
+/**
+ * Rules 4 and 6 for misfiled mail that a user moved out of Junk and then deleted. On a timeline that files it into
+ * INBOX, the move gives it that return folder. It returns there, unless the user handled it or a <em>repairing</em>
+ * cutover, to such a timeline, came between the listing of Junk and the deletion.
+ *
+ * <p>The record bounds each cutover by an interval only, so both results are possible where the order is unknown.
+ *
+ * @param writes those before the deletion
+ * @param moveIndex that of the first move among {@code writes}
+ * @param junkListing gave that move its UID
+ */
+record ProtectedDeletion(
+        EmailHistory email,
+        Timelines timelines,
+        int generation,
+        List<Write> writes,
+        int moveIndex,
+        Interval junkListing,
+        Interval deletion) {
+    private static final String SEEN = "\\Seen";
+    private static final String DELETED = "\\Deleted";
+
+    /** Returns null unless the first {@code writeCount} writes move the email out of Junk and delete it. */
+    static @Nullable ProtectedDeletion find(EmailHistory email, int writeCount, Timelines timelines, int generation) {
+        if (email.kind() != EmailKind.MISFILED) {
+            return null;
+        }
+        List<Write> writes = List.copyOf(email.writes());
+        int moveIndex = -1;
+        for (int index = 0; index < writeCount; index++) {
+            Write write = writes.get(index);
+            if (moveIndex < 0 && write.verb() == Write.Verb.MOVE) {
+                moveIndex = index;
+            } else if (moveIndex >= 0
+                    && (write.verb() == Write.Verb.DELETE_FOLDER
+                            || write.argument().equals(DELETED))) {
+                Interval junkListing = findJunkListing(writes.get(moveIndex));
+                return junkListing == null
+                        ? null
+                        : new ProtectedDeletion(
+                                email,
+                                timelines,
+                                generation,
+                                writes.subList(0, index),
+                                moveIndex,
+                                junkListing,
+                                write.getApplyInterval());
+            }
+        }
+        return null;
+    }
+
+    /** Returns the folder in which the user deleted the message. */
+    String getFolder() {
+        return writes.reversed().stream()
+                .filter(write -> write.verb() == Write.Verb.MOVE || write.verb() == Write.Verb.RENAME_FOLDER)
+                .findFirst()
+                .orElseThrow()
+                .argument();
+    }
+
+    /** Returns whether the deletion may take effect on a timeline that files the email into INBOX. */
+    boolean mayTakeEffect() {
+        return mayHaveCutover(junkListing, deletion, this::mayRepair)
+                || streamDisplacedWrites()
+                        .anyMatch(write -> (write.verb() == Write.Verb.COPY || mayOpen(write))
+                                && !mustHaveCutover(write.interval(), getMove(), _ -> true));
+    }
+
+    /** Returns the flags with which the message may return to INBOX, given those that its writes alone give it. */
+    List<Set<String>> listReturnedFlags(Set<String> writtenFlags) {
+        List<Set<String>> results = new ArrayList<>();
+        if (!mayReturn()) {
+            return results;
+        }
+        Set<String> flags = new HashSet<>(writtenFlags);
+        flags.remove(DELETED);
+        Write gain = findDisplacedGainOfSeen();
+        if (gain == null || mayHaveCutover(gain.interval(), deletion, _ -> true)) {
+            results.add(Set.copyOf(flags));
+        }
+        if (gain != null && !mustHaveCutover(gain.interval(), deletion, _ -> true)) {
+            flags.remove(SEEN);
+            results.add(flags);
+        }
+        return results;
+    }
+
+    /** Returns whether a cutover may have returned the message to INBOX before {@code end}. */
+    boolean mayHaveReturnedBefore(Interval end) {
+        return mayReturn() && mayHaveCutover(deletion, end, this::mayRepair);
+    }
+
+    private boolean mayReturn() {
+        return !mustHaveCutover(junkListing, deletion, this::mustRepair)
+                && streamDisplacedWrites()
+                        .noneMatch(write -> write.verb() == Write.Verb.COPY
+                                && (writes.indexOf(write) > moveIndex
+                                        || !mayHaveCutover(write.interval(), getMove(), _ -> true)));
+    }
+
+    /** Returns the write that gave the message its present {@code \Seen}, if it found the message displaced. */
+    private @Nullable Write findDisplacedGainOfSeen() {
+        Write gain = null;
+        for (Write write : writes) {
+            if (write.argument().equals(SEEN) && (gain == null || write.verb() == Write.Verb.REMOVE_FLAG)) {
+                gain = write.verb() == Write.Verb.ADD_FLAG ? write : null;
+            }
+        }
+        return gain != null && streamDisplacedWrites().anyMatch(gain::equals) ? gain : null;
+    }
+
+    /** Whether such a write opens the message depends on the server's clock, which the faults shift. */
+    private static boolean mayOpen(Write write) {
+        return write.verb() == Write.Verb.ADD_FLAG && write.argument().equals(SEEN) && write.targetCount() == 1;
+    }
+
+    private Stream<Write> streamDisplacedWrites() {
+        return IntStream.range(0, writes.size())
+                .filter(index -> index > moveIndex || findJunkListing(writes.get(index)) != null)
+                .mapToObj(writes::get);
+    }
+
+    private static @Nullable Interval findJunkListing(Write write) {
+        Write.Source source = write.source();
+        return source != null && source.folder().equals("Junk") ? source.listing() : null;
+    }
+
+    private Interval getMove() {
+        return writes.get(moveIndex).interval();
+    }
+
+    private boolean mayRepair(UndoHistory undo) {
+        return timelines.listFilters(undo.generation(), email).stream()
+                .anyMatch(filter -> !EmailModel.isFaulty(filter));
+    }
+
+    private boolean mustRepair(UndoHistory undo) {
+        return timelines.listFilters(undo.generation(), email).stream().noneMatch(EmailModel::isFaulty);
+    }
+
+    private boolean mayHaveCutover(Interval start, Interval end, Predicate<UndoHistory> condition) {
+        return hasCommit(commit -> !commit.precedes(start) && !end.precedes(commit), condition);
+    }
+
+    private boolean mustHaveCutover(Interval start, Interval end, Predicate<UndoHistory> condition) {
+        return hasCommit(commit -> start.precedes(commit) && commit.precedes(end), condition);
+    }
+
+    private boolean hasCommit(Predicate<Interval> isInRange, Predicate<UndoHistory> condition) {
+        return timelines.undos().stream()
+                .anyMatch(undo -> undo.generation() <= generation
+                        && undo.commit() != null
+                        && isInRange.test(undo.commit())
+                        && condition.test(undo));
+    }
+}
