@@ -41,8 +41,14 @@ final class OperationTask implements ShardTask {
         ControlRequest.Builder request =
                 ControlRequest.newBuilder().setPage(nextPages.getOrDefault(shard, ByteString.EMPTY));
         return operation.hasPurge()
-                ? request.setPurge(operation.getPurge())
+                ? request.setPurge(operation.getPurge().toBuilder().setAcceptedMs(getLatestAcceptanceMs()))
                 : request.setDeleteMailbox(operation.getDeleteMailbox());
+    }
+
+    /** Returns the latest time that any node had when the coordinator accepted the operation. */
+    private long getLatestAcceptanceMs() {
+        long clockSkewMs = operation.getOrigin().getTimeMs() - operation.getRewindTimeMs();
+        return operation.getOrigin().getTimeMs() + clockSkewMs;
     }
 
     @Override

@@ -7,6 +7,7 @@ import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
 import org.mailrewind.coordinator.proto.Filter;
 import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.state.RepairFilters;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
 
@@ -39,7 +40,8 @@ final class Queries {
                                 ? state.getUndosList().stream()
                                         .map(Queries::abridge)
                                         .toList()
-                                : toList(id == 0 ? States.findLatestUndo(state) : States.findUndo(state, id)));
+                                : toList((id == 0 ? States.findLatestUndo(state) : States.findUndo(state, id))
+                                        .map(undo -> RepairFilters.addForecast(state, undo))));
             case SUBJECT_AUDIT -> result.addAllAuditEntries(state.getAuditEntriesList());
             case SUBJECT_TOPOLOGY -> result.setTopology(state.getTopology());
             case UNRECOGNIZED -> result;

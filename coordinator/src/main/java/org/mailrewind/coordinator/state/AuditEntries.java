@@ -1,13 +1,21 @@
 package org.mailrewind.coordinator.state;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.coordinator.proto.AuditEntry;
 import org.mailrewind.coordinator.proto.ChangeUndo;
 import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
 import org.mailrewind.coordinator.proto.OpenUndo;
+import org.mailrewind.coordinator.proto.Origin;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoGoal;
+import org.mailrewind.coordinator.proto.UndoState;
 
 /** Describes operators' commands for the audit log. */
 final class AuditEntries {
@@ -37,9 +45,13 @@ final class AuditEntries {
             case REMOVE_NODE -> createEntry("cluster remove-node", command.getRemoveNode());
             case RECORD_ACTION ->
                 createEntry(
-                        command.getRecordAction().getAction(),
-                        command.getRecordAction().getDetail());
-            case BOOTSTRAP,
+                                command.getRecordAction().getAction(),
+                                command.getRecordAction().getDetail())
+                        .map(entry -> entry.setIdempotencyKey(command.getIdempotencyKey())
+                                .setSubtype(command.getRecordAction().getSubtype()));
+            case REFUSE,
+                    WITHDRAW_ACTION,
+                    BOOTSTRAP,
                     FILTER_ACTIVATED,
                     SNAPSHOT_RECORDED,
                     OPERATION_FINISHED,
@@ -49,6 +61,46 @@ final class AuditEntries {
                     RAISE_FEATURE_LEVEL,
                     KIND_NOT_SET -> Optional.empty();
         };
+    }
+
+    /** Describes what {@code command} made an undo do beyond its own request: commit, abort or activate a filter. */
+    static List<AuditEntry> describeUndoEffects(
+            CoordinatorState before, CoordinatorStateOrBuilder after, Command command, Origin origin) {
+        Optional<Undo> changed = States.findLatestUndo(before)
+                .filter(undo -> UndoTransitions.isRevisable(undo.getState()))
+                .flatMap(undo -> States.findUndo(after, undo.getId()))
+                .filter(undo -> !UndoTransitions.isRevisable(undo.getState()));
+        if (changed.isEmpty()) {
+            return List.of();
+        }
+        Undo undo = changed.get();
+        String name = Names.formatUndo(undo.getId());
+        boolean aborted = undo.getState() == UndoState.UNDO_STATE_ABORTED;
+        UndoAction action = aborted ? UndoAction.UNDO_ACTION_ABORT : UndoAction.UNDO_ACTION_COMMIT;
+        List<AuditEntry.Builder> entries = new ArrayList<>();
+        if (command.getChangeUndo().getAction() != action) {
+            createEntry(Names.formatAction(action), aborted ? name + ": " + undo.getError() : name)
+                    .ifPresent(entries::add);
+        }
+        if (undo.getActivatedFilterVersion() != 0) {
+            createEntry("filter set", "version " + undo.getActivatedFilterVersion() + ", activated by undo " + name)
+                    .ifPresent(entries::add);
+        }
+        Origin author = command.hasChangeUndo()
+                ? origin
+                : undo.getRepairOrigin().toBuilder()
+                        .setTimeMs(origin.getTimeMs())
+                        .build();
+        return entries.stream().map(entry -> entry.setOrigin(author).build()).toList();
+    }
+
+    static void withdraw(CoordinatorState.Builder state, String idempotencyKey) {
+        for (int index = state.getAuditEntriesCount() - 1; index >= 0; index--) {
+            if (state.getAuditEntries(index).getIdempotencyKey().equals(idempotencyKey)) {
+                state.removeAuditEntries(index);
+                return;
+            }
+        }
     }
 
     private static String describePurge(long id, PurgeRequest purge) {
@@ -85,6 +137,9 @@ final class AuditEntries {
             detail.append(" --filter (")
                     .append(repair.getFilterSourceBytes().size())
                     .append(" bytes)");
+        }
+        if (repair.getOverridesLaterFilters()) {
+            detail.append(" --override-later-filters");
         }
         if (repair.hasSince()) {
             detail.append(" --since ").append(Names.formatPoint(repair.getSince()));

@@ -1,6 +1,14 @@
 package org.mailrewind.coordinator.state;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
@@ -8,6 +16,7 @@ import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.StoredResult;
+import org.mailrewind.coordinator.proto.StoredResultOrBuilder;
 
 /** Applies one {@link Command}. Deterministic: the time comes from the command. */
 public final class Commands {
@@ -22,7 +31,7 @@ public final class Commands {
 
     private Commands() {}
 
-    /** Returns the outcome of {@code command}. A refusal is a response with a {@code failure} and the same state. */
+    /** Returns the outcome of {@code command}. A refusal is a response with a {@code failure}, and changes nothing but the stored results. */
     public static Outcome apply(CoordinatorState before, Command command) {
         String key = command.getIdempotencyKey();
         Optional<StoredResult> stored = key.isEmpty()
@@ -31,7 +40,7 @@ public final class Commands {
                         before.getStoredResultsList(),
                         result -> result.getIdempotencyKey().equals(key));
         if (stored.isPresent()) {
-            return new Outcome(before, createResponse(stored.get().getId()));
+            return new Outcome(before, createResponse(stored.get()));
         }
 
         long timeMs = command.getOrigin().getTimeMs();
@@ -40,29 +49,53 @@ public final class Commands {
         }
         Origin origin = command.getOrigin().toBuilder().setTimeMs(timeMs).build();
         CoordinatorState.Builder state = before.toBuilder().setTimeMs(timeMs);
-        long id;
+        boolean firstLevel = States.isAtFirstFeatureLevel(before);
+        StoredResult.Builder result = StoredResult.newBuilder().setIdempotencyKey(key);
         try {
-            id = dispatch(state, command, origin);
+            result.setId(dispatch(state, command, origin));
+            AuditEntries.describe(command, result.getId())
+                    .ifPresent(entry -> state.addAuditEntries(
+                            (firstLevel ? entry.clearIdempotencyKey().clearSubtype() : entry).setOrigin(origin)));
+            if (!firstLevel) {
+                state.addAllAuditEntries(AuditEntries.describeUndoEffects(before, state, command, origin));
+            }
+            while (state.getAuditEntriesCount() > MAX_AUDIT_ENTRY_COUNT) {
+                state.removeAuditEntries(
+                        firstLevel
+                                ? 0
+                                : findOldestOfLargestGroup(
+                                        state.getAuditEntriesList(),
+                                        entry -> List.of(entry.getAction(), entry.getSubtype())));
+            }
+            return storeResult(state, command, result, firstLevel);
         } catch (RefusedException refusal) {
-            return new Outcome(
-                    before,
-                    CoordinatorResponse.newBuilder()
-                            .setFailure(refusal.getFailure())
-                            .build());
+            // A delayed attempt of this request could otherwise succeed after its sender has been told of the refusal.
+            result.setFailure(refusal.getFailure());
+            return firstLevel
+                    ? new Outcome(before, createResponse(result))
+                    : storeResult(before.toBuilder(), command, result, false);
         }
+    }
 
-        AuditEntries.describe(command, id).ifPresent(entry -> state.addAuditEntries(entry.setOrigin(origin)));
-        if (state.getAuditEntriesCount() > MAX_AUDIT_ENTRY_COUNT) {
-            state.removeAuditEntries(0);
-        }
-        if (!key.isEmpty()) {
+    private static Outcome storeResult(
+            CoordinatorState.Builder state, Command command, StoredResult.Builder result, boolean firstLevel) {
+        if (!result.getIdempotencyKey().isEmpty()) {
             state.addStoredResults(
-                    StoredResult.newBuilder().setIdempotencyKey(key).setId(id));
+                    result.setCommandKind(firstLevel ? 0 : command.getKindCase().getNumber()));
         }
         if (state.getStoredResultsCount() > MAX_STORED_RESULT_COUNT) {
-            state.removeStoredResults(0);
+            state.removeStoredResults(
+                    findOldestOfLargestGroup(state.getStoredResultsList(), StoredResult::getCommandKind));
         }
-        return new Outcome(state.build(), createResponse(id));
+        return new Outcome(state.build(), createResponse(result));
+    }
+
+    /** Chooses what to evict from a full list, so that a flood of one kind of item displaces only its own kind. */
+    private static <T> int findOldestOfLargestGroup(List<T> items, Function<T, Object> classifier) {
+        List<Object> groups = items.stream().map(classifier).toList();
+        Map<Object, Long> counts = groups.stream().collect(groupingBy(group -> group, LinkedHashMap::new, counting()));
+        return groups.indexOf(
+                Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
 
     private static long dispatch(CoordinatorState.Builder state, Command command, Origin origin) {
@@ -86,6 +119,8 @@ public final class Commands {
             case DRAIN_NODE -> nodes.drain(command.getDrainNode());
             case REMOVE_NODE -> nodes.remove(command.getRemoveNode());
             case RECORD_ACTION -> {}
+            case REFUSE -> throw new RefusedException(command.getRefuse());
+            case WITHDRAW_ACTION -> AuditEntries.withdraw(state, command.getWithdrawAction());
 
             case BOOTSTRAP -> nodes.bootstrap(command.getBootstrap());
             case FILTER_ACTIVATED -> catalog.completeFilters(command.getFilterActivated());
@@ -102,7 +137,9 @@ public final class Commands {
         return id;
     }
 
-    private static CoordinatorResponse createResponse(long id) {
-        return CoordinatorResponse.newBuilder().setId(id).build();
+    private static CoordinatorResponse createResponse(StoredResultOrBuilder result) {
+        CoordinatorResponse.Builder response = CoordinatorResponse.newBuilder();
+        return (result.hasFailure() ? response.setFailure(result.getFailure()) : response.setId(result.getId()))
+                .build();
     }
 }

@@ -39,6 +39,32 @@ final class RepairValidator {
         }
         repair.getCancelledOperationsList().forEach(id -> checkOperation(id, rewind));
         repair.getRevertedUndosList().forEach(id -> checkRevertedUndo(id, rewind));
+        if (repair.hasFilterSource()
+                && !repair.hasUntil()
+                && !repair.getOverridesLaterFilters()
+                && !States.isAtFirstFeatureLevel(state)) {
+            RepairFilters.findLatestWithSource(state, repair.getFilterSource())
+                    .filter(filter -> rewindPoint.hasFilterVersion()
+                            ? filter.getScript().getVersion() >= rewindPoint.getFilterVersion()
+                            : filter.getOrigin().getTimeMs() >= rewind.firstMs())
+                    .ifPresent(filter -> checkNotReplaced(filter.getScript().getVersion()));
+        }
+    }
+
+    /** The operator may mean either to repair what preceded {@code version}, or to return to it. */
+    private void checkNotReplaced(long version) {
+        States.findFirst(
+                        state.getFiltersList(),
+                        filter -> filter.getScript().getVersion() > version && filter.getUndo() == 0)
+                .ifPresent(successor -> {
+                    long later = successor.getScript().getVersion();
+                    throw Refusals.createConflict("the repair's script is filter version " + version + ", and "
+                            + successor.getOrigin().getActor() + " set version " + later + " after it, at "
+                            + Names.formatTime(successor.getOrigin().getTimeMs()) + ". Choose `--until filter:" + later
+                            + "` to keep the later verdicts and the active filter, version "
+                            + States.getActiveFilter(state).getVersion()
+                            + ", or `--override-later-filters` to use the repair's script instead");
+                });
     }
 
     private void checkOperation(long id, Interval rewind) {

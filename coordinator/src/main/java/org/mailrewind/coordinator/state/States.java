@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
 import org.mailrewind.coordinator.proto.Filter;
@@ -12,6 +13,7 @@ import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.model.FeatureLevel;
 
 /** Look-ups in a {@link CoordinatorState}. */
 public final class States {
@@ -67,6 +69,11 @@ public final class States {
 
     public static Optional<Undo> findUndo(CoordinatorStateOrBuilder state, long id) {
         return findFirst(state.getUndosList(), undo -> undo.getId() == id);
+    }
+
+    /** Returns whether commands must still have exactly the effect that they have in release 0.1.0. */
+    static boolean isAtFirstFeatureLevel(CoordinatorStateOrBuilder state) {
+        return Topologies.getFeatureLevel(state.getTopology()) == FeatureLevel.RELEASE_0_1;
     }
 
     static long getLastOperationId(CoordinatorStateOrBuilder state) {

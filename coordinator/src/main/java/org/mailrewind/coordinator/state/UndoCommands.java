@@ -4,13 +4,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Repair;
-import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.ChangeUndo;
 import org.mailrewind.coordinator.proto.CoordinatorState;
-import org.mailrewind.coordinator.proto.Filter;
 import org.mailrewind.coordinator.proto.OpenUndo;
 import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.StepResult;
@@ -200,27 +197,9 @@ final class UndoCommands {
     }
 
     private void startCommit(Undo.Builder undo) {
-        if (undo.getScope().equals(UndoScope.getDefaultInstance())) {
-            findFilterToActivate(undo.getRepair())
-                    .ifPresent(source -> undo.setActivatedFilterVersion(catalog.addFilter(source, undo.getId())));
-        }
+        RepairFilters.findSourceToActivate(state, undo)
+                .ifPresent(source -> undo.setActivatedFilterVersion(catalog.addFilter(source, undo.getId())));
         startStep(undo.setPaused(false).setCommitStartedMs(origin.getTimeMs()));
-    }
-
-    /**
-     * Returns the repair's filter if its range is open. Otherwise, if a reverted undo activated the active filter,
-     * returns the latest filter that no reverted undo activated.
-     */
-    private Optional<String> findFilterToActivate(Repair repair) {
-        if (repair.hasFilterSource() && !repair.hasUntil() && repair.getSupersedingFilterVersion() == 0) {
-            return Optional.of(repair.getFilterSource());
-        }
-        FilterScript restored = States.findFirst(
-                        state.getFiltersList().reversed(),
-                        filter -> !repair.getRevertedUndosList().contains(filter.getUndo()))
-                .map(Filter::getScript)
-                .orElse(FilterScript.getDefaultInstance());
-        return restored.equals(States.getActiveFilter(state)) ? Optional.empty() : Optional.of(restored.getSource());
     }
 
     private void advanceToGoal(Undo.Builder undo) {

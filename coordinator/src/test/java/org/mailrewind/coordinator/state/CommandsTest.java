@@ -28,10 +28,12 @@ import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.proto.AuditEntry;
 import org.mailrewind.coordinator.proto.ChangeUndo;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.FilterForecast;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.OpenUndo;
@@ -406,6 +408,105 @@ class CommandsTest {
         submit(Command.newBuilder().setAddNode(nodes.getFirst()));
         submit(Command.newBuilder().setRemoveNode("n4"));
         assertThat(state.getTopology().getNodesList()).hasSize(3).noneMatch(Node::getDraining);
+    }
+
+    @Test
+    void refusedCommandStaysRefusedFromTheSecondFeatureLevelOn() {
+        assertThat(repeatRefusedOpening().hasFailure())
+                .as("when the log of release 0.1.0 is applied")
+                .isFalse();
+        state = CoordinatorState.getDefaultInstance();
+        bootstrapCluster();
+        assertThat(repeatRefusedOpening().getFailure().getMessage()).contains("u1 is rewound");
+        assertThat(state.getUndosList()).hasSize(1);
+    }
+
+    private CoordinatorResponse repeatRefusedOpening() {
+        submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
+        Command.Builder opening =
+                createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR).setIdempotencyKey("key");
+        assertThat(send(opening).hasFailure()).isTrue();
+        submit(createChange(UNDO_ACTION_ABORT));
+        recordQuotaChanges(Commands.MAX_STORED_RESULT_COUNT);
+        return send(opening);
+    }
+
+    @Test
+    void frequentActionDisplacesOnlyItsOwnAuditEntries() {
+        bootstrapCluster();
+        submit(Command.newBuilder().setPurge(PurgeRequest.newBuilder().setFolder("Junk")));
+        submit(Command.newBuilder()
+                .setRecordAction(
+                        AuditEntry.newBuilder().setAction("mailbox update").setSubtype("password")));
+        recordQuotaChanges(Commands.MAX_AUDIT_ENTRY_COUNT + 80);
+
+        assertThat(state.getAuditEntriesCount()).isEqualTo(Commands.MAX_AUDIT_ENTRY_COUNT);
+        assertThat(state.getAuditEntries(0).getAction()).isEqualTo("mailbox purge");
+        assertThat(state.getAuditEntries(1).getSubtype()).isEqualTo("password");
+        assertThat(state.getAuditEntries(2).getDetail()).isEqualTo("quota 82");
+    }
+
+    private void recordQuotaChanges(int count) {
+        for (int index = 0; index < count; index++) {
+            submit(Command.newBuilder()
+                    .setIdempotencyKey("quota " + index)
+                    .setRecordAction(
+                            AuditEntry.newBuilder().setAction("mailbox update").setDetail("quota " + index)));
+        }
+    }
+
+    @Test
+    void auditLogListsAnAutomaticCommitAndItsFilter() {
+        bootstrapCluster();
+        submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        actor = "";
+        endAllSteps();
+
+        assertThat(state.getAuditEntriesList())
+                .extracting(entry -> entry.getOrigin().getActor() + ": " + entry.getAction())
+                .containsExactly("alice: undo run", "alice: undo commit", "alice: filter set");
+        assertThat(state.getAuditEntries(2).getDetail()).isEqualTo("version 1, activated by undo u1");
+    }
+
+    @Test
+    void repairWithAReplacedScriptNeedsAnExplicitChoice() {
+        bootstrapCluster();
+        List.of("discard;", "\uFEFF# fixed\r\nkeep;\r\n", "stop;")
+                .forEach(source -> submit(Command.newBuilder().setSetFilter(source)));
+        Point first = Point.newBuilder().setFilterVersion(1).build();
+        Point third = Point.newBuilder().setFilterVersion(3).build();
+        FilterForecast unchanged =
+                FilterForecast.newBuilder().setActiveVersion(3).build();
+        FilterForecast replaced =
+                unchanged.toBuilder().setActivates(true).setSameAsVersion(2).build();
+
+        for (Point point : List.of(first, START)) {
+            assertThat(getRefusal(createOpening(UNDO_GOAL_COMMIT, point, FILTER_REPAIR)))
+                    .contains("version 2", "--until filter:3", "--override-later-filters");
+        }
+        assertThat(forecastFilter(first, FILTER_REPAIR.toBuilder().setUntil(third)))
+                .isEqualTo(unchanged);
+        assertThat(forecastFilter(first, FILTER_REPAIR.toBuilder().setOverridesLaterFilters(true)))
+                .isEqualTo(replaced);
+        assertThat(forecastFilter(third, FILTER_REPAIR.toBuilder()))
+                .as("a rollback of version 3")
+                .isEqualTo(replaced);
+    }
+
+    private FilterForecast forecastFilter(Point point, Repair.Builder repair) {
+        submit(createOpening(UNDO_GOAL_MANUAL, point, repair.build()));
+        FilterForecast forecast = RepairFilters.addForecast(state, getUndo()).getFilterForecast();
+        submit(createChange(UNDO_ACTION_ABORT));
+        return forecast;
+    }
+
+    /** Raises the state to the latest feature level. */
+    private void bootstrapCluster() {
+        NodeDescription node = NodeDescription.newBuilder()
+                .setName("n1")
+                .setRpcAddress("host:1")
+                .build();
+        submit(Command.newBuilder().setBootstrap(InitialTopology.create(List.of(node), 1)));
     }
 
     private CoordinatorResponse send(Command.Builder command) {

@@ -1,0 +1,73 @@
+package org.mailrewind.coordinator.state;
+
+import java.util.List;
+import java.util.Optional;
+import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoScope;
+import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
+import org.mailrewind.coordinator.proto.Filter;
+import org.mailrewind.coordinator.proto.FilterForecast;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoOrBuilder;
+
+/** Relates an undo's repair to the filter versions. */
+public final class RepairFilters {
+    private RepairFilters() {}
+
+    /** Returns {@code undo} with its {@code filter_forecast}, unless its commit has started or it was aborted. */
+    public static Undo addForecast(CoordinatorStateOrBuilder state, Undo undo) {
+        if (!UndoTransitions.isRevisable(undo.getState())) {
+            return undo;
+        }
+        FilterForecast.Builder forecast = FilterForecast.newBuilder()
+                .setActiveVersion(States.getActiveFilter(state).getVersion());
+        findSourceToActivate(state, undo).ifPresent(source -> {
+            forecast.setActivates(true);
+            if (source.isEmpty()) {
+                forecast.setSameAsVersion(0);
+            } else {
+                findLatestWithSource(state, source)
+                        .ifPresent(filter ->
+                                forecast.setSameAsVersion(filter.getScript().getVersion()));
+            }
+        });
+        return undo.toBuilder().setFilterForecast(forecast).build();
+    }
+
+    /**
+     * Returns the repair's filter if its range is open. Otherwise, if a reverted undo activated the active filter,
+     * returns the latest filter that no reverted undo activated. An undo with a scope activates none.
+     */
+    static Optional<String> findSourceToActivate(CoordinatorStateOrBuilder state, UndoOrBuilder undo) {
+        if (!undo.getScope().equals(UndoScope.getDefaultInstance())) {
+            return Optional.empty();
+        }
+        Repair repair = undo.getRepair();
+        if (repair.hasFilterSource() && !repair.hasUntil() && repair.getSupersedingFilterVersion() == 0) {
+            return Optional.of(repair.getFilterSource());
+        }
+        FilterScript restored = States.findFirst(
+                        state.getFiltersList().reversed(),
+                        filter -> !repair.getRevertedUndosList().contains(filter.getUndo()))
+                .map(Filter::getScript)
+                .orElse(FilterScript.getDefaultInstance());
+        return restored.equals(States.getActiveFilter(state)) ? Optional.empty() : Optional.of(restored.getSource());
+    }
+
+    static Optional<Filter> findLatestWithSource(CoordinatorStateOrBuilder state, String source) {
+        List<String> lines = listSignificantLines(source);
+        return States.findFirst(
+                state.getFiltersList().reversed(),
+                filter -> listSignificantLines(filter.getScript().getSource()).equals(lines));
+    }
+
+    /** Two copies of a script may differ in byte order mark, line endings, indentation, blank lines and comment lines. */
+    private static List<String> listSignificantLines(String source) {
+        return source.replace("\uFEFF", "")
+                .lines()
+                .map(String::strip)
+                .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+                .toList();
+    }
+}
