@@ -2,17 +2,19 @@ package org.mailrewind.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.systemtests.fixture.TestCluster;
 import org.mailrewind.systemtests.fixture.Transcript;
 
-/** An admin request that arrives again, on another node and after a later change, does not overwrite that change. */
+/** An admin request that arrives again, on another node and after a later change, has its first outcome. A refused request and a dry run change nothing. */
 class AdminRetryIT {
     @AutoClose
     static final TestCluster CLUSTER = TestCluster.start();
@@ -65,7 +67,63 @@ class AdminRetryIT {
                 .doesNotContain("Imported");
     }
 
+    @Test
+    void refusedRequestsStayRefusedAndAreNotAudited() throws Exception {
+        String user = CLUSTER.createMailbox();
+        String run = "{\"to\": \"1s\"}";
+        String create = "{\"mailboxes\": [{\"address\": \"taken@example.com\", \"password\": \"secret\"}]}";
+        send("storage1", "alias", "PUT", "aliases/taken@example.com", "{\"mailbox\": \"" + user + "\"}");
+        send("storage1", "rewind", "POST", "undo/rewind", run);
+        sendExpecting(409, "storage1", "refused", "POST", "undo/run", run);
+        sendExpecting(409, "storage1", "refused", "POST", "mailboxes", create);
+        sendExpecting(404, "storage1", "refused", "DELETE", "mailboxes/late@example.com", "");
+
+        send("storage1", "abort", "POST", "undo/abort", "{}");
+        send("storage1", "alias", "DELETE", "aliases/taken@example.com", "");
+        send("storage1", "create", "POST", "mailboxes", create.replace("taken", "late"));
+
+        sendExpecting(409, "storage2", "refused", "POST", "undo/run", run);
+        sendExpecting(409, "storage2", "refused", "POST", "mailboxes", create);
+        sendExpecting(404, "storage2", "refused", "DELETE", "mailboxes/late@example.com", "");
+        assertThat(CLUSTER.run("audit", "list")
+                        .required("entries")
+                        .valueStream()
+                        .map(entry -> entry.required("action").asText() + " "
+                                + entry.required("detail").asText()))
+                .contains("mailbox create late@example.com")
+                .doesNotContain("mailbox create taken@example.com")
+                .noneMatch(entry -> entry.startsWith("undo run") || entry.startsWith("mailbox delete"));
+    }
+
+    @Test
+    void undoOfAnUnknownDomainIsRefused() throws Exception {
+        sendExpecting(
+                404, "storage1", "domain", "POST", "undo/run", "{\"to\": \"1s\", \"domains\": [\"exmaple.com\"]}");
+    }
+
+    @Test
+    void dryRunCountsWhatThePurgeRemoves() throws Exception {
+        String user = CLUSTER.createMailbox();
+        try (Transcript imap = CLUSTER.openImap(user)) {
+            imap.runImap("APPEND Trash \"01-Jan-2001 00:00:00 +0000\" {8+}\r\nA: b\r\n\r\n");
+        }
+        BiFunction<String, String, JsonNode> purge = (age, dryRun) -> CLUSTER.run(
+                "mailbox", "purge", "--mailbox", user, "--folder", "Trash", "--older-than", age, "--dry-run=" + dryRun);
+
+        assertThat(purge.apply("90min", "true").required("messages_matched").asLong())
+                .isZero();
+        assertThat(purge.apply("0s", "true").required("messages_matched").asLong())
+                .isEqualTo(1);
+        assertThat(purge.apply("0s", "false").required("messages_removed").asLong())
+                .isEqualTo(1);
+    }
+
     private static void send(String nodeName, String key, String method, String path, String body) throws Exception {
+        sendExpecting(200, nodeName, key, method, path, body);
+    }
+
+    private static void sendExpecting(
+            int expectedStatus, String nodeName, String key, String method, String path, String body) throws Exception {
         int port = CLUSTER.getStatus().getNode(nodeName).getAddress("admin").getPort();
         String token = Files.readString(CLUSTER.getCommandLine().getCluster().resolve("admin.token"))
                 .strip();
@@ -74,6 +132,6 @@ class AdminRetryIT {
                 .headers("Authorization", "Bearer " + token, "Content-Type", "application/json", "Idempotency-Key", key)
                 .build();
         HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
-        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
     }
 }

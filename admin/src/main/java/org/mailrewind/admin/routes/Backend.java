@@ -7,19 +7,23 @@ import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.mailrewind.admin.http.Request;
 import org.mailrewind.client.EmailUploader;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.RequestId;
 import org.mailrewind.coordinator.node.StorageAgent;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.AuditEntry;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorRequest;
@@ -29,6 +33,7 @@ import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 
 /** Blocking access to the coordinator and the shards, for request handlers. */
@@ -39,6 +44,11 @@ public final class Backend {
 
     private static final int MAX_WAIT_MS = 30_000;
     private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(10);
+
+    @FunctionalInterface
+    interface Precondition {
+        void check() throws InterruptedException;
+    }
 
     private final StorageAgent agent;
     private final ShardClient shards;
@@ -92,6 +102,39 @@ public final class Backend {
     /** Writes the audit entry of an action that is about to go to the shards directly. */
     void recordAction(Request request, String action, String detail) throws InterruptedException {
         submit(request, createAuditCommand(action, detail));
+    }
+
+    /**
+     * Runs a check of the cluster's state that must pass before a change. Its {@link RefusedException} becomes the stored
+     * outcome of the request, so that an attempt which is delayed on another node cannot succeed later. If the
+     * coordinator has already accepted an attempt, the request continues as a repeat of that one.
+     */
+    void checkPrecondition(Request request, Precondition precondition) throws InterruptedException {
+        try {
+            precondition.check();
+        } catch (RefusedException refusal) {
+            if (!isUpgraded()) {
+                throw refusal;
+            }
+            submit(request, Command.newBuilder().setRefuse(refusal.getFailure()));
+        }
+    }
+
+    /** Removes the entry of {@link #recordAction} if {@code failure} is a shard's refusal, and returns whether it did. */
+    boolean withdrawIfRefused(Request request, CompletionException failure) throws InterruptedException {
+        boolean withdraws = failure.getCause() instanceof RefusedException refusal
+                && refusal.getCode() != FailureCode.FAILURE_CODE_INTERNAL
+                && isUpgraded();
+        if (withdraws) {
+            callCoordinator(CoordinatorRequest.newBuilder()
+                    .setCommand(Command.newBuilder().setWithdrawAction(request.idempotencyKey())));
+        }
+        return withdraws;
+    }
+
+    /** Returns whether every node has left release 0.1.0. */
+    boolean isUpgraded() {
+        return Topologies.getFeatureLevel(getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2);
     }
 
     /** Returns the id of the request's shard write number {@code sequence}, from 1. It is the same on every node. */

@@ -50,7 +50,7 @@ public record DeliveryRoutes(Backend backend) {
     }
 
     private JsonNode countDeliveries(Request request) {
-        long nowMs = System.currentTimeMillis();
+        long nowMs = backend.getTimeMs();
         long sinceMs =
                 Arguments.parseTimeMs("since", request.findParameter("since").orElse("24h"), nowMs);
         long untilMs = findUntilMs(request, nowMs).orElse(Long.MAX_VALUE);
@@ -93,7 +93,7 @@ public record DeliveryRoutes(Backend backend) {
     }
 
     private JsonNode traceMessages(Request request) {
-        long nowMs = System.currentTimeMillis();
+        long nowMs = backend.getTimeMs();
         long limit = request.getNumber("limit", 100, MAX_TRACE_COUNT);
         // The additional match tells whether the result is truncated.
         FindDeliveries.Builder criteria = FindDeliveries.newBuilder().setLimit((int) limit + 1);

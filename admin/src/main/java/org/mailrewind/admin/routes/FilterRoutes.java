@@ -24,7 +24,6 @@ import org.mailrewind.client.proto.GetDeliveryCounts;
 import org.mailrewind.client.proto.TestFilter;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.VerdictChange;
-import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Filter;
@@ -32,7 +31,6 @@ import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.States;
-import org.mailrewind.model.FeatureLevel;
 
 /** Filter versions, their activation, and trial runs. */
 public record FilterRoutes(Backend backend) {
@@ -109,7 +107,7 @@ public record FilterRoutes(Backend backend) {
                     ApiException.Code.FORBIDDEN,
                     "token '" + request.getActor() + "' is read-only; a script that tests bodies needs an admin token");
         }
-        long nowMs = System.currentTimeMillis();
+        long nowMs = backend.getTimeMs();
         TestFilter.Builder test = TestFilter.newBuilder()
                 .setSource(source)
                 .setSince(Arguments.parsePoint("since", fields.getText("since"), nowMs))
@@ -119,11 +117,12 @@ public record FilterRoutes(Backend backend) {
         boolean limited =
                 test.hasUntil() || test.hasRewindPoint() || !test.getScope().equals(UndoScope.getDefaultInstance());
         // A shard of release 0.1.0 would ignore the limits.
-        if (limited && !Topologies.getFeatureLevel(backend.getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2)) {
+        if (limited && !backend.isUpgraded()) {
             throw new ApiException(
                     ApiException.Code.CONFLICT,
                     "until, to, mailboxes and domains need release 0.2.0 on every node; finish the upgrade first");
         }
+        UndoRoutes.checkScope(backend, test.getScope());
         UndoTotalsBuilder totals = new UndoTotalsBuilder();
         long[] changedCount = {0};
         backend.scanEveryShard(ControlRequest.newBuilder().setTestFilter(test), page -> {

@@ -8,18 +8,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
 import org.mailrewind.admin.http.Router;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.CreateMailboxes;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FolderList;
 import org.mailrewind.client.proto.GetHistory;
 import org.mailrewind.client.proto.ListAccounts;
@@ -27,6 +32,7 @@ import org.mailrewind.client.proto.ListFolders;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
+import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.model.Address;
 import org.mailrewind.security.PasswordHashes;
 
@@ -34,7 +40,7 @@ import org.mailrewind.security.PasswordHashes;
 public record MailboxRoutes(Backend backend) {
     private static final int MAX_BATCH_MAILBOX_COUNT = 10_000;
     /** Keeps a shard's log entry below 256 KiB. */
-    private static final int MAX_ENTRY_MAILBOX_COUNT = 400;
+    private static final int MAX_ENTRY_MAILBOX_COUNT = 250;
 
     private static final int MIN_PAGE_MAILBOX_COUNT = 1_000;
 
@@ -66,7 +72,8 @@ public record MailboxRoutes(Backend backend) {
     /** Returns a mailbox, deleted or not, or an alias. */
     static Account getAccount(Backend backend, String address) {
         return findAccount(backend, address)
-                .orElseThrow(() -> ApiException.notFound(
+                .orElseThrow(() -> new RefusedException(
+                        FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX,
                         "there is no mailbox " + address + "; `mailbox list` shows the mailboxes"));
     }
 
@@ -81,9 +88,40 @@ public record MailboxRoutes(Backend backend) {
     static String checkMailbox(Backend backend, String address) {
         String aliasOf = getAccount(backend, address).getAliasOf();
         if (!aliasOf.isEmpty()) {
-            throw ApiException.invalid(address + " is an alias; name its mailbox, " + aliasOf);
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_INVALID_ARGUMENT, address + " is an alias; name its mailbox, " + aliasOf);
         }
         return address;
+    }
+
+    /** Refuses a domain that has no mailbox, deleted or not. The search ends at the first one. */
+    static void checkDomain(Backend backend, String domain) {
+        ControlRequest request = ControlRequest.newBuilder()
+                .setListAccounts(ListAccounts.newBuilder().setDomain(domain))
+                .build();
+        CompletableFuture<Account> found = new CompletableFuture<>();
+        CompletableFuture<?>[] searches = IntStream.range(0, backend.getShardCount())
+                .mapToObj(shard -> searchMailbox(backend, shard, request.toBuilder(), found))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.anyOf(found, CompletableFuture.allOf(searches)).join();
+        if (!found.isDone()) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX,
+                    "there is no mailbox in the domain " + domain + "; `mailbox list` shows the mailboxes");
+        }
+    }
+
+    private static CompletableFuture<ControlResponse> searchMailbox(
+            Backend backend, int shard, ControlRequest.Builder request, CompletableFuture<Account> found) {
+        return backend.startCall(shard, request, Backend.SHARD_TIMEOUT).thenCompose(page -> {
+            page.getAccountsList().stream()
+                    .filter(account -> account.getAliasOf().isEmpty())
+                    .findFirst()
+                    .ifPresent(found::complete);
+            return found.isDone() || page.getNextPage().isEmpty()
+                    ? CompletableFuture.completedFuture(page)
+                    : searchMailbox(backend, shard, request.setPage(page.getNextPage()), found);
+        });
     }
 
     private JsonNode listMailboxes(Request request) {
@@ -125,17 +163,44 @@ public record MailboxRoutes(Backend backend) {
                 .map(account -> account.toBuilder()
                         .setPasswordHash(PasswordHashes.toStoredHash(account.getPasswordHash()))
                         .build())
-                .collect(Collectors.groupingBy(account -> backend.findShard(account.getAddress())));
+                .collect(Collectors.groupingBy(
+                        account -> backend.findShard(account.getAddress()), TreeMap::new, Collectors.toList()));
         long batchId = Backend.createRequestId(request, 1).getClient();
         List<CompletableFuture<ControlResponse>> calls = new ArrayList<>();
         accountsByShard.forEach((shard, shardAccounts) -> shardAccounts.stream()
                 .gather(Gatherers.windowFixed(MAX_ENTRY_MAILBOX_COUNT))
                 .map(entry -> CreateMailboxes.newBuilder().setBatchId(batchId).addAllAccounts(entry))
                 .forEach(entry -> calls.add(backend.startCall(
-                        shard, ControlRequest.newBuilder().setCreateMailboxes(entry), Backend.SHARD_TIMEOUT))));
-        long createdCount =
-                calls.stream().mapToLong(call -> call.join().getCount()).sum();
+                        shard,
+                        ControlRequest.newBuilder()
+                                .setRequestId(Backend.createRequestId(request, calls.size() + 1))
+                                .setCreateMailboxes(entry),
+                        Backend.SHARD_TIMEOUT))));
+        long createdCount = awaitCreations(request, calls);
         return Json.createObject().put("created", createdCount).put("existing", accounts.size() - createdCount);
+    }
+
+    /** Returns the number of created mailboxes. After a refusal, the audit log lists only those of the other calls. */
+    private long awaitCreations(Request request, List<CompletableFuture<ControlResponse>> calls)
+            throws InterruptedException {
+        long createdCount = calls.stream()
+                .mapToLong(call -> call.thenApply(ControlResponse::getCount)
+                        .exceptionally(_ -> 0L)
+                        .join())
+                .sum();
+        try {
+            calls.forEach(CompletableFuture::join);
+        } catch (CompletionException e) {
+            if (backend.withdrawIfRefused(request, e) && createdCount > 0) {
+                backend.submit(
+                        request,
+                        Backend.createAuditCommand(
+                                        "mailbox create", createdCount + " mailboxes of a partly refused batch")
+                                .setIdempotencyKey(request.idempotencyKey() + " part"));
+            }
+            throw e;
+        }
+        return createdCount;
     }
 
     /** The result's password is still as the operator gave it. */
@@ -168,21 +233,19 @@ public record MailboxRoutes(Backend backend) {
 
     private JsonNode updateMailbox(Request request) throws InterruptedException {
         Fields fields = request.readFields("password", "quota_bytes");
-        String address = checkMailbox(backend, getAddress(backend, request));
+        String address = getAddress(backend, request);
         UpdateAccount.Builder update = UpdateAccount.newBuilder().setAddress(address);
         fields.findText("password").map(PasswordHashes::toStoredHash).ifPresent(update::setPasswordHash);
         fields.findCount("quota_bytes").ifPresent(update::setQuotaBytes);
-        backend.recordAction(
-                request,
+        backend.checkPrecondition(request, () -> checkMailbox(backend, address));
+        Command.Builder audit = Backend.createAuditCommand(
                 "mailbox update",
                 address
                         + (update.hasPasswordHash() ? ", new password" : "")
                         + (update.hasQuotaBytes() ? ", quota " + update.getQuotaBytes() + " bytes" : ""));
-        backend.callShard(
-                backend.findShard(address),
-                ControlRequest.newBuilder()
-                        .setRequestId(Backend.createRequestId(request, 1))
-                        .setUpdateAccount(update));
+        audit.getRecordActionBuilder().setSubtype(update.hasPasswordHash() ? "password" : "");
+        backend.submit(request, audit);
+        writeAccount(request, address, ControlRequest.newBuilder().setUpdateAccount(update));
         return describeMailbox(address);
     }
 
@@ -202,8 +265,8 @@ public record MailboxRoutes(Backend backend) {
     }
 
     private JsonNode setAlias(Request request) throws InterruptedException {
-        String mailbox = checkMailbox(
-                backend, resolveAddress(backend, request.readFields("mailbox").getText("mailbox")));
+        String mailbox = resolveAddress(backend, request.readFields("mailbox").getText("mailbox"));
+        backend.checkPrecondition(request, () -> checkMailbox(backend, mailbox));
         return storeAlias(request, mailbox).put("mailbox", mailbox);
     }
 
@@ -211,11 +274,22 @@ public record MailboxRoutes(Backend backend) {
         String alias = resolveAddress(backend, request.getPathParameter("alias"));
         backend.recordAction(
                 request, mailbox.isEmpty() ? "alias remove" : "alias set", (alias + " " + mailbox).strip());
-        backend.callShard(
-                backend.findShard(alias),
+        writeAccount(
+                request,
+                alias,
                 ControlRequest.newBuilder()
-                        .setRequestId(Backend.createRequestId(request, 1))
                         .setSetAlias(SetAlias.newBuilder().setAlias(alias).setMailbox(mailbox)));
         return Json.createObject().put("alias", alias);
+    }
+
+    /** Sends the only shard write of a request that is already in the audit log. */
+    private void writeAccount(Request request, String address, ControlRequest.Builder write)
+            throws InterruptedException {
+        try {
+            backend.callShard(backend.findShard(address), write.setRequestId(Backend.createRequestId(request, 1)));
+        } catch (CompletionException e) {
+            backend.withdrawIfRefused(request, e);
+            throw e;
+        }
     }
 }

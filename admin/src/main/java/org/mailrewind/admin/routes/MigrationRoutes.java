@@ -125,8 +125,8 @@ public final class MigrationRoutes {
                 .ifPresent(flags ->
                         append.setFlags(Flags.parse(List.of(flags.strip().split(" +")))));
         request.findParameter("internal_date")
-                .ifPresent(date -> append.setInternalDateMs(
-                        Arguments.parseTimeMs("internal_date", date, System.currentTimeMillis())));
+                .ifPresent(date ->
+                        append.setInternalDateMs(Arguments.parseTimeMs("internal_date", date, backend.getTimeMs())));
         append.setContent(backend.uploadEmail(address, request.body()));
         List<Integer> uids = backend.callMailbox(
                         address, MailboxRequest.newBuilder().setAppend(append))
@@ -259,10 +259,14 @@ public final class MigrationRoutes {
                 action,
                 address,
                 request.getActor(),
-                Instant.now().truncatedTo(ChronoUnit.HOURS).toString());
+                Instant.ofEpochMilli(backend.getTimeMs())
+                        .truncatedTo(ChronoUnit.HOURS)
+                        .toString());
         if (recordedKeys.contains(key)) {
             return;
         }
+        // Refuses a missing or deleted mailbox before the audit log lists a change to it.
+        backend.callMailbox(address, MailboxRequest.newBuilder().setListFolders(ListFolders.getDefaultInstance()));
         backend.submit(request, Backend.createAuditCommand(action, address).setIdempotencyKey(key));
         if (recordedKeys.size() >= MAX_RECORDED_KEY_COUNT) {
             recordedKeys.clear();

@@ -1,10 +1,14 @@
 package org.mailrewind.admin.routes;
 
+import org.mailrewind.client.proto.ControlRequest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
 import org.mailrewind.admin.http.Json;
@@ -45,7 +49,8 @@ public record OperationRoutes(Backend backend) {
     }
 
     private JsonNode deleteMailbox(Request request) throws InterruptedException {
-        String address = MailboxRoutes.checkMailbox(backend, MailboxRoutes.getAddress(backend, request));
+        String address = MailboxRoutes.getAddress(backend, request);
+        backend.checkPrecondition(request, () -> MailboxRoutes.checkMailbox(backend, address));
         return runOperation(
                 request,
                 Command.newBuilder()
@@ -53,16 +58,55 @@ public record OperationRoutes(Backend backend) {
     }
 
     private JsonNode purge(Request request) throws InterruptedException {
-        Fields fields = request.readFields("folder", "older_than", "mailbox");
+        Fields fields = request.readFields("folder", "older_than", "mailbox", "dry_run");
         long ageMs = Arguments.parseDurationMs("older_than", fields.getText("older_than"));
         PurgeRequest.Builder purge = PurgeRequest.newBuilder()
                 .setFolder(FolderNames.validate(fields.getText("folder")))
-                // An age of zero also matches a message that was appended with a date in the future.
-                .setReceivedBeforeMs(ageMs == 0 ? Long.MAX_VALUE : System.currentTimeMillis() - ageMs);
-        fields.findText("mailbox")
-                .ifPresent(text -> purge.setAddress(
-                        MailboxRoutes.checkMailbox(backend, MailboxRoutes.resolveAddress(backend, text))));
+                .setAddress(fields.findText("mailbox")
+                        .map(text -> MailboxRoutes.resolveAddress(backend, text))
+                        .orElse(""))
+                .setReceivedBeforeMs(Long.MAX_VALUE);
+        boolean dryRun = fields.getBoolean("dry_run", false);
+        if (!backend.isUpgraded()) {
+            throw new UnavailableException(
+                    "a purge cannot start during an upgrade from release 0.1.0; upgrade the nodes that `cluster status` names",
+                    false);
+        }
+        if (ageMs > 0) {
+            backend.checkClockSynchronized();
+            purge.setReceivedBeforeMs(backend.getTimeMs() - ageMs);
+        }
+        Backend.Precondition mailboxExists = () -> {
+            if (!purge.getAddress().isEmpty()) {
+                MailboxRoutes.checkMailbox(backend, purge.getAddress());
+            }
+        };
+        if (dryRun) {
+            mailboxExists.check();
+            return previewPurge(purge.build());
+        }
+        backend.checkPrecondition(request, mailboxExists);
         return runOperation(request, Command.newBuilder().setPurge(purge));
+    }
+
+    private JsonNode previewPurge(PurgeRequest purge) {
+        LongAdder matchedCount = new LongAdder();
+        backend.scanShards(
+                purge.getAddress().isEmpty()
+                        ? IntStream.range(0, backend.getShardCount())
+                        : IntStream.of(backend.findShard(purge.getAddress())),
+                ControlRequest.newBuilder().setPreviewPurge(purge),
+                page -> matchedCount.add(page.getCount()));
+        return Json.createObject()
+                .put("dry_run", true)
+                .put("mailbox", Json.toNullIfEmpty(purge.getAddress()))
+                .put("folder", purge.getFolder())
+                .put("received_before", formatAgeLimit(purge))
+                .put("messages_matched", matchedCount.sum());
+    }
+
+    private static @Nullable String formatAgeLimit(PurgeRequest purge) {
+        return purge.getReceivedBeforeMs() == Long.MAX_VALUE ? null : Names.formatTime(purge.getReceivedBeforeMs());
     }
 
     private JsonNode runOperation(Request request, Command.Builder command) throws InterruptedException {
@@ -97,7 +141,7 @@ public record OperationRoutes(Backend backend) {
 
     private static ObjectNode describeOperation(Operation operation, List<Long> cancellingUndos) {
         PurgeRequest purge = operation.getPurge();
-        boolean hasAgeLimit = operation.hasPurge() && purge.getReceivedBeforeMs() != Long.MAX_VALUE;
+
         return describeOrigin(operation.getOrigin())
                 .put("operation_id", Names.formatOperation(operation.getId()))
                 .put("kind", operation.hasPurge() ? "purge" : "delete-mailbox")
@@ -108,7 +152,7 @@ public record OperationRoutes(Backend backend) {
                                         ? purge.getAddress()
                                         : operation.getDeleteMailbox().getAddress()))
                 .put("folder", Json.toNullIfEmpty(purge.getFolder()))
-                .put("received_before", hasAgeLimit ? Names.formatTime(purge.getReceivedBeforeMs()) : null)
+                .put("received_before", operation.hasPurge() ? formatAgeLimit(purge) : null)
                 .put("running", operation.getCompletedMs() == 0)
                 .put("messages_removed", operation.getMessagesRemoved())
                 .put("error", Json.toNullIfEmpty(operation.getError()))

@@ -10,6 +10,7 @@ import org.mailrewind.client.proto.MailboxTotal;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.FilterForecast;
 import org.mailrewind.coordinator.proto.NodeProgress;
 import org.mailrewind.coordinator.proto.StepSummary;
 import org.mailrewind.coordinator.proto.Topology;
@@ -68,6 +69,7 @@ final class UndoJson {
         json.set("mailboxes", Json.toArray(undo.getScope().getAddressesList()));
         json.set("domains", Json.toArray(undo.getScope().getDomainsList()));
         json.set("repair", describeRepair(undo.getRepair()));
+        json.set("filter_after_commit", describeFilterForecast(undo));
         List<String> skipped = new ArrayList<>(undo.getSkippedAddressesList());
         skipped.removeAll(undo.getSummary().getLateSkipAddressesList());
         json.set("skipped_mailboxes", Json.toArray(skipped));
@@ -90,9 +92,30 @@ final class UndoJson {
                 .put("changes_total", totals.getChanges())
                 .put("compensations", totals.getCompensations())
                 .put("folder_changes", totals.getFolderChanges());
+        json.set("filter_after_commit", describeFilterForecast(undo));
         json.set("totals", Json.toArray(totals.getChangeTotalsList(), UndoJson::describeChangeTotal));
         json.set("verdict_changes", Json.toArray(totals.getVerdictChangesList(), MailJson::describeVerdictChange));
         return json.set("most_changed", Json.toArray(totals.getMostChangedList(), UndoJson::describeMailboxTotal));
+    }
+
+    private static @Nullable ObjectNode describeFilterForecast(Undo undo) {
+        if (!undo.hasFilterForecast()) {
+            return null;
+        }
+        FilterForecast forecast = undo.getFilterForecast();
+        String script = forecast.hasSameAsVersion()
+                ? "the script of filter version " + forecast.getSameAsVersion()
+                : "the repair's new script";
+        return Json.createObject()
+                .put("changes", forecast.getActivates())
+                .put("active_version", forecast.getActiveVersion())
+                .put("same_as_version", forecast.hasSameAsVersion() ? forecast.getSameAsVersion() : null)
+                .put(
+                        "summary",
+                        forecast.getActivates()
+                                ? "At commit, " + script + " becomes the active filter and replaces version "
+                                        + forecast.getActiveVersion() + "."
+                                : "Filter version " + forecast.getActiveVersion() + " stays active.");
     }
 
     private void addProgress(ObjectNode json, Undo undo) {
@@ -161,6 +184,7 @@ final class UndoJson {
     private static ObjectNode describeRepair(Repair repair) {
         ObjectNode json = Json.createObject()
                 .put("filter", repair.hasFilterSource() ? repair.getFilterSource() : null)
+                .put("override_later_filters", repair.getOverridesLaterFilters())
                 .put("since", Json.toNullIfEmpty(Names.formatPoint(repair.getSince())))
                 .put("until", Json.toNullIfEmpty(Names.formatPoint(repair.getUntil())));
         json.set("cancel_operations", Json.toArray(repair.getCancelledOperationsList(), Names::formatOperation));

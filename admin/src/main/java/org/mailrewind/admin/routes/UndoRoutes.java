@@ -42,8 +42,14 @@ public record UndoRoutes(Backend backend) {
 
     private static final int REWIND_WAIT_MS = 5_000;
     private static final List<String> REWIND_FIELDS = List.of("to", "mailboxes", "domains");
-    private static final List<String> REPAIR_FIELDS =
-            List.of("filter", "since", "until", "cancel_operations", "cancel_clients", "revert_undos");
+    private static final List<String> REPAIR_FIELDS = List.of(
+            "filter",
+            "override_later_filters",
+            "since",
+            "until",
+            "cancel_operations",
+            "cancel_clients",
+            "revert_undos");
 
     public void register(Router router) {
         router.addQuery("/undos", _ -> listUndos());
@@ -75,8 +81,8 @@ public record UndoRoutes(Backend backend) {
     }
 
     private JsonNode repair(Request request) throws InterruptedException {
-        Repair repair =
-                parseRepair(request.readFields(REPAIR_FIELDS.toArray(String[]::new)), System.currentTimeMillis());
+        Repair repair = parseRepair(request.readFields(REPAIR_FIELDS.toArray(String[]::new)), backend.getTimeMs());
+        checkTimesUsable(repair.getSince(), repair.getUntil());
         return change(
                 request,
                 ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_REPAIR).setRepair(repair),
@@ -111,27 +117,43 @@ public record UndoRoutes(Backend backend) {
     }
 
     private long open(Request request, Fields fields, UndoGoal goal) throws InterruptedException {
-        long nowMs = System.currentTimeMillis();
+        long nowMs = backend.getTimeMs();
         OpenUndo.Builder open = OpenUndo.newBuilder()
                 .setGoal(goal)
                 .setRewindPoint(Arguments.parsePoint("the rewind point", fields.getText("to"), nowMs))
                 .setRepair(parseRepair(fields, nowMs))
                 .setScope(parseScope(backend, fields));
-        checkRetained(open.getRewindPoint());
+        checkTimesUsable(
+                open.getRewindPoint(),
+                open.getRepair().getSince(),
+                open.getRepair().getUntil());
+        backend.checkPrecondition(request, () -> {
+            checkScope(backend, open.getScope());
+            checkRetained(open.getRewindPoint());
+        });
         return backend.submit(request, Command.newBuilder().setOpenUndo(open));
     }
 
     static UndoScope parseScope(Backend backend, Fields fields) {
         return UndoScope.newBuilder()
-                .addAllAddresses(parseList(
-                        fields,
-                        "mailboxes",
-                        text -> MailboxRoutes.checkMailbox(backend, MailboxRoutes.resolveAddress(backend, text))))
+                .addAllAddresses(parseList(fields, "mailboxes", text -> MailboxRoutes.resolveAddress(backend, text)))
                 .addAllDomains(parseList(fields, "domains", Arguments::parseDomain).stream()
                         .flatMap(domain -> DomainNames.listSpellings(domain).stream())
                         .distinct()
                         .toList())
                 .build();
+    }
+
+    /** Refuses a mailbox or a domain that does not exist, which would otherwise select nothing without a word. */
+    static void checkScope(Backend backend, UndoScope scope) {
+        scope.getAddressesList().forEach(address -> MailboxRoutes.checkMailbox(backend, address));
+        scope.getDomainsList().forEach(domain -> MailboxRoutes.checkDomain(backend, domain));
+    }
+
+    private void checkTimesUsable(Point... points) {
+        if (Stream.of(points).anyMatch(Point::hasTimeMs)) {
+            backend.checkClockSynchronized();
+        }
     }
 
     /** Refuses a point behind the retention horizon before an undo is opened for it. */
@@ -152,8 +174,8 @@ public record UndoRoutes(Backend backend) {
                     .mapToLong(call -> call.join().getRetention().getHorizonMs())
                     .max()
                     .orElseThrow();
-            throw new ApiException(
-                    ApiException.Code.CONFLICT,
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
                     "the history at " + Names.formatPoint(point)
                             + " has been reclaimed; the oldest possible rewind point is "
                             + Names.formatTime(horizonMs));
@@ -175,12 +197,13 @@ public record UndoRoutes(Backend backend) {
                         .getFiltersList()
                         .stream()
                         .anyMatch(filter -> filter.getCompletedMs() != 0);
-            case TIME_MS, KIND_NOT_SET -> point.getTimeMs() <= System.currentTimeMillis();
+            case TIME_MS, KIND_NOT_SET -> point.getTimeMs() <= backend.getTimeMs();
         };
     }
 
     private static Repair parseRepair(Fields fields, long nowMs) {
         Repair.Builder repair = Repair.newBuilder()
+                .setOverridesLaterFilters(fields.getBoolean("override_later_filters", false))
                 .addAllCancelledOperations(parseList(
                         fields,
                         "cancel_operations",

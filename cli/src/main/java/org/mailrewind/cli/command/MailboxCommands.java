@@ -206,15 +206,25 @@ final class MailboxCommands extends BaseCommand {
                             names = "--older-than",
                             required = true,
                             paramLabel = "DURATION",
-                            description = "Such as 30d. 0s matches all.")
+                            description =
+                                    "The time since a message arrived in the folder, such as 30d. 0s matches all.")
                     Duration age,
             @Option(names = "--mailbox", paramLabel = "ADDRESS", description = "Default: every mailbox.") @Nullable
-                    String mailbox)
+                    String mailbox,
+            @Option(names = "--dry-run", description = "Count the matching messages and remove none.") boolean dryRun)
             throws IOException, InterruptedException {
         ObjectNode body = Json.createObject()
                 .put("folder", folder)
-                .put("older_than", age.toSeconds() + "s")
+                .put("older_than", age.toString())
                 .put("mailbox", mailbox);
+        if (dryRun) {
+            printResult(
+                    getClient().post(Resource.of("purges"), body.put("dry_run", true)),
+                    result -> "The purge would remove "
+                            + formatCount(result.path("messages_matched").asLong(), "message")
+                            + ". Nothing was changed.");
+            return ExitCode.OK;
+        }
         return finishOperation(getClient().post(Resource.of("purges"), body));
     }
 

@@ -63,6 +63,12 @@ final class UndoCommands extends BaseCommand {
         Path filterFile;
 
         @Option(
+                names = "--override-later-filters",
+                description =
+                        "Use --filter up to now, although that script was set after the rewind point and has since been replaced.")
+        boolean overrideLaterFilters;
+
+        @Option(
                 names = "--since",
                 paramLabel = "POINT",
                 description = "Where --filter and --cancel-client begin. Default: the rewind point.")
@@ -95,6 +101,7 @@ final class UndoCommands extends BaseCommand {
         ObjectNode toJson() throws IOException {
             ObjectNode body = Json.createObject()
                     .put("filter", filterFile == null ? null : readTextFile(filterFile))
+                    .put("override_later_filters", overrideLaterFilters ? true : null)
                     .put("since", since)
                     .put("until", until);
             body.set("cancel_operations", Json.createArray(operationIds));

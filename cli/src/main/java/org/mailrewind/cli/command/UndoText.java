@@ -105,7 +105,10 @@ final class UndoText {
                         "compensations")
                 + formatVerdictChanges(report)
                 + formatSection(
-                        "Most changed mailboxes", report.path("most_changed"), "address", "changes", "compensations");
+                        "Most changed mailboxes", report.path("most_changed"), "address", "changes", "compensations")
+                + (report.hasNonNull("filter_after_commit")
+                        ? "\n" + report.at("/filter_after_commit/summary").asText() + "\n"
+                        : "");
     }
 
     static String formatMailboxReport(JsonNode report) {
