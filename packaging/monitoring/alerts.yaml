@@ -102,7 +102,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The clock of {{ $labels.instance }} is off by more than 1 s, which widens rewind points given as times."
+          summary: "The clock of {{ $labels.instance }} is off by more than 1 s. The cluster tolerates only one wrong clock."
       - alert: MailrewindCertificateExpiring
         expr: mailrewind_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

@@ -219,8 +219,26 @@ paths:
           application/json:
             schema:
               required: [folder, older_than]
-              properties: {folder: {type: string}, older_than: {type: string, examples: [30d, 0s]}, mailbox: {type: string}}
-      responses: {"200": {$ref: "#/components/responses/Operation"}, default: {$ref: "#/components/responses/Error"}}
+              properties:
+                folder: {type: string}
+                older_than: {type: string, examples: [30d, 0s], description: The time since a message arrived in the folder}
+                mailbox: {type: string}
+                dry_run: {type: boolean, default: false, description: Count the matching messages and remove none}
+      responses:
+        "200":
+          description: The operation or, for a dry run, the count
+          content:
+            application/json:
+              schema:
+                anyOf:
+                  - {$ref: "#/components/schemas/Operation"}
+                  - properties:
+                      dry_run: {const: true}
+                      mailbox: {type: [string, "null"]}
+                      folder: {type: string}
+                      received_before: {type: [string, "null"]}
+                      messages_matched: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/operations:
     get:
       summary: Purges and mailbox deletions, oldest first
@@ -595,6 +613,17 @@ components:
         cancel_operations: {type: array, items: {type: string}}
         cancel_clients: {type: array, items: {type: string}}
         revert_undos: {type: array, items: {type: string}}
+        override_later_filters:
+          type: boolean
+          description: Required, unless `until` is set, if `filter` was set after the rewind point and has since been replaced
+    FilterAfterCommit:
+      type: [object, "null"]
+      description: What the commit will do to the active filter. Null in lists, and once the commit has started.
+      properties:
+        changes: {type: boolean}
+        active_version: {type: integer, description: The version that is active now}
+        same_as_version: {type: [integer, "null"], description: The latest version with the script that will become active}
+        summary: {type: string}
     Undo:
       properties:
         id: {type: [string, "null"]}
@@ -613,6 +642,7 @@ components:
         repair: {$ref: "#/components/schemas/Repair"}
         repair_revision: {type: integer, description: Increases with every undo and every revision of a repair}
         activated_filter_version: {type: [integer, "null"]}
+        filter_after_commit: {$ref: "#/components/schemas/FilterAfterCommit"}
         started_at: {type: string}
         finished_at: {type: [string, "null"]}
         elapsed_seconds: {type: number}
@@ -670,6 +700,7 @@ components:
               count: {type: integer}
               compensations: {type: integer}
         verdict_changes: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}
+        filter_after_commit: {$ref: "#/components/schemas/FilterAfterCommit"}
         most_changed: {type: array, items: {properties: {address: {type: string}, changes: {type: integer}, compensations: {type: integer}}}}
     Timeline:
       type: array

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -191,5 +193,25 @@ class SieveScriptTest {
         SieveScript script = SieveScript.compile(REQUIRE + "if anyof (body \"a\", mailboxexists \"a\") {}");
         assertThat(script.readsBody()).isTrue();
         assertThat(script.readsFolders()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "-2.1, INBOX",
+        "-9, INBOX",
+        "0.4, INBOX",
+        "7.9, INBOX",
+        "none, INBOX",
+        "'', INBOX",
+        "8, Junk",
+        "12.5, Junk"
+    })
+    void documentedExampleFilesOnlyHighScoresIntoJunk(String score, String expectedFolder) throws Exception {
+        String example = Files.readString(Path.of("../docs/filters.md")).split("```(sieve)?", -1)[1];
+        ByteBuffer email = ByteBuffer.wrap(("X-Spam-Score: " + score + "\r\n\r\n").getBytes(UTF_8));
+        assertThat(SieveScript.compile(example)
+                        .evaluate(new SieveInput("", "", email.limit(), email, () -> email, _ -> true)))
+                .extracting(SieveTarget::folder)
+                .containsExactly(expectedFolder);
     }
 }

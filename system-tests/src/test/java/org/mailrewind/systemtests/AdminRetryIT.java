@@ -8,7 +8,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
-import java.util.function.BiFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.systemtests.fixture.TestCluster;
@@ -107,15 +106,19 @@ class AdminRetryIT {
         try (Transcript imap = CLUSTER.openImap(user)) {
             imap.runImap("APPEND Trash \"01-Jan-2001 00:00:00 +0000\" {8+}\r\nA: b\r\n\r\n");
         }
-        BiFunction<String, String, JsonNode> purge = (age, dryRun) -> CLUSTER.run(
-                "mailbox", "purge", "--mailbox", user, "--folder", "Trash", "--older-than", age, "--dry-run=" + dryRun);
 
-        assertThat(purge.apply("90min", "true").required("messages_matched").asLong())
+        assertThat(purgeTrash(user, "90min --dry-run")
+                        .required("messages_matched")
+                        .asLong())
                 .isZero();
-        assertThat(purge.apply("0s", "true").required("messages_matched").asLong())
+        assertThat(purgeTrash(user, "0s --dry-run").required("messages_matched").asLong())
                 .isEqualTo(1);
-        assertThat(purge.apply("0s", "false").required("messages_removed").asLong())
-                .isEqualTo(1);
+        assertThat(purgeTrash(user, "0s").required("messages_removed").asLong()).isEqualTo(1);
+    }
+
+    private static JsonNode purgeTrash(String user, String ageAndOptions) throws Exception {
+        return CLUSTER.run(
+                ("mailbox purge --folder Trash --mailbox " + user + " --older-than " + ageAndOptions).split(" ", -1));
     }
 
     private static void send(String nodeName, String key, String method, String path, String body) throws Exception {
