@@ -1,5 +1,6 @@
 package org.mailrewind.faulttests;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,13 @@ public final class FaultTestCommand {
             scope = CommandLine.ScopeType.INHERIT,
             description = "The rarely used mailboxes that each round adds to its busiest shard. Default: 600.")
     private int backgroundMailboxCount = 600;
+
+    @Option(
+            names = "--upgrade-from",
+            paramLabel = "LAUNCHER",
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "The bin/mailrewind of the release that the nodes run until the first ROLLING_UPGRADE.")
+    private @Nullable Path initialLauncher;
 
     @Option(names = "--help", usageHelp = true, scope = CommandLine.ScopeType.INHERIT, description = "Show this help.")
     boolean helpRequested;
@@ -139,7 +147,7 @@ public final class FaultTestCommand {
     }
 
     private Campaign createSandboxCampaign(int storageNodeCount, List<Checker> checkers) throws IOException {
-        Sandbox sandbox = new Sandbox(launcher, outputDirectory, storageNodeCount);
+        Sandbox sandbox = new Sandbox(Objects.requireNonNullElse(initialLauncher, launcher), launcher, outputDirectory, storageNodeCount);
         AdminClient admin = new AdminClient(launcher, sandbox.getClientFile());
         Random random = new Random(seed);
         FaultInjector injector = new FaultInjector(sandbox, admin, new Random(random.nextLong()));

@@ -19,10 +19,10 @@ public final class Node {
 
     private final String name;
     private final String host;
-    private final Path launcher;
     private final Path directory;
     private final Path logFile;
     private final Disk disk;
+    private Path launcher;
     private @Nullable Process process;
 
     Node(String name, String host, Path launcher, Path directory, Path logFile) throws IOException {
@@ -68,6 +68,10 @@ public final class Node {
 
     Path getConfigurationFile() {
         return directory.resolve("node.yaml");
+    }
+
+    void setLauncher(Path newLauncher) {
+        launcher = newLauncher;
     }
 
     public boolean isRunning() {

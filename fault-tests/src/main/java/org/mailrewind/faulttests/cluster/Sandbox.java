@@ -36,13 +36,16 @@ public final class Sandbox {
     private final int initialNodeCount;
     private final List<Node> storageNodes = new ArrayList<>();
     private final List<Node> frontends = new ArrayList<>();
+    private Path newNodeLauncher;
     private int lastStorageNumber;
 
-    public Sandbox(Path launcher, Path logDirectory, int storageNodeCount) throws IOException {
+    /** Nodes run {@code initialLauncher} until {@link #startUpgraded} switches them to {@code launcher}. */
+    public Sandbox(Path initialLauncher, Path launcher, Path logDirectory, int storageNodeCount) throws IOException {
         if (!System.getenv().containsKey("FAULT_TESTS_SANDBOX")) {
             throw new IllegalStateException("A sandbox needs private namespaces; start it with fault-tests/run");
         }
         this.launcher = launcher;
+        newNodeLauncher = initialLauncher;
         this.logDirectory = logDirectory;
         initialNodeCount = storageNodeCount;
         Programs.runProgram("ip", "link", "set", "lo", "up");
@@ -101,6 +104,13 @@ public final class Sandbox {
         return node;
     }
 
+    /** Starts a stopped node on the build under test, which nodes that are added later run too. */
+    public void startUpgraded(Node node) throws IOException {
+        newNodeLauncher = launcher;
+        node.setLauncher(launcher);
+        node.start();
+    }
+
     public void discardStorageNode(Node node) throws IOException {
         node.kill();
         node.getDisk().eraseData();
@@ -108,7 +118,7 @@ public final class Sandbox {
     }
 
     private Node startNode(String name, String host, String roleSettings) throws IOException {
-        Node node = new Node(name, host, launcher, DIRECTORY.resolve(name), logDirectory.resolve(name + ".log"));
+        Node node = new Node(name, host, newNodeLauncher, DIRECTORY.resolve(name), logDirectory.resolve(name + ".log"));
         String initialNodes = IntStream.rangeClosed(1, initialNodeCount)
                 .mapToObj(number ->
                         "{name: storage" + number + ", address: \"" + NETWORK + number + ":" + RPC_PORT + "\"}")

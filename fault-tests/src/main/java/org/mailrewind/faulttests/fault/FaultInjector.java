@@ -85,9 +85,9 @@ public final class FaultInjector {
             case KILL, POWER_LOSS -> crashNodes(List.of(node), kind == FaultKind.POWER_LOSS, hold);
             case CLUSTER_CRASH, CLUSTER_POWER_LOSS ->
                 crashNodes(sandbox.getNodes(), kind == FaultKind.CLUSTER_POWER_LOSS, () -> {});
+            case ROLLING_UPGRADE -> upgradeNodes();
             case RESTART -> {
-                node.sendSignal("TERM");
-                Waits.waitUntil("the exit of " + node + " after SIGTERM", () -> !node.isRunning());
+ terminateNode(node);
                 node.start();
             }
             case FREEZE -> freezeNode(node, hold);
@@ -178,6 +178,23 @@ public final class FaultInjector {
                 .toList();
         // There is no candidate during a leadership transfer.
         return pickNode(candidates.isEmpty() ? sandbox.getStorageNodes() : candidates);
+    }
+
+    private static void terminateNode(Node node) throws IOException {
+        node.sendSignal("TERM");
+        Waits.waitUntil("the exit of " + node + " after SIGTERM", () -> !node.isRunning());
+    }
+
+    private void upgradeNodes() throws IOException {
+        for (Node node : sandbox.getNodes()) {
+            if (random.nextBoolean()) {
+                terminateNode(node);
+            } else {
+                node.kill();
+            }
+            sandbox.startUpgraded(node);
+            waitUntilHealthy();
+        }
     }
 
     private static void crashNodes(List<Node> nodes, boolean powerLoss, Runnable hold) throws IOException {

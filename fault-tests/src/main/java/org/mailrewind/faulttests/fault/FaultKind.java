@@ -5,6 +5,8 @@ public enum FaultKind {
     KILL(true),
     /** SIGTERM and a start. */
     RESTART(true),
+    /** Restarts every node in turn on the build under test, each after SIGTERM or SIGKILL. */
+    ROLLING_UPGRADE(false),
     /** SIGSTOP, then SIGCONT. */
     FREEZE(true),
     /** The target exchanges no packets with any other node. */
