@@ -54,6 +54,7 @@ final class TestShard implements AutoCloseable {
     long timeMs = START_TIME_MS;
     FeatureLevel featureLevel = FeatureLevel.LATEST;
     boolean keepsLog = true;
+    ShardExtension<?> extension = new Extension();
     ShardStateMachine.Listener listener = (_, _) -> {};
 
     private final StorageEngine engine;
@@ -76,7 +77,7 @@ final class TestShard implements AutoCloseable {
 
     private void open() throws IOException {
         database = new Database(engine, directory);
-        machine = new ShardStateMachine(database, new Extension(), listener, Runnable::run);
+        machine = new ShardStateMachine(database, extension, listener, Runnable::run);
     }
 
     void restart() throws IOException {

@@ -1,0 +1,78 @@
+package org.mailrewind.shard.machine;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import org.mailrewind.store.kv.Family;
+import java.util.Set;
+import java.nio.ByteBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Path;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import org.mailrewind.shard.undo.UndoService;
+import java.nio.file.Files;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.InputStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.mailrewind.shard.undo.UndoOptions;
+import java.util.stream.Collectors;
+import java.io.IOException;
+import org.junit.jupiter.api.io.TempDir;
+import java.io.DataInputStream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Applies logs that release 0.1.0 recorded, and compares every row with those that it wrote. During a rolling upgrade
+ * both releases apply one log, so any difference, even in the text of a follow-up notice, makes replicas diverge.
+ * Never regenerate the files: make the change depend on the feature level.
+ *
+ * <p>{@code NAME.log.gz} holds each entry's index (8 bytes), size (4) and bytes. {@code NAME.rows.gz} has a line per row.
+ * The system property {@code released.logs} selects another directory of such files.
+ */
+class ReleasedLogTest {
+    private static final Path DIRECTORY = Path.of(System.getProperty("released.logs", "src/test/resources/log-1"));
+
+    static List<Path> listLogs() throws IOException {
+        try (Stream<Path> files = Files.list(DIRECTORY)) {
+            return files.filter(file -> file.toString().endsWith(".log.gz")).sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLogs")
+    void logWritesTheReleasedRows(Path logFile, @TempDir Path directory) throws IOException {
+        try (UndoService undo = new UndoService(UndoOptions.defaults(), new SimpleMeterRegistry());
+                TestShard shard = new TestShard(directory, 32 << 20)) {
+            // Applying a command does not use the context.
+            shard.extension = undo.create(null);
+            shard.restart();
+            ByteBuffer log = ByteBuffer.wrap(decompressFile(logFile));
+            while (log.hasRemaining()) {
+                long index = log.getLong();
+                shard.getMachine().apply(index, ByteString.copyFrom(log, log.getInt()), null);
+                shard.getMachine().endBatch(index);
+            }
+
+            Path rowsFile = Path.of(logFile.toString().replace(".log.gz", ".rows.gz"));
+            Set<String> missingRows = new String(decompressFile(rowsFile), UTF_8).lines().collect(Collectors.toCollection(TreeSet::new));
+            List<String> unexpectedRows = new ArrayList<>();
+            for (Family family : Family.values()) {
+                for (String row : shard.dumpRows(family)) {
+                    if (!missingRows.remove(family + " " + row)) {
+                        unexpectedRows.add(family + " " + row);
+                    }
+                }
+            }
+            assertThat(unexpectedRows).as("the differing rows of %s", logFile).isEqualTo(List.copyOf(missingRows));
+        }
+    }
+
+    private static byte[] decompressFile(Path file) throws IOException {
+        try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
+            return input.readAllBytes();
+        }
+    }
+}
