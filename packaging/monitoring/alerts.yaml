@@ -32,6 +32,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} Raft groups have a replica that is down or catching up. Run `mailrewind cluster status`."
+      - alert: MailrewindReplicaOutOfService
+        expr: mailrewind_failed_replicas > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} are out of service. `mailrewind cluster status` says why."
       - alert: MailrewindReplicasShareZone
         expr: sum(mailrewind_coordinator_shared_zone_groups) > 0
         for: 15m
@@ -91,6 +97,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found corrupt data and rebuilds the replica. Check its disk."
+      - alert: MailrewindReplicasDiverged
+        expr: increase(mailrewind_shard_checksum_mismatches_total[1h]) > 0
+          or (mailrewind_shard_checksum_mismatches_total > 0 and process_uptime_seconds < 3600)
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found replicas whose rows differ. Run `mailrewind cluster status`."
+      - alert: MailrewindCommandFailed
+        expr: increase(mailrewind_shard_failed_commands_total[1h]) + increase(mailrewind_coordinator_failed_commands_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A logged command threw an exception on {{ $labels.instance }} and was rolled back. Its log has the stack trace."
       - alert: MailrewindDiskFilling
         expr: disk_free_bytes{job="mailrewind"} / disk_total_bytes < 0.15
         for: 10m

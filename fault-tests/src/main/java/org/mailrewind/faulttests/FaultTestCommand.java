@@ -1,12 +1,12 @@
 package org.mailrewind.faulttests;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -147,7 +147,8 @@ public final class FaultTestCommand {
     }
 
     private Campaign createSandboxCampaign(int storageNodeCount, List<Checker> checkers) throws IOException {
-        Sandbox sandbox = new Sandbox(Objects.requireNonNullElse(initialLauncher, launcher), launcher, outputDirectory, storageNodeCount);
+        Sandbox sandbox = new Sandbox(
+                Objects.requireNonNullElse(initialLauncher, launcher), launcher, outputDirectory, storageNodeCount);
         AdminClient admin = new AdminClient(launcher, sandbox.getClientFile());
         Random random = new Random(seed);
         FaultInjector injector = new FaultInjector(sandbox, admin, new Random(random.nextLong()));

@@ -129,5 +129,10 @@ final class StorageNode {
         public Set<Integer> list() throws IOException {
             return host.listStoredShards();
         }
+
+        @Override
+        public List<String> listWarnings() {
+            return host.listRecentAlerts();
+        }
     }
 }

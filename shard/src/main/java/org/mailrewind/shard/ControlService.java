@@ -10,6 +10,7 @@ import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.CreateMailboxes;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.LogRecords;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.proto.Command;
@@ -32,6 +33,8 @@ final class ControlService {
     }
 
     CompletableFuture<ControlResponse> handle(ControlRequest request) {
+        // The proposer cannot check what the extension copies into its commands.
+        LogRecords.checkRequest(request);
         return switch (request.getOperationCase()) {
             case CONFIRM_LEADER -> replica.readBarrier().thenApply(_ -> ControlResponse.getDefaultInstance());
             case DIRECT_UNDO, INSPECT_UNDO -> extension.handle(request);

@@ -8,6 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
+import org.mailrewind.shard.extension.BackgroundThreads;
 import org.mailrewind.store.kv.StorageEngine;
 
 /** The memory, threads and meters that the replicas of a node share. */
@@ -26,6 +27,9 @@ final class NodeResources implements AutoCloseable {
     /** Serves operators' scans and maintenance, which must not delay clients. */
     final WorkerPool scanPool;
 
+    final ExecutorService digestThread =
+            Executors.newSingleThreadExecutor(BackgroundThreads.createFactory("shard-digest-"));
+
     final ExecutorService checkpointPool = Executors.newFixedThreadPool(
             2, Thread.ofPlatform().name("shard-checkpoint-", 1).daemon().factory());
     /** What remains of the heap that emails and commands may use before they have applied. */
@@ -36,6 +40,7 @@ final class NodeResources implements AutoCloseable {
     final Counter appliedVerbs;
     final Counter corruptions;
     final VerdictMetrics verdicts;
+    final ReplicaAlerts alerts;
 
     NodeResources(ShardOptions options, RpcServer rpcServer, RpcClient rpcClient, MeterRegistry registry) {
         this.rpcClient = rpcClient;
@@ -54,6 +59,7 @@ final class NodeResources implements AutoCloseable {
                 .description("Verbs applied while leading")
                 .register(registry);
         verdicts = new VerdictMetrics(registry);
+        alerts = new ReplicaAlerts(registry);
         corruptions = Counter.builder("mailrewind.shard.corruptions")
                 .description("Reads that found corrupt data")
                 .register(registry);
@@ -74,6 +80,7 @@ final class NodeResources implements AutoCloseable {
         requestPool.close();
         largeEmailPool.close();
         scanPool.close();
+        digestThread.close();
         checkpointPool.close();
         engine.close();
     }

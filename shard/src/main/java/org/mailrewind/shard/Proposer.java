@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.shard.proto.Command;
@@ -89,6 +90,11 @@ final class Proposer {
      * @param mailbox the mailbox whose hold the command obeys, unless it is essential
      */
     CompletableFuture<Object> submit(Command command, Priority priority, @Nullable MailboxId mailbox) {
+        try {
+            LogRecords.checkRequest(command);
+        } catch (IllegalArgumentException e) {
+            return CompletableFuture.failedFuture(e);
+        }
         Pending pending = new Pending(command, command.getSerializedSize(), priority, new CompletableFuture<>());
         synchronized (this) {
             // Essential commands get twice the bound, so that a flood of writes cannot starve reads or an undo.

@@ -54,6 +54,8 @@ public final class ShardHost implements AutoCloseable {
             Thread.ofPlatform().name("shard-timer").daemon().factory());
     private final ScheduledExecutorService scrubTimer =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-scrub-"));
+    private final ScheduledExecutorService comparisonTimer =
+            Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-comparison-"));
     private final Timer requestTimer;
     private boolean closed;
 
@@ -84,6 +86,9 @@ public final class ShardHost implements AutoCloseable {
                 TICK_MS,
                 TICK_MS,
                 TimeUnit.MILLISECONDS);
+        ConsistencyChecker checker = new ConsistencyChecker(replicas, resources, rpcServer);
+        comparisonTimer.scheduleWithFixedDelay(
+                checker::compareNextRange, 0, ConsistencyChecker.RANGE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         Scrubber scrubber = new Scrubber(replicas.values(), options.scrubBytesPerSecond());
         scrubTimer.scheduleWithFixedDelay(
                 scrubber::verifyNextSlice, 0, Scrubber.SLICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
@@ -160,6 +165,11 @@ public final class ShardHost implements AutoCloseable {
         }
     }
 
+    /** Describes the recent failed commands and checksum mismatches, for an operator. */
+    public List<String> listRecentAlerts() {
+        return resources.alerts.listRecentAlerts();
+    }
+
     private Path getDirectory(int shard) {
         return resources.options.dataDirectory().resolve(ShardReplica.getGroupId(shard));
     }
@@ -223,6 +233,8 @@ public final class ShardHost implements AutoCloseable {
         closed = true;
         timer.close();
         scrubTimer.close();
+        comparisonTimer.shutdownNow();
+        comparisonTimer.close();
         // Each replica hands over its leadership and flushes, which mostly waits.
         try (var closers = Executors.newThreadPerTaskExecutor(
                 Thread.ofPlatform().name("shard-close-", 1).factory())) {

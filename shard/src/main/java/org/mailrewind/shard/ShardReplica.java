@@ -17,6 +17,7 @@ import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.machine.ShardStateMachine;
+import org.mailrewind.shard.proto.DigestRange;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.query.ChangeQuery;
@@ -44,6 +45,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     private final MailboxService mailboxService;
     private final ControlService controlService;
     private final Maintenance maintenance;
+    private final ReplicaDigests digests;
     private volatile FeatureLevel knownFeatureLevel = FeatureLevel.RELEASE_0_1;
     private volatile ActiveFilter activeFilter = new ActiveFilter(0, "");
     private volatile boolean leading;
@@ -66,6 +68,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         mailboxService = new MailboxService(this, resources);
         controlService = new ControlService(this, extension, resources.scanPool);
         maintenance = new Maintenance(this, resources);
+        digests = new ReplicaDigests(this, resources.digestThread);
     }
 
     private <R> ShardExtension<R> createExtension(ShardExtension.Factory<R> factory) {
@@ -223,6 +226,10 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         return extension;
     }
 
+    ReplicaDigests getDigests() {
+        return digests;
+    }
+
     Maintenance getMaintenance() {
         return maintenance;
     }
@@ -298,6 +305,17 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         @Override
         public void onStateReplacement() {
             rebuilding = true;
+            digests.discardDigest();
+        }
+
+        @Override
+        public void onCommandFailure(RuntimeException cause) {
+            resources.alerts.reportFailedCommand(shard, cause);
+        }
+
+        @Override
+        public void onDigestRange(DigestRange range) {
+            digests.startDigest(range);
         }
 
         private void updateFilter(ShardWriter state) {

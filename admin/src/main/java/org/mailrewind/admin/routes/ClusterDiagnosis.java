@@ -34,6 +34,7 @@ final class ClusterDiagnosis {
         checkGroups();
         checkPlacement();
         checkUpgrade();
+        warnings.addAll(survey.getNodeWarnings());
         survey.findOpenUndo().ifPresent(this::checkOpenUndo);
     }
 

@@ -38,6 +38,7 @@ final class ClusterSurvey {
     private record Probe(Optional<StatusResponse> response, long answeredMs) {}
 
     private final Topology topology;
+    private final List<String> nodeWarnings = new ArrayList<>();
     private final Map<String, NodeReport> reportsByName = new TreeMap<>();
     private final Map<String, Long> clockOffsetsMs = new HashMap<>();
     private final Map<Integer, List<Replica>> replicasByGroup = new HashMap<>();
@@ -128,6 +129,10 @@ final class ClusterSurvey {
         return !Topologies.listHostedGroups(topology, node.getId()).isEmpty();
     }
 
+    List<String> getNodeWarnings() {
+        return nodeWarnings;
+    }
+
     long getClockOffsetMs(Node node) {
         return clockOffsetsMs.getOrDefault(node.getDescription().getName(), 0L);
     }
@@ -175,6 +180,7 @@ final class ClusterSurvey {
         String name = node.getDescription().getName();
         NodeReport report = response.getReport();
         reportsByName.put(name, report);
+        response.getWarningsList().forEach(warning -> nodeWarnings.add(name + ": " + warning));
         if (response.hasOpenUndo()) {
             openUndo = Optional.of(response.getOpenUndo());
         }

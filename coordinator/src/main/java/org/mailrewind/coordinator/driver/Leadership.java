@@ -17,6 +17,7 @@ import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
+import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
 
@@ -90,6 +91,11 @@ final class Leadership {
                 .getOriginBuilder()
                 .setTimeMs(environment.scheduler().getTimeMs());
         Command built = command.build();
+        try {
+            LogRecords.checkRequest(built);
+        } catch (IllegalArgumentException e) {
+            return CompletableFuture.failedFuture(e);
+        }
         // The commands are small, and those that add a node or purge mail are the remedy for a full disk.
         return group.proposeEssential(built.toByteString(), built);
     }

@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.node;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumSet;
@@ -22,6 +23,17 @@ import org.mailrewind.model.FeatureLevel;
 final class CoordinatorMetrics {
     private CoordinatorMetrics() {}
 
+    static void registerFailedCommands(MeterRegistry registry, GroupHost groupHost) {
+        FunctionCounter.builder(
+                        "mailrewind.coordinator.failed.commands",
+                        groupHost,
+                        host -> host.findCoordinator()
+                                .map(replica -> replica.getStateMachine().getFailedCommandCount())
+                                .orElse(0))
+                .description("Logged commands that threw an unexpected exception on this replica and were refused")
+                .register(registry);
+    }
+
     static void register(
             MeterRegistry registry,
             Supplier<Topology> topology,
@@ -34,6 +46,9 @@ final class CoordinatorMetrics {
                 .register(registry);
         Gauge.builder("mailrewind.shard.leaders", replicas::countShardLeaders)
                 .description("Shards that this node leads")
+                .register(registry);
+        Gauge.builder("mailrewind.failed.replicas", replicas::countFailedReplicas)
+                .description("Replicas on this node that are out of service, for example after an unknown record")
                 .register(registry);
         Gauge.builder("mailrewind.under.replicated.groups", () -> replicas.countUnderReplicatedGroups(topology.get()))
                 .description("Raft groups that this node leads and that have a replica down or catching up")

@@ -65,6 +65,11 @@ final class GroupHost implements ShardReplicas {
         return groups;
     }
 
+    @Override
+    public List<String> listWarnings() {
+        return shards.listWarnings();
+    }
+
     void stopCoordinator() {
         raft.stopGroup(COORDINATOR_GROUP_ID);
         findCoordinator().ifPresent(Coordinator::detach);

@@ -97,6 +97,12 @@ final class ReplicaReconciler {
                 .count();
     }
 
+    long countFailedReplicas() {
+        return replicas.values().stream()
+                .filter(replica -> replica.getGroup().findFailure().isPresent())
+                .count();
+    }
+
     boolean areAllServing(Topology topology) {
         return listHostedGroups(topology).stream()
                 .allMatch(group ->

@@ -17,4 +17,9 @@ public interface ShardReplicas {
 
     /** Returns the shards that have data on this node, running or not. */
     Set<Integer> list() throws IOException;
+
+    /** Returns warnings for {@code cluster status}. Any thread may call, and it does not block. */
+    default List<String> listWarnings() {
+        return List.of();
+    }
 }

@@ -126,6 +126,7 @@ public final class StorageAgent implements AutoCloseable {
                 clock::getSystemClockErrorMs,
                 agent.reconciler,
                 () -> agent.listLiveFrontends().size());
+        CoordinatorMetrics.registerFailedCommands(registry, agent.groupHost);
         return agent;
     }
 
@@ -263,8 +264,10 @@ public final class StorageAgent implements AutoCloseable {
     }
 
     private StatusResponse createStatus() {
-        StatusResponse.Builder status =
-                StatusResponse.newBuilder().setReport(createReport()).addAllFrontends(listLiveFrontends());
+        StatusResponse.Builder status = StatusResponse.newBuilder()
+                .setReport(createReport())
+                .addAllFrontends(listLiveFrontends())
+                .addAllWarnings(groupHost.listWarnings());
         findLeaderState()
                 .flatMap(States::findOpenUndo)
                 .ifPresent(undo -> status.getOpenUndoBuilder()

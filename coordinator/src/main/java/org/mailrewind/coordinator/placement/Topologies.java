@@ -45,7 +45,9 @@ public final class Topologies {
 
     /** Returns the level below which a node refuses a peer. */
     public static FeatureLevel getRequiredPeerLevel(Topology topology) {
-        return FeatureLevel.fromNumber(Math.max(topology.getFeatureLevel(), topology.getRequiredPeerLevel()));
+        int number = Math.max(topology.getFeatureLevel(), topology.getRequiredPeerLevel());
+        // A later release may have stored a higher one for an upgrade that was then abandoned.
+        return FeatureLevel.fromNumber(Math.min(number, FeatureLevel.LATEST.getNumber()));
     }
 
     /** Returns the groups that have two or more of their required replicas in one zone, by the name of that zone. */

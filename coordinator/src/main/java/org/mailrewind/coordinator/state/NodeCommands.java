@@ -10,6 +10,8 @@ import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.PlacementUpdate;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.LogRecords;
 
 /** Changes the {@link Topology}. Every change raises its epoch. */
 final class NodeCommands {
@@ -100,8 +102,10 @@ final class NodeCommands {
     /** Does nothing if the topology has changed since {@code epoch}, or while an undo commits at the present level. */
     void raiseFeatureLevel(long epoch) {
         if (epoch == topology.getEpoch() && !States.isUndoCommitting(state)) {
+            FeatureLevel level = LogRecords.parseFeatureLevel(topology.getRequiredPeerLevel());
             publish(topology.toBuilder()
-                    .setFeatureLevel(Topologies.getRequiredPeerLevel(topology).getNumber()));
+                    .setFeatureLevel(
+                            level.max(Topologies.getFeatureLevel(topology)).getNumber()));
         }
     }
 

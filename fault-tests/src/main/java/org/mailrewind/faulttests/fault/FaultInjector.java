@@ -87,7 +87,7 @@ public final class FaultInjector {
                 crashNodes(sandbox.getNodes(), kind == FaultKind.CLUSTER_POWER_LOSS, () -> {});
             case ROLLING_UPGRADE -> upgradeNodes();
             case RESTART -> {
- terminateNode(node);
+                terminateNode(node);
                 node.start();
             }
             case FREEZE -> freezeNode(node, hold);

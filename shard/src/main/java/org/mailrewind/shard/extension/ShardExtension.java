@@ -21,6 +21,7 @@ public interface ShardExtension<R> {
     /**
      * Applies a command from {@link ShardContext#propose}, deterministically, on the apply thread of every replica.
      * An exception rolls the command back and fails its future; a {@code RefusedException} is not logged as an error.
+     * A command with an unknown part must throw {@code HaltException}, as {@code LogRecords.parseRecord} does.
      */
     R apply(ByteString command, ShardTransaction transaction);
 

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.ControlRequest;
@@ -17,6 +18,8 @@ import org.mailrewind.client.proto.UploadChunk;
 import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.OverloadedException;
+import org.mailrewind.raft.HaltException;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
@@ -40,10 +43,12 @@ final class CommandApplier {
     private final ShardWriter shard;
     private final ShardExtension<?> extension;
     private final ReplyTable replies;
+    private final Consumer<RuntimeException> failureListener;
 
-    CommandApplier(ShardWriter shard, ShardExtension<?> extension) {
+    CommandApplier(ShardWriter shard, ShardExtension<?> extension, Consumer<RuntimeException> failureListener) {
         this.shard = shard;
         this.extension = extension;
+        this.failureListener = failureListener;
         this.replies = new ReplyTable(shard);
     }
 
@@ -55,13 +60,15 @@ final class CommandApplier {
         shard.setSavepoint();
         try {
             return dispatch(command);
-        } catch (StorageException e) {
+        } catch (StorageException | OverloadedException | HaltException e) {
+            // The cause is local to this replica, so a rollback would make it diverge.
             throw e;
         } catch (RuntimeException e) {
             shard.rollBack();
             boolean invalid = e instanceof IllegalArgumentException && command.hasControl();
             if (!invalid && !(e instanceof RefusedException)) {
                 LOG.error("A {} command failed and was rolled back", command.getKindCase(), e);
+                failureListener.accept(e);
             }
             return e;
         }
@@ -82,7 +89,7 @@ final class CommandApplier {
             case SETTLE_STAGE -> shard.settleStage(new MailboxId(command.getSettleStage()));
             case FOLLOW_UP -> FollowUps.deliver(shard, command.getFollowUp());
             case CORRECT_TIME_MS -> shard.correctTime(command.getCorrectTimeMs());
-            case KIND_NOT_SET -> true;
+            case DIGEST_RANGE, KIND_NOT_SET -> true;
         };
     }
 

@@ -1,9 +1,7 @@
 package org.mailrewind.shard.machine;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,10 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.MailboxResponse;
-import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.DigestRange;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.ChangeListener;
@@ -42,6 +41,12 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         /** The changes reported so far are visible to new views. */
         default void onCommit(ShardWriter shard) {}
 
+        /** A command has thrown something other than a refusal, and has been rolled back. */
+        default void onCommandFailure(RuntimeException cause) {}
+
+        /** A view that is opened during this call holds exactly the entries up to the one with {@code range}. */
+        default void onDigestRange(DigestRange range) {}
+
         default void onLeaderStart(ShardWriter shard) {}
 
         default void onLeaderStop() {}
@@ -64,7 +69,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         this.listener = listener;
         this.checkpointExecutor = checkpointExecutor;
         shard = new ShardWriter(database.openWriteBuffer(), listener);
-        applier = new CommandApplier(shard, extension);
+        applier = new CommandApplier(shard, extension, listener::onCommandFailure);
     }
 
     @Override
@@ -74,18 +79,23 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     @Override
     public List<Object> apply(long index, ByteString bytes, @Nullable Entry attachment) {
-        Entry entry = attachment != null ? attachment : parseEntry(bytes);
-        shard.raiseFeatureLevel(FeatureLevel.fromNumber(entry.getFeatureLevel()));
+        Entry entry = attachment != null ? attachment : LogRecords.parseRecord(Entry.parser(), bytes);
+        shard.raiseFeatureLevel(LogRecords.parseFeatureLevel(entry.getFeatureLevel()));
         shard.advanceTime(entry.getTimeMs());
         List<Object> results = new ArrayList<>(entry.getCommandsCount());
+        DigestRange digestRange = null;
         for (Command command : entry.getCommandsList()) {
+            digestRange = command.hasDigestRange() ? command.getDigestRange() : digestRange;
             Object result = applier.apply(command);
             results.add(
                     attachment != null && command.hasMailbox() && result instanceof MailboxResponse response
                             ? extendResponse(command.getMailbox(), response)
                             : result);
         }
-        if (shard.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
+        if (digestRange != null) {
+            shard.commit(index);
+            listener.onDigestRange(digestRange);
+        } else if (shard.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
             shard.commit(index);
         }
         return results;
@@ -103,16 +113,6 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
                     command.getRequest().getOperationCase(),
                     e);
             return response;
-        }
-    }
-
-    private static Entry parseEntry(ByteString bytes) {
-        try {
-            CodedInputStream input = bytes.newCodedInput();
-            input.enableAliasing(true);
-            return Entry.parseFrom(input);
-        } catch (IOException e) {
-            throw new UncheckedIOException("a log entry is unreadable", e);
         }
     }
 
@@ -157,7 +157,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     private void reopen() {
         shard = new ShardWriter(database.openWriteBuffer(), listener);
-        applier = new CommandApplier(shard, extension);
+        applier = new CommandApplier(shard, extension, listener::onCommandFailure);
     }
 
     /** Call it after the Raft group has stopped, and before closing the database. */

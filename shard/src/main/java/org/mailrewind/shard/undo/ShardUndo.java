@@ -13,6 +13,7 @@ import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.raft.LogRecords;
 import org.mailrewind.shard.extension.ShardContext;
 import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.extension.ShardTransaction;
@@ -48,7 +49,7 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
     @Override
     public List<CutoverOutcome> apply(ByteString bytes, ShardTransaction transaction) {
         resources.applyBudget().recordCommand(bytes.size());
-        return applyTimer.measure(() -> apply(UndoRows.parse(UndoCommand.parser(), bytes), transaction));
+        return applyTimer.measure(() -> apply(LogRecords.parseRecord(UndoCommand.parser(), bytes), transaction));
     }
 
     private List<CutoverOutcome> apply(UndoCommand command, ShardTransaction transaction) {

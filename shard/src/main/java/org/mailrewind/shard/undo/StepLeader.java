@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.proto.CutoverBatch;
@@ -48,7 +49,11 @@ final class StepLeader {
         entries.forEach(entry -> task.addAddresses(entry.address()));
         return step.shard
                 .callFollower(follower, task.build().toByteString(), FOLLOWER_TIMEOUT)
-                .thenApply(bytes -> UndoRows.parse(FollowerResult.parser(), bytes))
+                .thenApply(bytes -> {
+                    FollowerResult parsed = UndoRows.parse(FollowerResult.parser(), bytes);
+                    LogRecords.checkRequest(parsed);
+                    return parsed;
+                })
                 .exceptionally(failure -> {
                     LOG.debug(
                             "Follower {} of shard {} did not complete a task",

@@ -58,11 +58,11 @@ final class UndoRows {
         transaction.deleteRow(getCommittedKey(undo));
     }
 
-    /** Parses a row or a command. A missing row gives the default instance. */
+    /** Parses a row or a message between replicas. A missing row gives the default instance. */
     static <M> M parse(Parser<M> parser, @Nullable ByteString bytes) {
         try {
             CodedInputStream input = (bytes == null ? ByteString.EMPTY : bytes).newCodedInput();
-            // A command's notices and read sets then stay in its buffer.
+            // A result's notices and read sets then stay in its buffer.
             input.enableAliasing(true);
             return parser.parseFrom(input);
         } catch (InvalidProtocolBufferException e) {

@@ -1,28 +1,28 @@
 package org.mailrewind.shard.machine;
 
-import com.google.protobuf.ByteString;
-import java.util.List;
-import java.util.TreeSet;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import org.mailrewind.store.kv.Family;
-import java.util.Set;
-import java.nio.ByteBuffer;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import org.mailrewind.shard.undo.UndoService;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.InputStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.mailrewind.shard.undo.UndoOptions;
-import java.util.stream.Collectors;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import java.io.DataInputStream;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.mailrewind.shard.undo.UndoOptions;
+import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.store.kv.Family;
 
 /**
  * Applies logs that release 0.1.0 recorded, and compares every row with those that it wrote. During a rolling upgrade
@@ -37,7 +37,9 @@ class ReleasedLogTest {
 
     static List<Path> listLogs() throws IOException {
         try (Stream<Path> files = Files.list(DIRECTORY)) {
-            return files.filter(file -> file.toString().endsWith(".log.gz")).sorted().toList();
+            return files.filter(file -> file.toString().endsWith(".log.gz"))
+                    .sorted()
+                    .toList();
         }
     }
 
@@ -57,7 +59,8 @@ class ReleasedLogTest {
             }
 
             Path rowsFile = Path.of(logFile.toString().replace(".log.gz", ".rows.gz"));
-            Set<String> missingRows = new String(decompressFile(rowsFile), UTF_8).lines().collect(Collectors.toCollection(TreeSet::new));
+            Set<String> missingRows =
+                    new String(decompressFile(rowsFile), UTF_8).lines().collect(Collectors.toCollection(TreeSet::new));
             List<String> unexpectedRows = new ArrayList<>();
             for (Family family : Family.values()) {
                 for (String row : shard.dumpRows(family)) {

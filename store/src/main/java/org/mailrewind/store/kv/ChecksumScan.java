@@ -8,9 +8,9 @@ import java.util.Queue;
 /** One pass that reads every row of a database, and so verifies the checksum of every live block and blob. */
 public final class ChecksumScan {
     /** Small rows cost CPU time rather than bandwidth. */
-    private static final int MIN_ROW_COST_BYTES = 256;
+    static final int MIN_ROW_COST_BYTES = 256;
 
-    private static final byte[] LAST_KEY = createLastKey();
+    static final byte[] LAST_KEY = createLastKey();
 
     private final Queue<Family> families = new ArrayDeque<>(List.of(Family.values()));
     private byte[] nextKey = new byte[0];

@@ -1,0 +1,128 @@
+package org.mailrewind.admin.routes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.coordinator.node.NodeMethods;
+import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.Node;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.proto.NodeReport;
+import org.mailrewind.coordinator.proto.NodeRole;
+import org.mailrewind.coordinator.proto.OpenUndoReport;
+import org.mailrewind.coordinator.proto.StatusResponse;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.rpc.InMemoryNetwork;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+
+class ClusterDiagnosisTest {
+    /** The nodes are in racks 1, 1, 2 and 3. */
+    private final Topology.Builder topology = InitialTopology.create(
+                    IntStream.rangeClosed(1, 4)
+                            .mapToObj(number -> NodeDescription.newBuilder()
+                                    .setName("storage" + number)
+                                    .setRpcAddress("host:" + number)
+                                    .setZone("rack" + Math.max(1, number - 1))
+                                    .build())
+                            .toList(),
+                    4)
+            .toBuilder()
+            .addNodes(Node.newBuilder()
+                    .setId(5)
+                    .setDescription(
+                            NodeDescription.newBuilder().setName("frontend1").setRole(NodeRole.NODE_ROLE_FRONTEND)));
+
+    /** What every storage node answers beside its own report. */
+    private final StatusResponse.Builder status =
+            StatusResponse.newBuilder().addFrontends(createReport(topology.getNodes(4)));
+
+    @Test
+    void intactClusterHasNoFinding() {
+        ClusterDiagnosis diagnosis = diagnoseCluster();
+
+        assertThat(diagnosis.isHealthy()).isTrue();
+        assertThat(diagnosis.getProblems()).isEmpty();
+        assertThat(diagnosis.getWarnings()).isEmpty();
+    }
+
+    @Test
+    void clusterIsUnhealthyWhileEveryFrontendIsDown() {
+        status.clearFrontends();
+
+        ClusterDiagnosis diagnosis = diagnoseCluster();
+
+        assertThat(diagnosis.isHealthy()).isFalse();
+        assertThat(diagnosis.getProblems()).anyMatch(problem -> problem.startsWith("every front-end is down"));
+    }
+
+    @Test
+    void sharedZoneIsAWarning() {
+        topology.getShardsBuilder(2).clearReplicas().addAllReplicas(List.of(1, 2, 3));
+
+        assertOnlyWarning("zone rack1 holds two or more replicas of shard 2,");
+    }
+
+    @Test
+    void missingThirdReplicaIsAWarning() {
+        topology.getCoordinatorBuilder().clearReplicas().addAllReplicas(List.of(1, 3));
+        topology.getShardsBuilderList().forEach(shard -> shard.clearReplicas().addAllReplicas(List.of(1, 3)));
+
+        assertOnlyWarning("fewer than 3 replicas of the coordinator and 4 shards");
+    }
+
+    @Test
+    void oldNodeIsNamedInAWarning() {
+        topology.clearFeatureLevel();
+        status.getFrontendsBuilder(0).clearSupportedFeatureLevel();
+
+        assertOnlyWarning(": frontend1 (0.1.0)");
+    }
+
+    @Test
+    void openUndoIsAWarningUnlessItRuns() {
+        status.setOpenUndo(OpenUndoReport.newBuilder().setId(7).setState(UndoState.UNDO_STATE_REPLAYED));
+        assertOnlyWarning("undo u7 has been open since 1970-01-01T00:00:00Z and waits in state replayed");
+
+        status.getOpenUndoBuilder().setRunning(true);
+        assertThat(diagnoseCluster().getWarnings()).isEmpty();
+    }
+
+    private void assertOnlyWarning(String expectedText) {
+        ClusterDiagnosis diagnosis = diagnoseCluster();
+        assertThat(diagnosis.isHealthy()).isTrue();
+        assertThat(diagnosis.getWarnings()).singleElement().asString().contains(expectedText);
+    }
+
+    private ClusterDiagnosis diagnoseCluster() {
+        InMemoryNetwork network = new InMemoryNetwork();
+        for (Node node : Topologies.listStorageNodes(topology.build())) {
+            StatusResponse.Builder response = status.clone().setReport(createReport(node));
+            network.newServer(Topologies.getAddress(node)).register(NodeMethods.GET_STATUS, _ -> {
+                response.getReportBuilder().setClockMs(System.currentTimeMillis());
+                return CompletableFuture.completedFuture(response.build());
+            });
+        }
+        try (RpcClient rpc = network.newClient(NodeAddress.parse("host:1"))) {
+            return new ClusterDiagnosis(ClusterSurvey.take(rpc, topology.build()));
+        }
+    }
+
+    private NodeReport.Builder createReport(Node node) {
+        NodeReport.Builder report = NodeReport.newBuilder()
+                .setDescription(node.getDescription())
+                .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber());
+        Topology current = topology.build();
+        for (int group : Topologies.listHostedGroups(current, node.getId())) {
+            boolean leader = Topologies.getPlacement(current, group).getReplicas(0) == node.getId();
+            report.addReplicasBuilder().setGroup(group).setLeader(leader).setFollowersCurrent(leader);
+        }
+        return report;
+    }
+}

@@ -1,0 +1,201 @@
+package org.mailrewind.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcMethod;
+import org.mailrewind.rpc.RpcServer;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.DigestRange;
+import org.mailrewind.shard.proto.DigestReference;
+import org.mailrewind.store.kv.RangeDigest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the replicas of the shards that this node leads, one range of rows at a time. It logs a {@link DigestRange},
+ * so every replica digests its rows at the same index, and then collects the digests. One thread at a time calls {@link
+ * #compareNextRange}.
+ */
+final class ConsistencyChecker {
+    static final Duration RANGE_INTERVAL = Duration.ofMillis(500);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ConsistencyChecker.class);
+    private static final Duration PASS_INTERVAL = Duration.ofSeconds(30);
+    private static final Duration DIGEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** A node digests the ranges of three leaders, and stays below the scrub's rate with this share for each. */
+    private static final int SCRUB_RATE_DIVISOR = 4;
+
+    private static final RpcMethod<DigestReference, BytesValue> GET_DIGEST =
+            RpcMethod.of("shard.GetDigest", DigestReference.parser(), BytesValue.parser());
+    private static final RpcMethod<DigestReference, Empty> REJECT_DIGEST =
+            RpcMethod.of("shard.RejectDigest", DigestReference.parser(), Empty.parser());
+
+    private final Map<Integer, ShardReplica> replicas;
+    private final NodeResources resources;
+    private final long rangeBytes;
+    private final Counter comparedRanges;
+    private final long startNanos = System.nanoTime();
+
+    /** Relative to {@link #startNanos}. */
+    private final Map<Integer, Long> dueNanosByShard = new HashMap<>();
+
+    /** Takes a live view of the node's {@code replicas}, and serves their digests to the leaders. */
+    ConsistencyChecker(Map<Integer, ShardReplica> replicas, NodeResources resources, RpcServer server) {
+        this.replicas = replicas;
+        this.resources = resources;
+        rangeBytes = resources.options.scrubBytesPerSecond()
+                / SCRUB_RATE_DIVISOR
+                / Duration.ofSeconds(1).dividedBy(RANGE_INTERVAL);
+        comparedRanges = Counter.builder("mailrewind.shard.compared.ranges")
+                .description("Ranges of rows whose checksums this node has compared between replicas")
+                .register(resources.registry);
+        server.register(GET_DIGEST, reference -> completedFuture(BytesValue.of(getOwnDigest(reference))));
+        server.register(REJECT_DIGEST, reference -> {
+            rebuildOwnReplica(reference);
+            return completedFuture(Empty.getDefaultInstance());
+        });
+    }
+
+    /** Blocks until the voters have answered or timed out. Call it again after {@link #RANGE_INTERVAL}. */
+    void compareNextRange() {
+        long nowNanos = System.nanoTime() - startNanos;
+        ShardReplica replica = replicas.values().stream()
+                .filter(candidate -> candidate.isLeading()
+                        && candidate.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)
+                        && getDueNanos(candidate) <= nowNanos)
+                .min(Comparator.comparingLong(this::getDueNanos))
+                .orElse(null);
+        if (replica == null) {
+            return;
+        }
+        dueNanosByShard.put(replica.getShard(), nowNanos);
+        try {
+            List<NodeAddress> voters = replica.getGroup().getStatus().voters();
+            if (voters.size() > 1) {
+                compareRange(replica, voters);
+                if (replica.getDigests().getNextStart().equals(RangeDigest.Start.FIRST)) {
+                    dueNanosByShard.put(replica.getShard(), nowNanos + PASS_INTERVAL.toNanos());
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.debug("Shard {} did not log a comparison; it is attempted again", replica.getShard(), e);
+        } catch (RuntimeException e) {
+            LOG.error("The comparison of shard {} failed; it is attempted again", replica.getShard(), e);
+        }
+    }
+
+    private long getDueNanos(ShardReplica replica) {
+        return dueNanosByShard.getOrDefault(replica.getShard(), 0L);
+    }
+
+    private void compareRange(ShardReplica replica, List<NodeAddress> voters)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        RangeDigest.Start start = replica.getDigests().getNextStart();
+        DigestRange.Builder range = DigestRange.newBuilder()
+                .setId(ThreadLocalRandom.current().nextLong())
+                .setFamily(start.family().name())
+                .setKey(start.key())
+                .setMaxBytes(rangeBytes);
+        replica.getProposer()
+                .submit(Command.newBuilder().setDigestRange(range).build(), Proposer.Priority.WRITE, null)
+                .get(DIGEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        DigestReference reference = DigestReference.newBuilder()
+                .setShard(replica.getShard())
+                .setId(range.getId())
+                .build();
+        Map<NodeAddress, ByteString> digests = collectDigests(reference, voters);
+        if (digests.size() < 2) {
+            return;
+        }
+        List<List<NodeAddress>> partitions =
+                digests.keySet().stream().collect(Collectors.groupingBy(digests::get)).values().stream()
+                        .sorted(Comparator.comparingInt(List::size))
+                        .toList();
+        if (partitions.size() > 1) {
+            handleMismatch(reference, start, partitions);
+        }
+        comparedRanges.increment();
+    }
+
+    /** Leaves out a voter that is unreachable, or that lags for longer than {@link #DIGEST_TIMEOUT}. */
+    private Map<NodeAddress, ByteString> collectDigests(DigestReference reference, List<NodeAddress> voters)
+            throws InterruptedException {
+        Map<NodeAddress, ByteString> digests = new LinkedHashMap<>();
+        List<NodeAddress> pendingVoters = new ArrayList<>(voters);
+        long deadlineNanos = System.nanoTime() + DIGEST_TIMEOUT.toNanos();
+        while (!pendingVoters.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL);
+            for (NodeAddress voter : List.copyOf(pendingVoters)) {
+                try {
+                    ByteString digest = resources
+                            .rpcClient
+                            .call(voter, GET_DIGEST, reference, DIGEST_TIMEOUT)
+                            .get()
+                            .getValue();
+                    if (!digest.isEmpty()) {
+                        digests.put(voter, digest);
+                        pendingVoters.remove(voter);
+                    }
+                } catch (ExecutionException _) {
+                    pendingVoters.remove(voter);
+                }
+            }
+        }
+        return digests;
+    }
+
+    /** @param partitions the voters with equal digests, the smallest set first */
+    private void handleMismatch(
+            DigestReference reference, RangeDigest.Start start, List<List<NodeAddress>> partitions) {
+        boolean hasSingleOutlier = partitions.size() == 2
+                && partitions.getFirst().size() == 1
+                && partitions.getLast().size() >= 2;
+        NodeAddress outlier = partitions.getFirst().getFirst();
+        resources.alerts.reportMismatch(
+                reference.getShard(),
+                "the rows of shard " + reference.getShard() + " from key " + start + " differ between " + partitions
+                        + (hasSingleOutlier
+                                ? "; the replica on " + outlier
+                                        + " is rebuilt from the others. Check that machine's memory and disk"
+                                : "; no replica is rebuilt unless the two others agree. Start any that is down"));
+        if (hasSingleOutlier) {
+            // If this call is lost, the next pass repeats it.
+            var _ = resources.rpcClient.call(outlier, REJECT_DIGEST, reference, DIGEST_TIMEOUT);
+        }
+    }
+
+    private ByteString getOwnDigest(DigestReference reference) {
+        ShardReplica replica = replicas.get(reference.getShard());
+        return replica == null ? ByteString.EMPTY : replica.getDigests().getDigest(reference.getId());
+    }
+
+    /** The local checkpoint may hold the same rows, so the state must come from a peer. */
+    private void rebuildOwnReplica(DigestReference reference) {
+        ShardReplica replica = replicas.get(reference.getShard());
+        if (replica != null && !getOwnDigest(reference).isEmpty()) {
+            replica.getGroup().rebuildFromPeers("its rows differ from those on which the other replicas agree");
+        }
+    }
+}

@@ -1,0 +1,294 @@
+package org.mailrewind.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.ShardClient;
+import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.CreateMailboxes;
+import org.mailrewind.client.proto.ShardMap;
+import org.mailrewind.client.proto.ShardPlacement;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.GroupStatus;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.RaftNode;
+import org.mailrewind.raft.RaftSettings;
+import org.mailrewind.raft.jraft.JRaftNode;
+import org.mailrewind.rpc.InMemoryNetwork;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcServer;
+import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.Entry;
+import org.mailrewind.shard.undo.UndoOptions;
+import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.Snapshot;
+import org.mailrewind.store.kv.StorageEngine;
+import org.mailrewind.store.kv.WriteBuffer;
+
+/** Shards with three replicas, on real Raft groups and an in-memory network. */
+@Timeout(180)
+class ReplicatedShardTest {
+    /** The Raft library keeps a process-wide registry by address. */
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(1);
+
+    private static final UnknownFieldSet FIELD_999 =
+            UnknownFieldSet.newBuilder().mergeVarintField(999, 1).build();
+    private static final byte[] STRAY_KEY = {(byte) 0xFF, (byte) 0xFF};
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final InMemoryNetwork network = new InMemoryNetwork();
+    private final List<NodeAddress> addresses = Stream.generate(
+                    () -> new NodeAddress("replicated", NEXT_PORT.getAndIncrement()))
+            .limit(3)
+            .toList();
+    private final List<Node> nodes = new ArrayList<>();
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    /** No range is compared before a test raises it. */
+    private volatile FeatureLevel level = FeatureLevel.RELEASE_0_1;
+
+    private ShardClient client;
+
+    private record Node(Path directory, ShardHost host, MeterRegistry registry) {}
+
+    @BeforeEach
+    void startNodes(@TempDir Path root) throws IOException {
+        for (NodeAddress address : addresses) {
+            Path directory = root.resolve("node-" + address.port());
+            MeterRegistry registry = new SimpleMeterRegistry();
+            RpcServer server = register(network.newServer(address));
+            RpcClient rpc = register(network.newClient(address));
+            RaftNode raft =
+                    register(JRaftNode.open(RaftSettings.defaults(directory.resolve("raft")), server, rpc, registry));
+            // The low rate splits a pass into several ranges.
+            ShardOptions options = ShardOptions.defaults(directory)
+                    .withMemoryBytes(32 << 20)
+                    .withScrubBytesPerSecond(16 << 10)
+                    .withClusterFeatureLevel(() -> level);
+            UndoService undo = register(new UndoService(UndoOptions.defaults(), registry));
+            ShardHost host = register(new ShardHost(options, raft, server, rpc, undo, registry));
+            host.startReplica(0, addresses);
+            nodes.add(new Node(directory, host, registry));
+        }
+        client = register(
+                new ShardClient(register(network.newClient(new NodeAddress("client", 1))), new SimpleMeterRegistry()));
+        client.updateShardMap(ShardMap.newBuilder()
+                .setEpoch(1)
+                .addShards(ShardPlacement.newBuilder()
+                        .addAllReplicas(
+                                addresses.stream().map(NodeAddress::toString).toList()))
+                .build());
+        client.call(
+                        ControlRequest.newBuilder()
+                                .setCreateMailboxes(CreateMailboxes.newBuilder()
+                                        .addAccounts(Account.newBuilder().setAddress(Requests.ADDRESS)))
+                                .build(),
+                        TIMEOUT)
+                .join();
+        client.call(Requests.deliver("first").build()).join();
+    }
+
+    private <T extends AutoCloseable> T register(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    @AfterEach
+    void stopNodes() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+    }
+
+    @Test
+    void replicaThatDiffersFromBothOthersIsRebuiltEvenIfItsCheckpointDiffersToo() throws Exception {
+        Node diverged = nodes.getFirst();
+        addStrayRow(diverged, "stray");
+        waitUntilServing(diverged);
+        client.call(Requests.deliver("second").build()).join();
+        getGroup(diverged, 0).writeCheckpoint().join();
+
+        level = FeatureLevel.RELEASE_0_2;
+
+        waitUntil(() -> sumCounters("mailrewind.shard.checksum.mismatches") > 0);
+        assertThat(listAlerts())
+                .singleElement()
+                .asString()
+                .contains("the replica on " + addresses.getFirst() + " is rebuilt");
+        assertThat(sumCounters("mailrewind.shard.compared.ranges"))
+                .as("the equal ranges before the stray row")
+                .isPositive();
+        waitUntil(() -> sumCounters("mailrewind.raft.failures") > 0);
+        waitUntilServing(diverged);
+        assertThat(readStrayRow(diverged)).isEmpty();
+        waitUntilServing(diverged);
+        nodes.getLast().host().stopReplica(0);
+        assertThat(countMessages()).isEqualTo(2);
+    }
+
+    @Test
+    void noReplicaIsRebuiltIfAllThreeDiffer() throws Exception {
+        addStrayRow(nodes.get(0), "one");
+        addStrayRow(nodes.get(1), "two");
+
+        checkMismatchOnlyAlerts();
+    }
+
+    @Test
+    void noReplicaIsRebuiltWhileTheThirdIsDown() throws Exception {
+        addStrayRow(nodes.getFirst(), "one");
+        for (Node node : nodes) {
+            waitUntilServing(node);
+        }
+        nodes.getLast().host().close();
+
+        checkMismatchOnlyAlerts();
+    }
+
+    private void checkMismatchOnlyAlerts() throws Exception {
+        level = FeatureLevel.RELEASE_0_2;
+
+        waitUntil(() -> sumCounters("mailrewind.shard.checksum.mismatches") > 0);
+        assertThat(listAlerts()).isNotEmpty().allMatch(alert -> alert.contains("no replica is rebuilt"));
+        assertThat(countMessages()).isEqualTo(1);
+        assertThat(sumCounters("mailrewind.raft.failures")).isZero();
+        assertThat(readStrayRow(nodes.getFirst())).contains("one");
+    }
+
+    @Test
+    void requestWithAnUnknownFieldIsRefusedBeforeItIsLogged() {
+        assertThatThrownBy(client.call(
+                        Requests.deliver("second").setUnknownFields(FIELD_999).build())::join)
+                .hasCauseInstanceOf(RefusedException.class)
+                .hasMessageContaining("field 999");
+
+        client.call(Requests.deliver("third").build()).join();
+        assertThat(countMessages()).isEqualTo(2);
+    }
+
+    @Test
+    void unknownRecordHaltsOnlyItsOwnShard() throws Exception {
+        List<RaftGroup<?, ?>> groups = new ArrayList<>();
+        for (Node node : nodes) {
+            groups.add(getGroup(node, 1));
+        }
+        ByteString entry = Entry.newBuilder()
+                .addCommands(Command.newBuilder().setUnknownFields(FIELD_999))
+                .build()
+                .toByteString();
+
+        waitUntil(() -> {
+            groups.stream()
+                    .filter(RaftGroup::isLeader)
+                    .forEach(leader ->
+                            leader.propose(entry, null).exceptionally(_ -> null).join());
+            return groups.stream()
+                    .flatMap(group -> group.findFailure().stream())
+                    .anyMatch(reason -> reason.contains("field 999"));
+        });
+
+        client.call(Requests.deliver("second").build()).join();
+        assertThat(countMessages()).isEqualTo(2);
+    }
+
+    private long countMessages() {
+        return client.call(Requests.openFolder("INBOX").build())
+                .join()
+                .getOpenedFolder()
+                .getStatus()
+                .getMessageCount();
+    }
+
+    private RaftGroup<?, ?> getGroup(Node node, int shard) throws IOException {
+        return node.host().startReplica(shard, addresses);
+    }
+
+    private void waitUntilServing(Node node) throws Exception {
+        RaftGroup<?, ?> group = getGroup(node, 0);
+        waitUntil(() -> {
+            GroupStatus status = group.getStatus();
+            return group.findFailure().isEmpty()
+                    && !status.fenced()
+                    && status.leader().isPresent()
+                    && status.appliedIndex() > 0;
+        });
+    }
+
+    private void addStrayRow(Node node, String value) throws Exception {
+        accessDatabase(node, database -> {
+            try (WriteBuffer rows = database.openWriteBuffer()) {
+                rows.put(Family.ATTACHMENTS, STRAY_KEY, value.getBytes(UTF_8));
+                rows.commit(_ -> {});
+            }
+            return value;
+        });
+    }
+
+    private Optional<String> readStrayRow(Node node) throws Exception {
+        return accessDatabase(node, database -> {
+            try (Snapshot rows = database.openSnapshot()) {
+                return Optional.ofNullable(rows.get(Family.ATTACHMENTS, STRAY_KEY))
+                        .map(value -> new String(value, UTF_8));
+            }
+        });
+    }
+
+    /** Stops the node's replica of shard 0 for the duration of {@code action}. */
+    private <T> T accessDatabase(Node node, Function<Database, T> action) throws IOException {
+        node.host().stopReplica(0);
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, node.directory().resolve("shard-0"))) {
+            return action.apply(database);
+        } finally {
+            getGroup(node, 0);
+        }
+    }
+
+    private List<String> listAlerts() {
+        return nodes.stream()
+                .flatMap(node -> node.host().listRecentAlerts().stream())
+                .toList();
+    }
+
+    private double sumCounters(String name) {
+        return nodes.stream()
+                .flatMap(node -> node.registry().find(name).counters().stream())
+                .mapToDouble(Counter::count)
+                .sum();
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(20);
+        }
+    }
+}
