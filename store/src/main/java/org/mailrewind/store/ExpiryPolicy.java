@@ -46,7 +46,7 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
                         StoredEmail.Usage usage = StoredEmail.decode(value).usage();
                         yield usage.messageCount() == 0 && usage.releasePosition() <= horizon;
                     }
-                    case Keys.FORWARD, Keys.FOLLOW_UP -> isOlderThan(value, windowMs);
+                    case Keys.UID_REDIRECT, Keys.FOLLOW_UP -> isOlderThan(value, windowMs);
                     case Keys.DUPLICATE, Keys.DISCARD_MARK -> isOlderThan(value, DuplicateRecord.WINDOW_MS);
                     case Keys.UPLOAD ->
                         !EmailTable.Upload.decode(value).published() && isOlderThan(value, UPLOAD_TIMEOUT_MS);

@@ -8,7 +8,7 @@ import org.mailrewind.store.kv.Encoder;
 public final class Folder {
     public static final long MAX_UID = 0xFFFF_FFFEL;
 
-    private static final int HAS_FORWARDS = 1;
+    private static final int HAS_REDIRECTS = 1;
     private static final int KEYWORD_FREE = 2;
 
     final long id;
@@ -27,7 +27,7 @@ public final class Folder {
     long firstRecentUid = 1;
     int recentCount;
     /** A cutover has retired UIDs of this folder. */
-    boolean hasForwards;
+    boolean hasRedirects;
     /** No message of this folder has had a keyword, so listing the keywords needs no iterator. */
     boolean keywordFree = true;
     /** The highest chunk is part of this row: most writes touch it, and most folders have no other. */
@@ -93,8 +93,8 @@ public final class Folder {
         return recentCount;
     }
 
-    public boolean hasForwards() {
-        return hasForwards;
+    public boolean hasRedirects() {
+        return hasRedirects;
     }
 
     /** Returns the last published stage that changed this folder, unless it is no newer than {@code modseq}. */
@@ -123,7 +123,7 @@ public final class Folder {
         folder.firstRecentUid = in.readVarint();
         folder.recentCount = in.readInt();
         int flags = in.readInt();
-        folder.hasForwards = (flags & HAS_FORWARDS) != 0;
+        folder.hasRedirects = (flags & HAS_REDIRECTS) != 0;
         folder.keywordFree = (flags & KEYWORD_FREE) != 0;
         folder.tailChunkIndex = in.readVarint();
         folder.tailChunk = UidChunk.decode(in);
@@ -144,7 +144,7 @@ public final class Folder {
                 .putVarint(sizeBytes)
                 .putVarint(firstRecentUid)
                 .putVarint(recentCount)
-                .putVarint((hasForwards ? HAS_FORWARDS : 0) | (keywordFree ? KEYWORD_FREE : 0))
+                .putVarint((hasRedirects ? HAS_REDIRECTS : 0) | (keywordFree ? KEYWORD_FREE : 0))
                 .putVarint(tailChunkIndex);
         tailChunk.encode(out);
         if (lastStage != null) {

@@ -32,8 +32,8 @@ final class Keys {
     static final char LOCATION = 'H'; // message id
     static final char EMAIL = 'I'; // email id
     static final char MESSAGE_ID_HEADER = 'J'; // hash, email id
-    // The value of each row from FORWARD to UPLOAD starts with the time from which it expires.
-    static final char FORWARD = 'K'; // folder id, UID
+    // The value of each row from UID_REDIRECT to UPLOAD starts with the time from which it expires.
+    static final char UID_REDIRECT = 'K'; // folder id, UID
     static final char FOLLOW_UP = 'L'; // undo; then a message id for each skipped message
     static final char DUPLICATE = 'M'; // fingerprint
     static final char DISCARD_MARK = 'N'; // email id

@@ -356,10 +356,10 @@ public final class LiveMailbox extends StoredMailbox {
         @Override
         void forwardUid(StoredMessage message) {
             Folder folder = folders.get(message.folderId());
-            folder.hasForwards = true;
-            messages.putForward(
+            folder.hasRedirects = true;
+            messages.putRedirect(
                     folder.id,
-                    new Forward(
+                    new UidRedirect(
                             message.uid(),
                             shard.getTimeMs(),
                             message.id(),

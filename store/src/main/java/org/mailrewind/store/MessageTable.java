@@ -60,14 +60,14 @@ public final class MessageTable {
     }
 
     /** Visits the retired UIDs of an inclusive range in order, and returns false once the visitor has. */
-    public boolean visitForwards(long folderId, long firstUid, long lastUid, Predicate<Forward> visitor) {
+    public boolean visitRedirects(long folderId, long firstUid, long lastUid, Predicate<UidRedirect> visitor) {
         if (firstUid == lastUid) {
-            byte[] value = rows.get(STATE, Keys.of(mailbox, Keys.FORWARD, folderId, firstUid));
-            return value == null || visitor.test(Forward.decode(firstUid, value));
+            byte[] value = rows.get(STATE, Keys.of(mailbox, Keys.UID_REDIRECT, folderId, firstUid));
+            return value == null || visitor.test(UidRedirect.decode(firstUid, value));
         }
-        try (Cursor cursor = scanUids(Keys.FORWARD, folderId, firstUid, lastUid)) {
+        try (Cursor cursor = scanUids(Keys.UID_REDIRECT, folderId, firstUid, lastUid)) {
             while (cursor.next()) {
-                if (!visitor.test(Forward.decode(readUid(cursor), cursor.getValue()))) {
+                if (!visitor.test(UidRedirect.decode(readUid(cursor), cursor.getValue()))) {
                     return false;
                 }
             }
@@ -96,8 +96,8 @@ public final class MessageTable {
         }
     }
 
-    void putForward(long folderId, Forward forward) {
-        rows.put(STATE, Keys.of(mailbox, Keys.FORWARD, folderId, forward.uid()), forward.encode());
+    void putRedirect(long folderId, UidRedirect redirect) {
+        rows.put(STATE, Keys.of(mailbox, Keys.UID_REDIRECT, folderId, redirect.uid()), redirect.encode());
     }
 
     static boolean hasSameUid(StoredMessage first, StoredMessage second) {

@@ -88,7 +88,7 @@ final class OverlayRows implements Rows {
 
     private static boolean isOverlaid(Family family, byte[] key) {
         int tag = family == STATE && key.length > Long.BYTES ? key[Long.BYTES] : 0;
-        return tag == Keys.KEYWORD || (tag >= Keys.MESSAGE && tag <= Keys.FORWARD);
+        return tag == Keys.KEYWORD || (tag >= Keys.MESSAGE && tag <= Keys.UID_REDIRECT);
     }
 
     static byte[] toOverlayKey(byte[] key) {

@@ -99,7 +99,7 @@ public final class RetentionSweep {
         } else if (ExpiryPolicy.isSettled(head)) {
             byte[] emailEnd = Keys.of(id, Keys.EMAIL, shard.getHorizonPosition() + 1);
             ranges.add(new Range(id, STATE, Keys.of(id, Keys.EMAIL), emailEnd));
-            ranges.add(new Range(id, STATE, Keys.of(id, Keys.FORWARD), Keys.of(id, Keys.LAST)));
+            ranges.add(new Range(id, STATE, Keys.of(id, Keys.UID_REDIRECT), Keys.of(id, Keys.LAST)));
         }
     }
 

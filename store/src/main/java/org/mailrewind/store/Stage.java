@@ -177,7 +177,7 @@ public final class Stage {
         UidSpan updated = chunks.publish(live.folders, folder);
         folder.sizeBytes += staged.addedBytes;
         folder.uidNext = staged.uidNext > staged.firstUid ? staged.uidNext : folder.uidNext;
-        folder.hasForwards |= staged.hasForwards;
+        folder.hasRedirects |= staged.hasRedirects;
         folder.keywordFree = false;
         folder.highestModseq = staged.modseq;
         folder.lastStage = new StageSummary(
@@ -319,7 +319,7 @@ public final class Stage {
         overlay.revert(STATE, Keys.of(id, Keys.LOCATION, messageId.value()));
         if (before != null) {
             overlay.revert(STATE, MessageTable.getMessageKey(id, before));
-            overlay.revert(STATE, Keys.of(id, Keys.FORWARD, before.folderId(), before.uid()));
+            overlay.revert(STATE, Keys.of(id, Keys.UID_REDIRECT, before.folderId(), before.uid()));
         }
         if (after != null) {
             overlay.revert(STATE, MessageTable.getMessageKey(id, after));
@@ -412,10 +412,10 @@ public final class Stage {
         @Override
         void forwardUid(StoredMessage message) {
             StagedFolder folder = getStagedFolder(message.folderId());
-            folder.hasForwards = true;
-            stagedMessages.putForward(
+            folder.hasRedirects = true;
+            stagedMessages.putRedirect(
                     message.folderId(),
-                    new Forward(
+                    new UidRedirect(
                             message.uid(), shard.getTimeMs(), message.id(), header.undo, folder.name, folder.modseq));
         }
     }

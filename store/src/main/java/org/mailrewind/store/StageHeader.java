@@ -22,7 +22,7 @@ final class StageHeader {
         long uidNext;
         long modseq;
         long addedBytes;
-        boolean hasForwards;
+        boolean hasRedirects;
     }
 
     long undo;
@@ -58,7 +58,7 @@ final class StageHeader {
             folder.uidNext = in.readVarint();
             folder.modseq = in.readVarint();
             folder.addedBytes = in.readSigned();
-            folder.hasForwards = in.readBoolean();
+            folder.hasRedirects = in.readBoolean();
         }
         return header;
     }
@@ -73,7 +73,7 @@ final class StageHeader {
                 .putVarint(folder.uidNext)
                 .putVarint(folder.modseq)
                 .putSigned(folder.addedBytes)
-                .putBoolean(folder.hasForwards));
+                .putBoolean(folder.hasRedirects));
         rows.put(STATE, Keys.of(mailbox, Keys.STAGE), out.build());
     }
 }

@@ -23,7 +23,7 @@ import org.mailrewind.replay.Notice;
 import org.mailrewind.shard.proto.DeliverFollowUp;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.FollowUpTable;
-import org.mailrewind.store.Forward;
+import org.mailrewind.store.UidRedirect;
 import org.mailrewind.store.LiveMailbox;
 import org.mailrewind.store.PendingTask;
 import org.mailrewind.store.ShardReader;
@@ -43,11 +43,11 @@ public final class FollowUps {
     static void reportSkipped(ShardWriter shard, LiveMailbox mailbox, Verb verb, List<Selected> selection) {
         Set<Long> undos = new TreeSet<>();
         for (int index = 0; index < selection.size(); index++) {
-            Forward forward = selection.get(index).forward();
-            if (forward != null && verb.getMessages(index).getSkipped()) {
-                Message kept = Objects.requireNonNull(mailbox.getMessage(forward.messageId()));
-                mailbox.getFollowUps(forward.undo()).addRecord(Diffs.describeSkipped(verb, kept), shard.getTimeMs());
-                undos.add(forward.undo());
+            UidRedirect redirect = selection.get(index).redirect();
+            if (redirect != null && verb.getMessages(index).getSkipped()) {
+                Message kept = Objects.requireNonNull(mailbox.getMessage(redirect.messageId()));
+                mailbox.getFollowUps(redirect.undo()).addRecord(Diffs.describeSkipped(verb, kept), shard.getTimeMs());
+                undos.add(redirect.undo());
             }
         }
         for (long undo : undos) {

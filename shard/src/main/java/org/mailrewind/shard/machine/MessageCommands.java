@@ -88,7 +88,7 @@ final class MessageCommands {
         }
         for (Selected selected : named) {
             StoredMessage message = findAfterVerb(selected);
-            if (message != null && selected.forward() == null) {
+            if (message != null && selected.redirect() == null) {
                 result.addMessages(Responses.toInfo(message)
                         .setPreviousModseq(selected.message().modseq()));
             }
@@ -118,8 +118,8 @@ final class MessageCommands {
     }
 
     private static long getModseq(Selected selected) {
-        return selected.forward() != null
-                ? selected.forward().modseq()
+        return selected.redirect() != null
+                ? selected.redirect().modseq()
                 : selected.message().modseq();
     }
 

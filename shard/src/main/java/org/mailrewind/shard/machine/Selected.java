@@ -2,19 +2,19 @@ package org.mailrewind.shard.machine;
 
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Flags;
-import org.mailrewind.store.Forward;
+import org.mailrewind.store.UidRedirect;
 import org.mailrewind.store.StoredMessage;
 
 /**
  * A message that a request names.
  *
- * @param forward the retired UID through which it is named, or null if it is named by its own
+ * @param redirect the retired UID through which it is named, or null if it is named by its own
  * @param observedFolder the present name of the folder in which the client used the UID
  */
-record Selected(StoredMessage message, @Nullable Forward forward, String observedFolder) {
+record Selected(StoredMessage message, @Nullable UidRedirect redirect, String observedFolder) {
     /** Returns the UID that the client used. */
     long getUid() {
-        return forward != null ? forward.uid() : message.uid();
+        return redirect != null ? redirect.uid() : message.uid();
     }
 
     boolean isNotice() {

@@ -20,7 +20,7 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.store.Folder;
-import org.mailrewind.store.Forward;
+import org.mailrewind.store.UidRedirect;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.UidIndex;
@@ -29,7 +29,7 @@ import org.mailrewind.store.UidIndex;
 public final class Selector {
 
     /** Bounds the search for a gap in an unlisted range. A longer range without a gap so far is a compressed list. */
-    private static final int MAX_CHECKED_FORWARD_COUNT = 4 * PAGE_MESSAGE_COUNT;
+    private static final int MAX_CHECKED_REDIRECT_COUNT = 4 * PAGE_MESSAGE_COUNT;
 
     /** @param resumeUid the first UID that the page does not cover, or zero */
     record Page(List<Selected> messages, long resumeUid) {
@@ -109,13 +109,13 @@ public final class Selector {
         selector.addDeleted(firstUid == 0 ? uids : uids.union(UidSet.ALL.startingAt(firstUid)));
         selector.addForwarded(uids, Flags.DELETED);
         selector.checkFolderKnown();
-        boolean coversTruncatedUids = firstUid != 0 && firstUid <= truncationUid && !selector.mayHaveForwards();
+        boolean coversTruncatedUids = firstUid != 0 && firstUid <= truncationUid && !selector.mayHaveRedirects();
         return selector.createPage(coversTruncatedUids ? 0 : truncationUid);
     }
 
     /** A folder that a cutover removed still forwards its UIDs. */
-    private boolean mayHaveForwards() {
-        return folder == null || folder.hasForwards();
+    private boolean mayHaveRedirects() {
+        return folder == null || folder.hasRedirects();
     }
 
     private void checkFolderKnown() {
@@ -126,7 +126,7 @@ public final class Selector {
 
     private UidSet getNamedUids(Selection selection) {
         UidSet uids = UidSet.fromProto(selection.getUids());
-        if (!mayHaveForwards()) {
+        if (!mayHaveRedirects()) {
             return uids;
         }
         // Read bound by bound: a UidSet would merge adjacent ranges, which the rule judges separately.
@@ -147,19 +147,19 @@ public final class Selector {
         if (folder != null && last >= folder.getUidNext()) {
             return false;
         }
-        List<Forward> forwards = new ArrayList<>();
+        List<UidRedirect> redirects = new ArrayList<>();
         boolean complete = mailbox.getMessages()
-                .visitForwards(
+                .visitRedirects(
                         folderId,
                         first,
                         last,
-                        forward -> forwards.add(forward) && forwards.size() < MAX_CHECKED_FORWARD_COUNT);
-        if (forwards.isEmpty()) {
+                        redirect -> redirects.add(redirect) && redirects.size() < MAX_CHECKED_REDIRECT_COUNT);
+        if (redirects.isEmpty()) {
             return false;
         }
-        long checkedLast = complete ? last : forwards.getLast().uid();
-        return forwards.size() + countPresent(first, checkedLast) == checkedLast - first + 1
-                && forwards.stream().allMatch(forward -> forward.modseq() > listedModseq && follow(forward) != null);
+        long checkedLast = complete ? last : redirects.getLast().uid();
+        return redirects.size() + countPresent(first, checkedLast) == checkedLast - first + 1
+                && redirects.stream().allMatch(redirect -> redirect.modseq() > listedModseq && follow(redirect) != null);
     }
 
     private long countPresent(long first, long last) {
@@ -210,7 +210,7 @@ public final class Selector {
     }
 
     private void addForwarded(UidSet uids, int requiredFlags) {
-        if (!mayHaveForwards()) {
+        if (!mayHaveRedirects()) {
             return;
         }
         int maxCount = candidates.size() + PAGE_MESSAGE_COUNT + 1;
@@ -221,15 +221,15 @@ public final class Selector {
             if (uids.getFirst(i) == uids.getLast(i) && candidates.containsKey(uids.getFirst(i))) {
                 continue;
             }
-            mailbox.getMessages().visitForwards(folderId, uids.getFirst(i), uids.getLast(i), forward -> {
-                StoredMessage message = follow(forward);
-                String observedFolder = folder != null ? folder.getName() : forward.folder();
+            mailbox.getMessages().visitRedirects(folderId, uids.getFirst(i), uids.getLast(i), redirect -> {
+                StoredMessage message = follow(redirect);
+                String observedFolder = folder != null ? folder.getName() : redirect.folder();
                 candidates.put(
-                        forward.uid(),
+                        redirect.uid(),
                         message != null && (message.flags().getSystem() & requiredFlags) == requiredFlags
-                                ? new Selected(message, forward, observedFolder)
+                                ? new Selected(message, redirect, observedFolder)
                                 : null);
-                return (message == null || countKeywords(forward.uid(), message)) && hasCapacity.getAsBoolean();
+                return (message == null || countKeywords(redirect.uid(), message)) && hasCapacity.getAsBoolean();
             });
         }
     }
@@ -244,9 +244,9 @@ public final class Selector {
         return false;
     }
 
-    private @Nullable StoredMessage follow(Forward forward) {
-        StoredMessage message = mailbox.getMessages().find(forward.messageId());
-        return message != null && forward.leadsTo(message) ? message : null;
+    private @Nullable StoredMessage follow(UidRedirect redirect) {
+        StoredMessage message = mailbox.getMessages().find(redirect.messageId());
+        return message != null && redirect.leadsTo(message) ? message : null;
     }
 
     private Page createPage(long truncationUid) {

@@ -28,7 +28,7 @@ record VerbLog(ShardWriter shard, LiveMailbox mailbox, ByteString clientAddress,
         Set<MessageId> forwardedIds = new HashSet<>();
         for (Selected selected : selection) {
             NamedMessage named = mailbox.nameMessage(selected.message());
-            if (selected.forward() != null) {
+            if (selected.redirect() != null) {
                 forwardedIds.add(selected.message().id());
                 named = named.toBuilder()
                         .setObservedFolder(selected.observedFolder())

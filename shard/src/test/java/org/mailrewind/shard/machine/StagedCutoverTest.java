@@ -304,11 +304,11 @@ class StagedCutoverTest extends ShardFixture {
             }
             for (Folder folder : mailbox.getFolders().listAll()) {
                 mailbox.getMessages()
-                        .visitForwards(
+                        .visitRedirects(
                                 folder.getId(),
                                 1,
                                 Folder.MAX_UID,
-                                forward -> facts.add(List.of(forward.folder(), forward.uid(), forward.messageId())));
+                                redirect -> facts.add(List.of(redirect.folder(), redirect.uid(), redirect.messageId())));
             }
             for (long id = 1; id <= emailCount; id++) {
                 var email = mailbox.getEmails().get(new EmailId(id));

@@ -10,15 +10,15 @@ import org.mailrewind.store.kv.Encoder;
  * @param folder the folder's name at the cutover, which may have removed it
  * @param modseq the folder's MODSEQ after the cutover
  */
-public record Forward(long uid, long timeMs, MessageId messageId, long undo, String folder, long modseq) {
+public record UidRedirect(long uid, long timeMs, MessageId messageId, long undo, String folder, long modseq) {
     /** Forwarding ends when a verb that was not forwarded moves the message. */
     public boolean leadsTo(StoredMessage message) {
         return message.forwardedSinceUndo() != 0 && message.forwardedSinceUndo() <= undo;
     }
 
-    static Forward decode(long uid, byte[] value) {
+    static UidRedirect decode(long uid, byte[] value) {
         Decoder in = new Decoder(value);
-        return new Forward(
+        return new UidRedirect(
                 uid,
                 in.readVarint(),
                 new MessageId(in.readVarint()),
