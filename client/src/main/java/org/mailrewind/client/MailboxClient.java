@@ -10,6 +10,9 @@ public interface MailboxClient {
     /** A write of more messages returns a {@code resume_uid}. This bounds the time that it occupies the apply thread. */
     int PAGE_MESSAGE_COUNT = 500;
 
+    /** A write of this many messages takes one page even if each has the most and the longest keywords. */
+    int MIN_PAGE_MESSAGE_COUNT = 15;
+
     /**
      * Sends {@code request} to the shard's leader, retrying for up to 2 seconds. A write applies at most once.
      * A Watch is retried until its own timeout, or until its future is cancelled.

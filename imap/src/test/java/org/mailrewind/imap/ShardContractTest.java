@@ -1,5 +1,7 @@
 package org.mailrewind.imap;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -202,6 +204,17 @@ class ShardContractTest {
         assertThat(client.run("STORE 1 +FLAGS \\Seen")).containsExactly("t OK Done");
         removeFault();
         assertThat(client.run("NOOP")).contains("* 1 FETCH (UID 1 FLAGS (\\Seen \\Recent))");
+    }
+
+    @Test
+    void copyThatKeywordsSplitIntoPagesObeysTheQuota() throws IOException {
+        client.appendMessages("INBOX", 26);
+        client.run(IntStream.range(0, 256)
+                .mapToObj(index -> "k".repeat(252) + index)
+                .collect(Collectors.joining(" ", "STORE 1:* +FLAGS.SILENT (", ")")));
+        long sizeBytes = Long.parseLong(client.run("STATUS INBOX (SIZE)").getFirst().replaceAll("\\D", ""));
+        SERVER.setQuota(address, 2 * sizeBytes - 1);
+        assertThat(client.exchange("COPY 1:* Archive").getLast()).startsWith("t NO [OVERQUOTA]");
     }
 
     @Test

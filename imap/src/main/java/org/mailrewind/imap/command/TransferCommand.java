@@ -43,7 +43,7 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         Selection selection = move ? writeSet.selectNamed() : writeSet.selectForCopy();
         UidSet uids = UidSet.fromProto(selection.getUids());
         TransferMessages.Builder transfer = TransferMessages.newBuilder().setDestination(destination);
-        if (!move && uids.size() > MailboxClient.PAGE_MESSAGE_COUNT) {
+        if (!move && uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT) {
             session.getMailbox().readBeforeWrite(() -> addReservation(transfer, session, uids));
         }
         Placed.Builder placed = Placed.newBuilder();
