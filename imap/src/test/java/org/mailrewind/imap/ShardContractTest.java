@@ -1,7 +1,5 @@
 package org.mailrewind.imap;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +7,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -212,7 +212,8 @@ class ShardContractTest {
         client.run(IntStream.range(0, 256)
                 .mapToObj(index -> "k".repeat(252) + index)
                 .collect(Collectors.joining(" ", "STORE 1:* +FLAGS.SILENT (", ")")));
-        long sizeBytes = Long.parseLong(client.run("STATUS INBOX (SIZE)").getFirst().replaceAll("\\D", ""));
+        long sizeBytes =
+                Long.parseLong(client.run("STATUS INBOX (SIZE)").getFirst().replaceAll("\\D", ""));
         SERVER.setQuota(address, 2 * sizeBytes - 1);
         assertThat(client.exchange("COPY 1:* Archive").getLast()).startsWith("t NO [OVERQUOTA]");
     }

@@ -203,6 +203,28 @@ class ImapCutoverIT {
         }
     }
 
+    @Test
+    void staleCopyIntoTheFolderThatHoldsTheMessageDoesNotReturnIt() throws Exception {
+        String inboxPoint = CLUSTER.setFilter("keep;");
+        CLUSTER.deliver(address, "missed spam");
+        try (Transcript session = CLUSTER.openImap(address);
+                MailClient client = CLUSTER.login(address, 1)) {
+            session.runImap("SELECT INBOX");
+            session.runImap("FETCH 1 FLAGS");
+            CLUSTER.runUndo(inboxPoint, REPAIRED_FILTER);
+
+            session.runImap("COPY 1 Junk");
+            assertThat(client.listSubjects("INBOX")).isEmpty();
+            assertThat(client.listSubjects("Junk"))
+                    .containsExactly("good 1", "spam", "good 2", "missed spam", "missed spam");
+
+            session.runImap("STORE 1 +FLAGS \\Deleted");
+            session.runImap("EXPUNGE");
+            assertThat(client.listSubjects("Junk")).containsExactly("good 1", "spam", "good 2", "missed spam");
+            CLUSTER.run("undo", "verify");
+        }
+    }
+
     /** StaleSessionTest forces the critical order of requests. Here the cutover falls among continuous fetches. */
     @Test
     void fetchDuringACutoverSetsSeenOnlyIfItReturnsTheBody() throws Exception {

@@ -23,12 +23,12 @@ import org.mailrewind.replay.Notice;
 import org.mailrewind.shard.proto.DeliverFollowUp;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.FollowUpTable;
-import org.mailrewind.store.UidRedirect;
 import org.mailrewind.store.LiveMailbox;
 import org.mailrewind.store.PendingTask;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.UidRedirect;
 
 /**
  * Tells a user of the messages that rule 6 kept although a forwarded verb deleted them. A short notice is filed with

@@ -2,8 +2,8 @@ package org.mailrewind.shard.machine;
 
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Flags;
-import org.mailrewind.store.UidRedirect;
 import org.mailrewind.store.StoredMessage;
+import org.mailrewind.store.UidRedirect;
 
 /**
  * A message that a request names.

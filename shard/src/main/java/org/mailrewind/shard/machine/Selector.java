@@ -20,10 +20,10 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.store.Folder;
-import org.mailrewind.store.UidRedirect;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.UidIndex;
+import org.mailrewind.store.UidRedirect;
 
 /** Resolves the UIDs of one request, retired ones included, to one page of messages. */
 public final class Selector {
@@ -159,7 +159,8 @@ public final class Selector {
         }
         long checkedLast = complete ? last : redirects.getLast().uid();
         return redirects.size() + countPresent(first, checkedLast) == checkedLast - first + 1
-                && redirects.stream().allMatch(redirect -> redirect.modseq() > listedModseq && follow(redirect) != null);
+                && redirects.stream()
+                        .allMatch(redirect -> redirect.modseq() > listedModseq && follow(redirect) != null);
     }
 
     private long countPresent(long first, long last) {

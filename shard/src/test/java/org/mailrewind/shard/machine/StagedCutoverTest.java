@@ -308,7 +308,8 @@ class StagedCutoverTest extends ShardFixture {
                                 folder.getId(),
                                 1,
                                 Folder.MAX_UID,
-                                redirect -> facts.add(List.of(redirect.folder(), redirect.uid(), redirect.messageId())));
+                                redirect ->
+                                        facts.add(List.of(redirect.folder(), redirect.uid(), redirect.messageId())));
             }
             for (long id = 1; id <= emailCount; id++) {
                 var email = mailbox.getEmails().get(new EmailId(id));
