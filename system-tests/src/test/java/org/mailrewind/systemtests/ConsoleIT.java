@@ -6,18 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import jakarta.mail.Flags;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.cli.api.Resource;
 import org.mailrewind.systemtests.fixture.Browser;
 import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.TestCluster;
+import org.openqa.selenium.By;
 import org.openqa.selenium.JavascriptException;
 import org.openqa.selenium.Keys;
 
@@ -45,7 +47,7 @@ class ConsoleIT {
     private final Browser browser = new Browser(browserDirectory);
 
     @AfterEach
-    void checkBrowserAndCloseUndo(TestInfo test) throws IOException {
+    void checkBrowserAndCloseUndo(TestInfo test) throws IOException, InterruptedException {
         browser.saveScreenshot(test.getTestMethod().orElseThrow().getName());
         if (List.of("rewound", "replaying", "replayed").contains(getUndoState())) {
             CLUSTER.run("undo", "abort");
@@ -119,10 +121,20 @@ class ConsoleIT {
         browser.replaceValue("recipient", address, Keys.ENTER);
         browser.clickElement("summary", HOSTILE_SUBJECT);
         checkRendersAsText(".trace[open]", HOSTILE_FOLDER);
+        browser.waitForText(
+                ".trace[open] td", "moved from " + HOSTILE_FOLDER + " to INBOX, because the repaired filter");
         browser.saveScreenshot("trace");
 
         browser.clickElement("nav a", "Audit log");
         browser.waitForText("tr", "admin 127.0.0.1 undo commit");
+        browser.replaceValue("search", address + " CREATE", Keys.ENTER);
+        TestCluster.waitUntil(
+                "one entry remains",
+                () -> browser.getDriver()
+                                .findElements(By.cssSelector("tbody tr"))
+                                .size()
+                        == 1);
+        browser.waitForText("tbody tr", "mailbox create");
     }
 
     @Test
@@ -130,10 +142,7 @@ class ConsoleIT {
         String address = CLUSTER.createMailbox();
         CLUSTER.setFilter("keep;");
         CLUSTER.deliver(address, "purged");
-        String operation = CLUSTER.run(
-                        "mailbox", "purge", "--folder", "INBOX", "--older-than", "0s", "--mailbox", address)
-                .required("operation_id")
-                .asText();
+        String operation = purgeInbox(address);
         signIn("admin.token");
 
         browser.clickElement("button[aria-label$='Operation " + operation + "']", "Rewind to here");
@@ -148,7 +157,7 @@ class ConsoleIT {
         browser.clickElement("dialog button", "Abort undo");
         browser.waitForText(".notice", "was aborted and changed nothing");
 
-        browser.clickElement("a", "Edit repair");
+        browser.clickElement("button", "Reuse its repair");
         browser.clickElement("button", "Replay and preview");
         browser.waitForText("[aria-label='Totals by change and reason']", "verb-cancelled");
         browser.clickElement("a", "Continue to commit");
@@ -187,8 +196,7 @@ class ConsoleIT {
         browser.clickElement("button", "Resume");
 
         TestCluster.waitUntil(
-                "the undo is resumed",
-                () -> !CLUSTER.run("undo", "status").required("paused").asBoolean());
+                "the undo is resumed", () -> !getUndo().required("paused").asBoolean());
     }
 
     @Test
@@ -232,7 +240,7 @@ class ConsoleIT {
 
     @Test
     void refusesAWrongTokenAndAnyMarkupFromAString() throws Exception {
-        openConsole();
+        browser.openConsole(CLUSTER, "storage1");
         browser.replaceValue("token", "not-the-admin-token", Keys.ENTER);
         browser.waitForText("[role='alert']", "not valid");
 
@@ -243,18 +251,282 @@ class ConsoleIT {
         assertThat(browser.drainErrors()).allMatch(message -> message.contains("TrustedHTML"));
     }
 
-    private void openConsole() throws IOException {
-        JsonNode node = CLUSTER.getStatus().getNode("storage1").json();
-        browser.getDriver()
-                .get("http://127.0.0.1:" + node.required("admin_port").asInt());
+    @Test
+    void untouchedScriptIsNeitherStaleNorPartOfALaterCancellation() throws Exception {
+        String address = CLUSTER.takeUnusedMailbox();
+        String point = CLUSTER.setFilter("discard;");
+        signIn("admin.token");
+        browser.replaceValue("to", point, Keys.ENTER);
+        assertThat(browser.getValue("filter")).isEqualTo("discard;");
+
+        CLUSTER.setFilter(REPAIRED_FILTER);
+        browser.clickElement("button", "Replay and preview");
+        browser.waitForText("[role='alert']", "became active while this page was open");
+        assertThat(browser.getValue("filter"))
+                .as("the active script, not the rewind point's")
+                .isEqualTo(REPAIRED_FILTER);
+        browser.waitForText(".diff .removed", "discard;");
+
+        CLUSTER.deliver(address, "purged");
+        String operation = purgeInbox(address);
+        reloadPage();
+        browser.clickElement(".checkbox", operation + " Purge");
+        browser.clickElement("button", "Replay and preview");
+        browser.waitForText("dd", "Not replaced");
+        JsonNode repair = getUndo().required("repair");
+        assertThat(repair.required("filter").isNull()).isTrue();
+        assertThat(repair.required("cancel_operations")).map(JsonNode::asText).containsExactly(operation);
+    }
+
+    @Test
+    void abortedUndoLeavesNoDraftAndHidesNoCommittedUndo() throws Exception {
+        String address = CLUSTER.takeUnusedMailbox();
+        String point = CLUSTER.setFilter("keep;");
+        CLUSTER.deliver(address, "purged");
+        String operation = purgeInbox(address);
+        String cancellation = runUndo(point, "--cancel-operation", operation);
+        String revert = runUndo(point, "--revert-undo", cancellation);
+        signIn("admin.token");
+        browser.waitForText("td", "; reverted by " + revert);
+        assertThat(browser.listTexts("td .user-text")).contains("Purge of INBOX in " + address + ": 1 message");
+
+        browser.replaceValue("to", point, Keys.ENTER);
+        browser.replaceValue("mailboxes", address);
+        browser.replaceValue("cancelClients", "192.0.2.7");
+        browser.clickElement("button", "Replay and preview");
+        browser.clickElement("a", "Continue to commit");
+        browser.clickElement("button", "Abort…");
+        browser.clickElement("dialog button", "Abort undo");
+
+        browser.clickElement("button", "Verify");
+        browser.waitForText(".notice", "Verification passed");
+        browser.saveScreenshot("aborted");
+        browser.clickElement("a", "Show changes");
+        browser.waitForText(".notice", "Undo " + revert + " is committed. This is what it changed.");
+        assertThat(CLUSTER.run("undo", "report").required("undo_id").asText()).isEqualTo(revert);
+        assertThat(CLUSTER.run("undo", "verify").required("id").asText()).isEqualTo(revert);
+        assertThat(CLUSTER.run("undo", "verify", "--id", cancellation)
+                        .required("id")
+                        .asText())
+                .isEqualTo(cancellation);
+        browser.clickElement("nav a", "Repair");
+        assertThat(List.of("to", "mailboxes", "cancelClients"))
+                .map(browser::getValue)
+                .containsOnly("");
+    }
+
+    @Test
+    void draftSurvivesOtherOperatorsAndDifferencesAreShown() throws Exception {
+        String point = CLUSTER.setFilter("keep;");
+        signIn("admin.token");
+        browser.replaceValue("to", point, Keys.ENTER);
+        browser.replaceValue("filter", "keep; # first");
+
+        openReplayedUndo();
+        browser.waitForText(".notice", "Your own draft returns");
+        CLUSTER.run("undo", "commit");
+        browser.waitForText(".status-bar", "committed");
+        assertThat(browser.getValue("filter")).isEqualTo("keep; # first");
+        browser.clickElement("button", "Replay and preview");
+
+        browser.clickElement("a", "Revise repair");
+        browser.replaceValue("filter", "keep; # second");
+        for (String view : List.of("Preview", "Commit")) {
+            showView(view);
+            browser.waitForText(".notice", "Your draft differs");
+            browser.waitForText(".script", "# first");
+        }
+
+        CLUSTER.run("undo", "repair", "--filter", CLUSTER.writeFile("keep; # theirs"));
+        CLUSTER.run("undo", "replay");
+        for (String view : List.of("Commit", "Preview")) {
+            showView(view);
+            browser.waitForText(".notice", "changed elsewhere");
+            browser.waitForText(".script", "# theirs");
+        }
+        browser.saveScreenshot("revised");
+        showView("Repair");
+        assertThat(browser.getValue("filter")).isEqualTo("keep; # second");
+
+        CLUSTER.run("undo", "abort");
+        browser.clickElement("button", "Restore my draft");
+        assertThat(browser.getValue("filter")).isEqualTo("keep; # second");
+    }
+
+    @Test
+    void filterTestHasTheRangeAndScopeOfThePreview() throws Exception {
+        String address = CLUSTER.takeUnusedMailbox();
+        String point = CLUSTER.setFilter("discard;");
+        CLUSTER.deliver(address, "in range");
+        CLUSTER.deliver(CLUSTER.takeUnusedMailbox(), "out of scope");
+        String end = CLUSTER.createSnapshot();
+        CLUSTER.deliver(address, "out of range");
+        signIn("admin.token");
+        browser.replaceValue("to", point, Keys.ENTER);
+        browser.replaceValue("filter", "keep;");
+        browser.clickElement("button", "Run test");
+        browser.waitForText("[aria-label='Filter test']", "3 of 3 deliveries");
+
+        browser.replaceValue("mailboxes", address);
+        browser.replaceValue("until", end);
+        browser.clickElement("button", "Run test");
+        browser.waitForText("[aria-label='Filter test']", "1 of 1 delivery to " + address);
+        browser.clickElement("button", "Replay and preview");
+        browser.waitForText(".statistic", "Messages changed\n1\n");
+        JsonNode test = CLUSTER.run(
+                "filter",
+                "test",
+                CLUSTER.writeFile("keep;"),
+                "--since",
+                point,
+                "--until",
+                end,
+                "--domain",
+                "example.com");
+        assertThat(test.required("changed").asInt()).isEqualTo(2);
+    }
+
+    @Test
+    void repairWithASinceReplacedScriptNeedsAChoice() throws Exception {
+        String point = CLUSTER.setFilter("discard;");
+        CLUSTER.setFilter("keep; # fixed");
+        String replacement = CLUSTER.setFilter("keep; # later");
+        signIn("admin.token");
+        browser.replaceValue("to", point, Keys.ENTER);
+        browser.replaceValue("filter", "keep; # fixed");
+        browser.clickElement("button", "Replay and preview");
+        browser.waitForText("button", "Override later filters");
+        browser.saveScreenshot("choice");
+        browser.clickElement("button", "End at");
+        browser.waitForText("dl", "Repair until\n" + replacement);
+        assertThat(getUndo().requiredAt("/filter_after_commit/changes").asBoolean())
+                .isFalse();
+
+        browser.clickElement("a", "Revise repair");
+        browser.replaceValue("until", Keys.DELETE);
+        browser.clickElement("button", "Replay and preview");
+        browser.clickElement("button", "Override later filters");
+        browser.waitForText("a", "Continue to commit");
+        JsonNode outcome = getUndo().required("filter_after_commit");
+        assertThat(outcome.required("changes").asBoolean()).isTrue();
+        browser.waitForText("dd", outcome.required("summary").asText());
+    }
+
+    @Test
+    void tracesByFromAddressTaggedRecipientAndDisplayedTime() throws Exception {
+        String tagged = CLUSTER.takeUnusedMailbox().replace("@", "+shop@");
+        CLUSTER.deliverRaw(tagged, "From: Shop <News@shop.example>\r\nSubject: traced\r\n\r\nText\r\n");
+        signIn("admin.token");
+        showView("Message trace");
+        browser.replaceValue("recipient", tagged);
+        browser.replaceValue("sender", "Shop <news@shop.example>", Keys.ENTER);
+        String time = browser.getElement(".trace summary span").getText();
+
+        browser.replaceValue("sender", "other@shop.example", Keys.ENTER);
+        browser.waitForText(".empty", "No delivery matches");
+        browser.replaceValue("sender", "news@shop.example");
+        browser.replaceValue("since", time);
+        browser.replaceValue("until", time, Keys.ENTER);
+        browser.waitForText(".trace summary", "traced");
+    }
+
+    @Test
+    void marksFiguresAsStaleAndLinksToOtherNodesWhenItsNodeStops() throws Exception {
+        browser.openConsole(CLUSTER, "storage3");
+        browser.signIn(CLUSTER, "admin.token");
+        showView("Cluster");
+        browser.waitForText(".statistic", "Storage nodes up\n3 of 3");
+        CLUSTER.killNode("storage3");
+        try {
+            browser.waitForText(".statistic", "Unknown\nStale: was 3 of 3");
+            assertThat(browser.listTexts("main .badge")).containsOnly("was up");
+            assertThat(browser.listTexts(".connection-error a")).containsExactly("storage1", "storage2");
+            browser.saveScreenshot("stale");
+            browser.clickElement(".connection-error a", "storage1");
+            browser.signIn(CLUSTER, "admin.token");
+            browser.waitForText(".statistic", "Storage nodes up\n2 of 3");
+        } finally {
+            CLUSTER.startNode("storage3");
+            CLUSTER.waitUntilHealthy();
+        }
+    }
+
+    @Test
+    void retriesAndSkipsFailedMailboxesAndShowsAFailedVerification() throws Exception {
+        String address = CLUSTER.takeUnusedMailbox();
+        Map<String, Object> failure =
+                Map.of("failed_mailboxes", List.of(Map.of("address", address, "error", "unreadable")));
+        openReplayedUndo();
+        String abortedId = CLUSTER.run("undo", "abort").required("id").asText();
+        signIn("admin.token");
+        showView("Commit");
+
+        overrideUndoStatus(failure);
+        browser.waitForText("[aria-label='Failed mailboxes'] tr", address + " unreadable");
+        browser.saveScreenshot("failed");
+        browser.clickElement("button", "Retry");
+        browser.waitForText(".notice", "Ready to commit");
+        assertThat(getUndo().required("id").asText()).isNotEqualTo(abortedId);
+        assertThat(getUndo().required("skipped_mailboxes")).isEmpty();
+        browser.clickElement("button", "Skip…");
+        browser.clickElement("dialog button", "Skip");
+        browser.waitForText("dl", "Skipped\n" + address);
+
+        reloadPage();
+        browser.clickElement("button", "Commit…");
+        browser.clickElement("dialog button", "Commit");
+        browser.waitForText(".notice", "is committed");
+        overrideUndoStatus(Map.of(
+                "verification",
+                Map.of(
+                        "state",
+                        "failed",
+                        "mailboxes_done",
+                        1,
+                        "mailboxes_total",
+                        1,
+                        "mailboxes_different",
+                        1,
+                        "differences",
+                        List.of(Map.of("address", address)))));
+        browser.waitForText("[role='alert']", "Verification failed with 1 different mailbox. " + address);
+    }
+
+    /** A healthy cluster fails no mailbox, so this adds {@code fields} to the polled status until the page reloads. */
+    private void overrideUndoStatus(Map<String, Object> fields) {
+        browser.getDriver().executeScript("""
+                const [fields, originalFetch] = [arguments[0], fetch];
+                window.fetch = async (url, options) => {
+                  const response = await originalFetch(url, options);
+                  return url === "api/v1/undo?" ? Response.json({ ...(await response.json()), ...fields }) : response;
+                };
+                """, fields);
     }
 
     private void signIn(String tokenFile) throws IOException {
-        openConsole();
-        String token =
-                Files.readString(CLUSTER.getDirectory().resolve("cluster").resolve(tokenFile));
-        browser.replaceValue("token", token.strip(), Keys.ENTER);
-        browser.waitForText("h1", "Deliveries");
+        browser.openConsole(CLUSTER, "storage1");
+        browser.signIn(CLUSTER, tokenFile);
+    }
+
+    private void showView(String title) {
+        browser.clickElement("nav a", title);
+        browser.waitForText("h1", title);
+    }
+
+    private static String purgeInbox(String address) throws IOException {
+        return CLUSTER.run("mailbox", "purge", "--folder", "INBOX", "--older-than", "0s", "--mailbox", address)
+                .required("operation_id")
+                .asText();
+    }
+
+    private static String runUndo(String point, String option, String value) throws IOException {
+        return CLUSTER.run("undo", "run", "--yes", "--to", point, option, value)
+                .required("id")
+                .asText();
+    }
+
+    private static JsonNode getUndo() throws IOException, InterruptedException {
+        return CLUSTER.createAdminClient().get(Resource.of("undo"));
     }
 
     private void reloadPage() {
@@ -278,7 +550,7 @@ class ConsoleIT {
         CLUSTER.run("undo", "status", "--wait");
     }
 
-    private static String getUndoState() throws IOException {
-        return CLUSTER.run("undo", "status").required("state").asText();
+    private static String getUndoState() throws IOException, InterruptedException {
+        return getUndo().required("state").asText();
     }
 }

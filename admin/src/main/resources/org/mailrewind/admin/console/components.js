@@ -176,7 +176,7 @@ export function createTextInput(attributes) {
  */
 export function renderCheckbox(title, checked, onChange) {
   const checkbox = input({ type: "checkbox", checked });
-  checkbox.addEventListener("change", () => onChange(checkbox.checked));
+  checkbox.addEventListener("input", () => onChange(checkbox.checked));
   return label("checkbox", checkbox, span({}, title));
 }
 

@@ -1,84 +1,178 @@
-// The undo that the operator is preparing and has not sent. It is in sessionStorage, so a reload loses no edit.
+// The repair that the operator is editing. It is in sessionStorage, so a reload loses no edit.
+//
+// The draft of a new undo and the draft that revises an open one are stored apart. So another operator's undo cannot
+// overwrite the first, and nothing of an ended undo enters the next one unless the operator asks for it.
 
 /** @import { Undo } from "./types.js" */
+import { addTimeZone } from "./format.js";
+import { getOpenUndo, state } from "./monitor.js";
 
 /**
- * Lists are the text of their fields. `source` is null until the editor has loaded a script. `base` identifies the
- * open undo and repair that the draft was copied from, and is empty for a new undo. `replacedSource` is the
- * script that such a copy overwrote.
+ * Lists are the text of their fields. `replacesFilter` is null until the operator chooses or edits the script.
+ * `source` is null until then too, and stands for the active filter. `activeVersion` is the filter version that was
+ * active when `source` was last edited.
  *
- * @typedef {{base: string, to: string, mailboxes: string, domains: string, replacesFilter: boolean,
- *   source: string | null, since: string, until: string, cancelOperations: string[], cancelClients: string,
- *   revertUndos: string[], replacedSource: string | null}} Draft
+ * @typedef {{to: string, mailboxes: string, domains: string, replacesFilter: boolean | null, source: string | null,
+ *   activeVersion: number | null, since: string, until: string, cancelOperations: string[], cancelClients: string,
+ *   revertUndos: string[]}} Draft
  */
 
-const DRAFT_KEY = "draft";
+/**
+ * `revisingDraft` belongs to one undo. `knownRevision` is the last repair that the operator sent or acknowledged.
+ *
+ * @typedef {{newDraft: Draft, revisingDraft: {undoId: string, draft: Draft},
+ *   knownRevision: {undoId: string, revision: number}}} StoredItems
+ */
 
-/** @returns {Draft} */
-function createEmptyDraft() {
+/** @type {Draft} */
+const EMPTY_DRAFT = {
+  to: "",
+  mailboxes: "",
+  domains: "",
+  replacesFilter: null,
+  source: null,
+  activeVersion: null,
+  since: "",
+  until: "",
+  cancelOperations: [],
+  cancelClients: "",
+  revertUndos: [],
+};
+
+/**
+ * @template {keyof StoredItems} K
+ * @param {K} key
+ * @returns {StoredItems[K] | null}
+ */
+function readItem(key) {
+  return JSON.parse(sessionStorage.getItem(key) ?? "null");
+}
+
+/**
+ * @template {keyof StoredItems} K
+ * @param {K} key
+ * @param {StoredItems[K] | null} value
+ */
+function writeItem(key, value) {
+  sessionStorage.setItem(key, JSON.stringify(value));
+}
+
+/**
+ * @param {Undo} undo
+ * @returns {Draft}
+ */
+export function createDraft({ to, mailboxes, domains, repair }) {
   return {
-    base: "",
-    to: "",
-    mailboxes: "",
-    domains: "",
-    replacesFilter: true,
-    source: null,
-    since: "",
-    until: "",
-    cancelOperations: [],
-    cancelClients: "",
-    revertUndos: [],
-    replacedSource: null,
+    to,
+    mailboxes: mailboxes.join(", "),
+    domains: domains.join(", "),
+    replacesFilter: repair.filter !== null,
+    source: repair.filter,
+    activeVersion: null,
+    since: repair.since ?? "",
+    until: repair.until ?? "",
+    cancelOperations: repair.cancel_operations,
+    cancelClients: repair.cancel_clients.join(", "),
+    revertUndos: repair.revert_undos,
   };
 }
 
-/** @returns {Draft} */
+/** Returns the draft that revises the open undo or, if none is open, the draft of a new undo. */
 export function getDraft() {
-  return { ...createEmptyDraft(), ...JSON.parse(sessionStorage.getItem(DRAFT_KEY) ?? "{}") };
+  const undo = getOpenUndo();
+  if (undo === null) {
+    return findNewDraft() ?? EMPTY_DRAFT;
+  }
+  const revising = readItem("revisingDraft");
+  return revising?.undoId === undo.id ? revising.draft : createDraft(undo);
 }
 
-/** @param {Partial<Draft>} fields */
+/** @param {Partial<Draft>} fields an open undo keeps its rewind point and scope */
 export function updateDraft(fields) {
-  sessionStorage.setItem(DRAFT_KEY, JSON.stringify({ ...getDraft(), ...fields }));
+  const undo = getOpenUndo();
+  const draft = { ...getDraft(), ...fields };
+  if (undo === null) {
+    writeItem("newDraft", draft);
+  } else {
+    const { to, mailboxes, domains } = createDraft(undo);
+    writeItem("revisingDraft", { undoId: undo.id, draft: { ...draft, to, mailboxes, domains } });
+  }
 }
 
-/**
- * Copies an open undo's repair unless the draft already derives from it. A commit ends the draft; an abort keeps it
- * for another attempt.
- *
- * @param {Undo | null} undo the latest undo
- */
-export function synchronizeDraft(undo) {
-  const { base, source, replacesFilter } = getDraft();
-  if (undo === null || undo.state === "aborted") {
-    updateDraft({ base: "" });
-  } else if (undo.state === "committed") {
-    updateDraft(base === "" ? {} : createEmptyDraft());
-  } else if (base !== getRepairKey(undo)) {
-    updateDraft({
-      base: getRepairKey(undo),
-      to: undo.to,
-      mailboxes: undo.mailboxes.join(", "),
-      domains: undo.domains.join(", "),
-      replacesFilter: undo.repair.filter !== null,
-      source: undo.repair.filter,
-      since: undo.repair.since ?? "",
-      until: undo.repair.until ?? "",
-      cancelOperations: undo.repair.cancel_operations,
-      cancelClients: undo.repair.cancel_clients.join(", "),
-      revertUndos: undo.repair.revert_undos,
-      replacedSource: replacesFilter && source !== undo.repair.filter ? source : null,
-    });
+/** Empties the draft of a new undo, or resets that of the open undo to its repair. */
+export function discardDraft() {
+  writeItem(getOpenUndo() ? "revisingDraft" : "newDraft", null);
+}
+
+/** Returns the draft of a new undo, also while another undo is open. */
+export function findNewDraft() {
+  return readItem("newDraft");
+}
+
+export function discardNewDraft() {
+  writeItem("newDraft", null);
+}
+
+/** Returns the draft of an undo that has ended with a different repair. */
+export function findOrphanedDraft() {
+  const revising = readItem("revisingDraft");
+  return revising?.undoId === getOpenUndo()?.id ? null : revising;
+}
+
+export function discardRevisingDraft() {
+  writeItem("revisingDraft", null);
+}
+
+/** Call it after every poll. It notes an undo's first revision, and drops the draft of one that ended as drafted. */
+export function synchronizeDraft() {
+  const { undo } = state;
+  if (undo && readItem("knownRevision")?.undoId !== undo.id) {
+    acknowledgeRevision(undo);
+  }
+  if (undo && findOrphanedDraft()?.undoId === undo.id && !hasDifferentDraft(undo)) {
+    discardRevisingDraft();
   }
 }
 
 /**
- * Returns a value that changes when another undo opens or the repair is revised.
+ * Keeps a copy of the repair that the operator has sent, which survives another operator's revision.
  *
  * @param {Undo} undo
  */
-export function getRepairKey(undo) {
-  return JSON.stringify([undo.repair_revision, undo.repair]);
+export function recordSentRepair(undo) {
+  writeItem("revisingDraft", { undoId: undo.id, draft: createDraft(undo) });
+  acknowledgeRevision(undo);
+}
+
+/** @param {Undo} undo */
+export function acknowledgeRevision(undo) {
+  writeItem("knownRevision", { undoId: undo.id, revision: undo.repair_revision });
+}
+
+/** @param {Undo} undo */
+export function isRevisedElsewhere(undo) {
+  const known = readItem("knownRevision");
+  return known?.undoId === undo.id && known.revision < undo.repair_revision;
+}
+
+/** @param {Undo} undo */
+export function hasDifferentDraft(undo) {
+  const revising = readItem("revisingDraft");
+  return (
+    revising?.undoId === undo.id &&
+    JSON.stringify(buildRepairRequest(revising.draft)) !== JSON.stringify(buildRepairRequest(createDraft(undo)))
+  );
+}
+
+/**
+ * Unless the operator has chosen, only a rewind to a filter change that cancels nothing replaces the filter.
+ *
+ * @param {Draft} draft
+ */
+export function replacesFilter(draft) {
+  const cancellationCount =
+    draft.cancelOperations.length + draft.revertUndos.length + splitList(draft.cancelClients).length;
+  return draft.replacesFilter ?? (/^filter:/i.test(draft.to) && cancellationCount === 0);
 }
 
 /** @param {string} text */
@@ -88,17 +182,21 @@ function splitList(text) {
 
 /** @param {Draft} draft */
 export function buildRewindRequest(draft) {
-  return { to: draft.to, mailboxes: splitList(draft.mailboxes), domains: splitList(draft.domains) };
+  return {
+    to: addTimeZone(draft.to) || null,
+    mailboxes: splitList(draft.mailboxes),
+    domains: splitList(draft.domains),
+  };
 }
 
 /** @param {Draft} draft */
 export function buildRepairRequest(draft) {
   return {
-    filter: draft.replacesFilter ? draft.source : null,
-    since: draft.since.trim() || null,
-    until: draft.until.trim() || null,
-    cancel_operations: draft.cancelOperations,
+    filter: replacesFilter(draft) ? (draft.source ?? undefined) : null,
+    since: addTimeZone(draft.since) || null,
+    until: addTimeZone(draft.until) || null,
+    cancel_operations: draft.cancelOperations.toSorted(),
     cancel_clients: splitList(draft.cancelClients),
-    revert_undos: draft.revertUndos,
+    revert_undos: draft.revertUndos.toSorted(),
   };
 }

@@ -35,8 +35,13 @@ export class ScriptEditor {
   #onChange;
   #checkTimer = 0;
 
-  /** @param {(source: string) => void} onChange */
-  constructor(onChange) {
+  /**
+   * @param {string} initialSource
+   * @param {(source: string) => void} onChange not called for `initialSource`
+   */
+  constructor(initialSource, onChange) {
+    this.#input.value = initialSource;
+    this.#showSource();
     this.#onChange = onChange;
     this.#input.addEventListener("input", () => this.#handleChange());
   }
@@ -48,6 +53,11 @@ export class ScriptEditor {
   }
 
   #handleChange() {
+    this.#showSource();
+    this.#onChange(this.#input.value);
+  }
+
+  #showSource() {
     const source = this.#input.value;
     setContents(this.#highlight, highlightSource(source), "\n");
     setContents(
@@ -57,7 +67,6 @@ export class ScriptEditor {
     this.#status.ariaBusy = "true";
     clearTimeout(this.#checkTimer);
     this.#checkTimer = setTimeout(() => this.#checkSource(source), CHECK_DELAY_MS);
-    this.#onChange(source);
   }
 
   /** @param {string} source */

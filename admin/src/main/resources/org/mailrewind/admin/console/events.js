@@ -1,10 +1,10 @@
 // The operator actions that can start an incident, as candidates for the rewind point.
 
-/** @import { Filter, Operation, Snapshot, Undo, VerdictCount } from "./types.js" */
+/** @import { Filter, ListedUndo, Operation, Snapshot, VerdictCount } from "./types.js" */
 import { getJson } from "./api.js";
-import { describeOperation, formatQuantity } from "./format.js";
+import { addTimeZone, describeOperation, describeScope, formatQuantity } from "./format.js";
 
-/** @typedef {{filters: Filter[], operations: Operation[], snapshots: Snapshot[], undos: Undo[]}} History */
+/** @typedef {{filters: Filter[], operations: Operation[], snapshots: Snapshot[], undos: ListedUndo[]}} History */
 
 /**
  * `point` is the rewind point just before the event, and `repair` the draft fields that counteract it.
@@ -20,6 +20,40 @@ export async function fetchHistory() {
 }
 
 /**
+ * Names each undo, with its scope if it has one.
+ *
+ * @param {string[]} ids
+ * @param {ListedUndo[]} undos
+ */
+function formatUndoIds(ids, undos) {
+  return undos
+    .filter(({ id }) => ids.includes(id))
+    .map((undo) => (describeScope(undo) ? `${undo.id} (only ${describeScope(undo)})` : undo.id))
+    .join(", ");
+}
+
+/**
+ * @param {Operation} operation
+ * @param {ListedUndo[]} undos
+ */
+export function describeOperationEffect(operation, undos) {
+  const cancellations = formatUndoIds(operation.cancelled_by, undos);
+  return describeOperation(operation) + (cancellations && `; cancelled by ${cancellations}`);
+}
+
+/**
+ * @param {ListedUndo} undo
+ * @param {ListedUndo[]} undos
+ */
+export function describeUndoEffect(undo, undos) {
+  const reverts = formatUndoIds(undo.reverted_by, undos);
+  return (
+    `Rewound to ${undo.to} and changed ${formatQuantity(undo.mailboxes_changed, "mailbox", "mailboxes")}` +
+    (reverts && `; ${undo.in_force ? "partly " : ""}reverted by ${reverts}`)
+  );
+}
+
+/**
  * Returns the events, newest first.
  *
  * @param {History} history
@@ -28,7 +62,7 @@ export async function fetchHistory() {
 export function listEvents({ filters, operations, snapshots, undos }) {
   /** @type {ClusterEvent[]} */
   const events = [];
-  const defaultRepair = { replacesFilter: true, cancelOperations: [], revertUndos: [] };
+  const defaultRepair = { replacesFilter: null, cancelOperations: [], revertUndos: [] };
   for (const filter of filters) {
     if (filter.time !== null) {
       events.push({
@@ -44,15 +78,14 @@ export function listEvents({ filters, operations, snapshots, undos }) {
     }
   }
   for (const operation of operations) {
-    const cancellation = operation.cancelled_by.length > 0 ? `; cancelled by ${operation.cancelled_by.join(", ")}` : "";
     events.push({
       kind: "operation",
       timeMs: Date.parse(operation.time),
       label: `Operation ${operation.operation_id}`,
-      description: describeOperation(operation) + cancellation,
+      description: describeOperationEffect(operation, undos),
       actor: operation.actor,
       point: operation.rewind_point,
-      repair: { ...defaultRepair, replacesFilter: false, cancelOperations: [operation.operation_id] },
+      repair: { ...defaultRepair, cancelOperations: [operation.operation_id] },
     });
   }
   for (const snapshot of snapshots.filter(({ complete }) => complete)) {
@@ -71,10 +104,10 @@ export function listEvents({ filters, operations, snapshots, undos }) {
       kind: "undo",
       timeMs: Date.parse(undo.finished_at ?? undo.started_at),
       label: `Undo ${undo.id}`,
-      description: `Rewound to ${undo.to} and changed ${formatQuantity(undo.mailboxes_changed, "mailbox", "mailboxes")}`,
+      description: describeUndoEffect(undo, undos),
       actor: undo.actor,
       point: undo.to,
-      repair: { ...defaultRepair, replacesFilter: false, revertUndos: [undo.id] },
+      repair: { ...defaultRepair, revertUndos: [undo.id] },
     });
   }
   return events.sort((left, right) => right.timeMs - left.timeMs);
@@ -97,5 +130,5 @@ export function findPointTimeMs(point, events) {
     const parts = [...point.matchAll(/(\d+)(\w)/g)];
     return parts.reduce((timeMs, [, count, unit]) => timeMs - Number(count) * unitMs[unit], Date.now());
   }
-  return /^\d{4}-/.test(point) ? Date.parse(point) : NaN;
+  return /^\d{4}-/.test(point) ? Date.parse(addTimeZone(point)) : NaN;
 }

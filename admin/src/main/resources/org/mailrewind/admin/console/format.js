@@ -53,6 +53,20 @@ export function formatTime(time) {
   return new Date(time).toISOString().slice(0, 19).replace("T", " ");
 }
 
+/**
+ * Turns a time as the console shows it into RFC 3339. Any other text stays as it is.
+ *
+ * @param {string} text
+ */
+export function addTimeZone(text) {
+  return text.trim().replace(/^(\d{4}-\d\d-\d\d)(?:T|\s+)(\d\d:\d\d(?::\d\d(?:\.\d+)?)?)$/, "$1T$2Z");
+}
+
+/** @param {{mailboxes: string[], domains: string[]}} scope */
+export function describeScope({ mailboxes, domains }) {
+  return [...mailboxes, ...domains].join(", ");
+}
+
 /** @param {Operation} operation */
 export function describeOperation(operation) {
   return operation.kind === "purge"

@@ -4,7 +4,9 @@
 /** @import { Identity, ViewContext } from "./types.js" */
 import { ApiError, getJson, hasToken, sessionEvents, setToken } from "./api.js";
 import { formatError, renderBadge, renderField, renderForm, renderNotice } from "./components.js";
+import { renderConnectionNotice } from "./connection.js";
 import { a, button, createRegion, div, h1, header, img, input, main, nav, p, setContents, span } from "./dom.js";
+import { synchronizeDraft } from "./draft.js";
 import { getOpenUndo, startPolling, state, watchState } from "./monitor.js";
 import { renderUndoBadge } from "./undo-status.js";
 import { renderAuditView } from "./view-audit.js";
@@ -76,12 +78,18 @@ function signOut() {
  */
 function renderStatusBar(identity, signal) {
   const badges = createRegion({ class: "row", "aria-live": "polite" });
-  const errors = createRegion("connection-error");
   watchState(signal, () => {
     const { cluster, undo } = state;
-    const error = state.errors.cluster ?? state.errors.undo;
     badges.update(
-      [cluster?.healthy, cluster?.serving, !state.errors.cluster, undo?.id, undo?.state, undo?.paused],
+      [
+        cluster?.healthy,
+        cluster?.serving,
+        cluster?.warnings.length,
+        !state.errors.cluster,
+        undo?.id,
+        undo?.state,
+        undo?.paused,
+      ],
       () => [
         cluster &&
           a(
@@ -91,8 +99,6 @@ function renderStatusBar(identity, signal) {
         undo && a({ href: getOpenUndo()?.state === "rewound" ? "#repair" : "#commit" }, renderUndoBadge(undo)),
       ],
     );
-    const message = error ? `This page may be out of date: ${formatError(error)}` : null;
-    errors.update(message, () => message && renderNotice("warning", message));
   });
   return [
     header(
@@ -106,7 +112,7 @@ function renderStatusBar(identity, signal) {
         button({ class: "button small", onclick: signOut }, "Sign out"),
       ),
     ),
-    errors.element,
+    renderConnectionNotice(signal),
   ];
 }
 
@@ -165,6 +171,7 @@ function showConsole(identity, signal) {
     focusHeading();
   }
   addEventListener("hashchange", showRoute, { signal });
+  watchState(signal, synchronizeDraft);
   startPolling(signal);
   showRoute();
 }

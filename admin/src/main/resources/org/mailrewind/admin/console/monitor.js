@@ -13,8 +13,12 @@ export const LATENCY_WINDOW_MS = 120_000;
 export const state = {
   /** @type {Undo | null | undefined} null if there has been no undo, undefined until the first response */
   undo: undefined,
+  /** @type {Undo | null} while `undo` is aborted, the latest committed undo */
+  committedUndo: null,
   /** @type {Cluster | undefined} */
   cluster: undefined,
+  /** When `cluster` arrived. */
+  clusterTimeMs: 0,
   /** @type {{timeMs: number, p50Ms: number, p99Ms: number}[]} the maximum over the front-ends, oldest first */
   latencySamples: [],
   /** @type {{undo: unknown, cluster: unknown}} the error of each latest poll, or null */
@@ -24,6 +28,8 @@ export const state = {
 const changes = new EventTarget();
 /** Counts completed actions, so that a poll that started before one cannot overwrite its result. */
 let actionCount = 0;
+/** @type {Map<string, string | undefined>} */
+const committedIdsByAbortedId = new Map();
 
 function publishChange() {
   changes.dispatchEvent(new Event("change"));
@@ -45,12 +51,33 @@ export function getOpenUndo() {
   return state.undo && !["committed", "aborted"].includes(state.undo.state) ? state.undo : null;
 }
 
+/** Returns the undo whose report is current. An aborted undo changed nothing, so it does not hide a committed one. */
+export function getReportedUndo() {
+  return state.undo?.state === "aborted" ? state.committedUndo : state.undo;
+}
+
+/**
+ * @param {string} abortedId the latest undo
+ * @returns {Promise<Undo | null>}
+ */
+async function fetchCommittedUndo(abortedId) {
+  if (!committedIdsByAbortedId.has(abortedId)) {
+    /** @type {{undos: Undo[]}} */
+    const { undos } = await getJson("/undos");
+    committedIdsByAbortedId.set(abortedId, undos.findLast((undo) => undo.state === "committed")?.id);
+  }
+  const id = committedIdsByAbortedId.get(abortedId);
+  return id === undefined ? null : getJson("/undo", { id });
+}
+
 async function refreshUndo() {
   const expectedActionCount = actionCount;
-  /** @type {Undo | {id: null}} */
+  /** @type {Undo | {id: null, state: null}} */
   const undo = await getJson("/undo");
+  const committedUndo = undo.state === "aborted" ? await fetchCommittedUndo(undo.id) : null;
   if (actionCount === expectedActionCount) {
     state.undo = undo.id === null ? null : undo;
+    state.committedUndo = committedUndo;
   }
 }
 
@@ -61,6 +88,7 @@ async function refreshCluster() {
   /** @type {Latency[]} */
   const latencies = cluster.nodes.flatMap((node) => (node.state === "up" && node.client_latency) || []);
   const timeMs = Date.now();
+  state.clusterTimeMs = timeMs;
   state.latencySamples = state.latencySamples.filter((sample) => sample.timeMs > timeMs - LATENCY_WINDOW_MS);
   if (latencies.length > 0) {
     state.latencySamples.push({
@@ -95,12 +123,15 @@ export function startPolling(signal) {
 }
 
 /**
- * @param {"run" | "repair" | "replay" | "commit" | "abort" | "pause" | "resume" | "verify"} action
+ * @param {"run" | "rewind" | "repair" | "replay" | "commit" | "abort" | "pause" | "resume" | "verify"} action
  * @param {Undo | null} undo the undo that the operator saw, so that the action cannot reach a later one
  * @param {object} body
  */
 export async function changeUndo(action, undo, body = {}) {
-  state.undo = await postJson(`/undo/${action}${undo ? `?id=${undo.id}` : ""}`, body);
+  /** @type {Undo} */
+  const changed = await postJson(`/undo/${action}${undo ? `?id=${undo.id}` : ""}`, body);
+  state[action === "verify" && changed.id !== state.undo?.id ? "committedUndo" : "undo"] = changed;
   actionCount++;
   publishChange();
+  return changed;
 }

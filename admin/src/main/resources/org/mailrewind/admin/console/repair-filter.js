@@ -13,9 +13,9 @@ import {
 } from "./components.js";
 import { computeDiff, renderDiff } from "./diff.js";
 import { button, div, label, option, p, select, setContents, span, strong } from "./dom.js";
-import { getDraft, updateDraft } from "./draft.js";
+import { buildRepairRequest, buildRewindRequest, getDraft, replacesFilter, updateDraft } from "./draft.js";
 import { ScriptEditor } from "./editor.js";
-import { formatCount, formatPercent, formatQuantity } from "./format.js";
+import { describeScope, formatCount, formatPercent, formatQuantity } from "./format.js";
 import { renderVerdictChanges } from "./verdicts.js";
 
 /** @param {number | string} version */
@@ -25,6 +25,11 @@ async function fetchSource(version) {
   return filter.source;
 }
 
+/** @param {Filter[]} filters */
+export function findActiveVersion(filters) {
+  return filters.find(({ active }) => active)?.version ?? 0;
+}
+
 /**
  * Returns the version that the rewind point names, and otherwise the active one.
  *
@@ -32,35 +37,43 @@ async function fetchSource(version) {
  */
 function findFaultyVersion(filters) {
   const { to } = getDraft();
-  return (
-    (filters.find(({ version }) => to === `filter:${version}`) ?? filters.find(({ active }) => active))?.version ?? 0
-  );
+  return filters.find(({ version }) => to === `filter:${version}`)?.version ?? findActiveVersion(filters);
 }
 
-async function runFilterTest() {
-  const { source, since, to } = getDraft();
-  const point = since.trim() || to || "1h";
+/** @param {string} source */
+async function runFilterTest(source) {
+  const rewind = buildRewindRequest(getDraft());
+  const { since, until } = buildRepairRequest(getDraft());
+  const point = since ?? rewind.to ?? "1h";
   /** @type {FilterTest} */
-  const test = await postJson("/filters/test", { source, since: point });
+  const test = await postJson("/filters/test", { ...rewind, to: since && rewind.to, source, since: point, until });
+  const scope = describeScope(rewind);
+  const limits = `${scope && ` to ${scope}`} since ${point}${until ? ` until ${until}` : ""}`;
   return [
     p(
       {},
       strong({}, `${formatCount(test.changed)} of ${formatQuantity(test.deliveries, "delivery", "deliveries")}`),
-      ` since ${point} would get another verdict (${formatPercent(test.changed, test.deliveries)}).`,
+      `${limits} would get another verdict (${formatPercent(test.changed, test.deliveries)}).`,
     ),
     test.deliveries > 0 && renderVerdictChanges(test.verdict_changes),
   ];
 }
 
-/** @param {Filter[]} filters */
-export async function renderFilterRepair(filters) {
+/**
+ * `getSource` returns the script in the editor. Call `refresh` after any other field of the draft has changed.
+ *
+ * @param {Filter[]} filters
+ */
+export async function createFilterRepair(filters) {
   const faultyVersion = findFaultyVersion(filters);
-  let comparedSource = await fetchSource(faultyVersion);
+  const activeVersion = findActiveVersion(filters);
+  let [comparedSource, loadedSource] = await Promise.all([faultyVersion, activeVersion].map(fetchSource));
+  let editedSource = getDraft().source ?? loadedSource;
 
   const diffOutput = div();
   const errorOutput = div("stack");
   const renderUntested = () =>
-    p("muted", "Shows what this script would have done to the deliveries since the rewind point. It changes nothing.");
+    p("muted", "Shows what this script would have done to the deliveries in the range and scope. It changes nothing.");
   const testResult = createLoader(renderUntested());
   const versionSelect = select(
     { name: "version" },
@@ -72,7 +85,7 @@ export async function renderFilterRepair(filters) {
   );
 
   function showDiff() {
-    const lines = computeDiff(comparedSource, getDraft().source ?? "");
+    const lines = computeDiff(comparedSource, editedSource);
     setContents(
       diffOutput,
       lines.every(({ kind }) => kind === "equal")
@@ -80,10 +93,11 @@ export async function renderFilterRepair(filters) {
         : renderDiff(lines),
     );
   }
-  const editor = new ScriptEditor((source) => {
-    updateDraft({ source });
+  const editor = new ScriptEditor(editedSource, (source) => {
+    editedSource = source;
+    updateDraft({ source, activeVersion, replacesFilter: true });
     showDiff();
-    void testResult.load(async () => renderUntested());
+    refresh();
   });
   const comparison = createLoader(diffOutput);
   versionSelect.addEventListener("change", () =>
@@ -97,12 +111,11 @@ export async function renderFilterRepair(filters) {
       return diffOutput;
     }),
   );
-  editor.setSource(getDraft().source ?? comparedSource);
+  showDiff();
 
-  let loadedSource = comparedSource;
   /** @param {number} version */
   async function loadVersion(version) {
-    const isEdited = computeDiff(loadedSource, getDraft().source ?? "").some(({ kind }) => kind !== "equal");
+    const isEdited = computeDiff(loadedSource, editedSource).some(({ kind }) => kind !== "equal");
     if (
       !isEdited ||
       (await requestConfirmation(`Load version ${version}?`, p({}, "It replaces your edits."), "Load", "destructive"))
@@ -112,39 +125,48 @@ export async function renderFilterRepair(filters) {
     }
   }
   const previousVersion = filters.findLast(({ version }) => version < faultyVersion)?.version;
-  const loadButtons = [previousVersion, faultyVersion].map(
+  const loadButtons = [...new Set([previousVersion, faultyVersion, activeVersion])].map(
     (version) =>
       version !== undefined &&
-      renderActionButton(`Load v${version}`, { variant: "small", errorOutput }, () => loadVersion(version)),
+      renderActionButton(
+        `Load v${version}${version === activeVersion ? " (active)" : ""}`,
+        { variant: "small", errorOutput },
+        () => loadVersion(version),
+      ),
   );
+  const isOutdated = (getDraft().activeVersion ?? activeVersion) !== activeVersion;
+  const outdatedNotice =
+    isOutdated && renderNotice("warning", `Filter v${activeVersion} became active after you edited this script.`);
   const cards = div(
-    { class: "columns", hidden: !getDraft().replacesFilter },
-    renderCard("Repaired filter", loadButtons, errorOutput, editor.element),
+    "columns",
+    renderCard("Repaired filter", loadButtons, outdatedNotice, errorOutput, editor.element),
     div(
       "stack",
       renderCard("Changes", label("row", span("muted", "Compared with"), versionSelect), comparison.element),
       renderCard(
         "Filter test",
-        button({ type: "button", class: "button small", onclick: () => testResult.load(runFilterTest) }, "Run test"),
+        button(
+          { type: "button", class: "button small", onclick: () => testResult.load(() => runFilterTest(editedSource)) },
+          "Run test",
+        ),
         testResult.element,
       ),
     ),
   );
   const toggle = renderCheckbox(
     [strong({}, "Replace the filter. "), span("muted", "Deliveries in the range are filtered again with this script.")],
-    getDraft().replacesFilter,
-    (replacesFilter) => {
-      updateDraft({ replacesFilter });
-      cards.hidden = !replacesFilter;
+    false,
+    (checked) => {
+      updateDraft({ replacesFilter: checked });
+      refresh();
     },
   );
-  const { replacedSource } = getDraft();
-  const replacementNotice =
-    replacedSource !== null &&
-    renderNotice(
-      "warning",
-      span({}, "The repair was changed elsewhere, and has replaced the script in this editor."),
-      button({ class: "button small", onclick: () => editor.setSource(replacedSource) }, "Restore my script"),
-    );
-  return div("stack", replacementNotice, toggle, cards);
+  function refresh() {
+    const isReplaced = replacesFilter(getDraft());
+    /** @type {HTMLInputElement} */ (toggle.control).checked = isReplaced;
+    cards.hidden = !isReplaced;
+    void testResult.load(async () => renderUntested());
+  }
+  refresh();
+  return { element: div("stack", toggle, cards), activeVersion, getSource: () => editedSource, refresh };
 }

@@ -6,14 +6,15 @@
 
 /**
  * @typedef {{name: string, role: "storage" | "frontend", state: "up" | "down", membership?: string, zone?: string,
- *   host: string, coordinator?: boolean, replicas?: number, leaders?: number, clock_offset_ms?: number,
+ *   host: string, admin_port: number, version: string | null,
+ *   coordinator?: boolean, replicas?: number, leaders?: number, clock_offset_ms?: number,
  *   imap_port?: number, smtp_port?: number, client_latency?: Latency}} ClusterNode
  */
 
 /**
  * @typedef {{healthy: boolean, serving: boolean, coordinator_leader: string | null, shard_count: number,
  *   moving_shards: number, leaderless_shards: number[], degraded_shards: number[], problems: string[],
- *   nodes: ClusterNode[]}} Cluster
+ *   warnings: string[], feature_level: number, nodes: ClusterNode[]}} Cluster
  */
 
 /** @typedef {{folder: string | null, count: number}} VerdictCount */
@@ -35,7 +36,7 @@
 
 /**
  * @typedef {{filter: string | null, since: string | null, until: string | null, cancel_operations: string[],
- *   cancel_clients: string[], revert_undos: string[]}} Repair
+ *   cancel_clients: string[], revert_undos: string[], override_later_filters: boolean}} Repair
  */
 
 /** @typedef {"rewound" | "replaying" | "replayed" | "committing" | "committed" | "aborted"} UndoState */
@@ -53,13 +54,16 @@
 /**
  * @typedef {{id: string, state: UndoState, running: boolean, paused: boolean, error: string | null, actor: string,
  *   to: string, mailboxes: string[], domains: string[], repair: Repair, repair_revision: number,
- *   activated_filter_version: number | null,
+ *   repair_actor: string, repair_set_at: string, activated_filter_version: number | null,
+ *   filter_after_commit: {changes: boolean, summary: string} | null,
  *   started_at: string, finished_at: string | null, verbs_replayed: number, verbs_per_second: number,
  *   seconds_left: number | null, mailboxes_done: number, mailboxes_total: number, mailboxes_changed: number,
  *   changes: number, compensations: number, shards_done: number, shards_total: number, blocked_shards: number[],
  *   failed_mailboxes: {address: string, error: string}[], skipped_mailboxes: string[], nodes: NodeProgress[],
  *   verification: Verification | null}} Undo
  */
+
+/** @typedef {Undo & {in_force: boolean, reverted_by: string[]}} ListedUndo */
 
 /** @typedef {{old_folder: string | null, new_folder: string | null, count: number}} VerdictChange */
 
@@ -85,13 +89,14 @@
  */
 
 /**
- * @typedef {{time: string, verb: string, client_address: string | null, description: string}} Verb
+ * @typedef {{time: string, verb: string, client_address: string | null, operation_id: string | null,
+ *   description: string}} Verb
  */
 
 /**
  * @typedef {{mailbox: string, email_id: string, time: string, sender: string, message_id: string, subject: string,
  *   verdict: {folder: string}[], filter_version: number, duplicate: boolean, folders: string[],
- *   events: Verb[]}} Trace
+ *   from: string, recipient: string, events_omitted: number, events: Verb[]}} Trace
  */
 
 /** @typedef {{time: string, actor: string, client_address: string, action: string, detail: string}} AuditEntry */

@@ -2,10 +2,19 @@
 
 /** @import { Undo } from "./types.js" */
 import { renderActionButton, renderCard, renderNotice, renderTable, requestConfirmation } from "./components.js";
-import { a, p, span, strong } from "./dom.js";
-import { getRepairKey, synchronizeDraft } from "./draft.js";
+import { a, button, p, span, strong } from "./dom.js";
+import { DIFFERENT_DRAFT_TEXT, describeRevision } from "./draft-notices.js";
+import {
+  buildRepairRequest,
+  buildRewindRequest,
+  createDraft,
+  hasDifferentDraft,
+  isRevisedElsewhere,
+  recordSentRepair,
+  updateDraft,
+} from "./draft.js";
 import { formatQuantity } from "./format.js";
-import { changeUndo } from "./monitor.js";
+import { changeUndo, getReportedUndo, state } from "./monitor.js";
 import { renderRepairSummary } from "./undo-status.js";
 
 /** @typedef {{readOnly: boolean, errorOutput: HTMLElement}} ActionOptions */
@@ -13,6 +22,8 @@ import { renderRepairSummary } from "./undo-status.js";
 /** @param {Undo} undo */
 async function commitUndo(undo) {
   const description = [
+    isRevisedElsewhere(undo) && renderNotice("warning", describeRevision(undo)),
+    hasDifferentDraft(undo) && renderNotice("warning", DIFFERENT_DRAFT_TEXT),
     p(
       {},
       "The preview has ",
@@ -26,7 +37,6 @@ async function commitUndo(undo) {
   ];
   if (await requestConfirmation(`Commit undo ${undo.id}?`, description, "Commit", "primary")) {
     await changeUndo("commit", undo, { repair_revision: undo.repair_revision });
-    synchronizeDraft(undo);
   }
 }
 
@@ -44,7 +54,15 @@ async function abortUndo(undo) {
  * @param {Undo} undo
  */
 export function getControlsKey(undo) {
-  return [getRepairKey(undo), undo.state, undo.paused, undo.running, undo.state === "replayed" && undo.changes];
+  return [
+    undo.repair_revision,
+    undo.filter_after_commit,
+    undo.skipped_mailboxes,
+    undo.state,
+    undo.paused,
+    undo.running,
+    undo.state === "replayed" && undo.changes,
+  ];
 }
 
 /**
@@ -68,11 +86,27 @@ export function renderControls(undo, options) {
 }
 
 /**
+ * Repeats the step in which mailboxes failed. A failure in its first replay aborts an undo, which is then opened again.
+ *
+ * @param {Undo} undo
+ * @param {string[]} skip the mailboxes to leave on their old timeline
+ */
+async function repeatStep(undo, skip) {
+  let openUndo = undo;
+  if (undo.state === "aborted") {
+    const draft = createDraft(undo);
+    const repair = { ...buildRepairRequest(draft), override_later_filters: undo.repair.override_later_filters };
+    openUndo = await changeUndo("rewind", null, buildRewindRequest(draft));
+    recordSentRepair(await changeUndo("repair", openUndo, repair));
+  }
+  await changeUndo(undo.state === "committing" ? "commit" : "replay", openUndo, { skip });
+}
+
+/**
  * @param {Undo} undo
  * @param {ActionOptions} options
  */
 function renderFailedMailboxes(undo, options) {
-  const action = undo.state === "committing" ? "commit" : "replay";
   const skip = undo.failed_mailboxes.map(({ address }) => address);
   async function skipMailboxes() {
     const description = p({}, "They keep their present timeline, and the undo finishes without them.");
@@ -84,14 +118,14 @@ function renderFailedMailboxes(undo, options) {
         "destructive",
       )
     ) {
-      await changeUndo(action, undo, { skip });
+      await repeatStep(undo, skip);
     }
   }
   return renderCard(
     "Failed mailboxes",
-    undo.finished_at === null && [
+    undo.state !== "committed" && [
       renderActionButton("Skip…", { ...options, variant: "small" }, skipMailboxes),
-      renderActionButton("Retry", { ...options, variant: "small" }, () => changeUndo(action, undo)),
+      renderActionButton("Retry", { ...options, variant: "small" }, () => repeatStep(undo, [])),
     ],
     renderTable(undo.failed_mailboxes, [
       ["Mailbox", ({ address }) => address],
@@ -100,21 +134,41 @@ function renderFailedMailboxes(undo, options) {
   );
 }
 
-/**
- * Returns the fields that {@link renderProblems} depends on.
- *
- * @param {Undo} undo
- */
-export function getProblemsKey(undo) {
-  return [undo.id, undo.state, undo.error, undo.blocked_shards, undo.failed_mailboxes];
+/** Returns the latest undo and, if that was aborted, the latest committed one. */
+function listShownUndos() {
+  return [...new Set([state.undo, getReportedUndo()])].flatMap((undo) => undo ?? []);
+}
+
+/** Returns the fields that {@link renderProblems} depends on. */
+export function getProblemsKey() {
+  return listShownUndos().map((undo) => [undo.id, undo.state, undo.error, undo.blocked_shards, undo.failed_mailboxes]);
+}
+
+/** @param {ActionOptions} options */
+export function renderProblems(options) {
+  return listShownUndos().map((undo) => renderUndoProblems(undo, options));
+}
+
+/** @param {Undo} undo */
+function renderAbortNotice(undo) {
+  const reuseRepair = () => {
+    updateDraft(createDraft(undo));
+    location.hash = "repair";
+  };
+  return renderNotice(
+    "neutral",
+    span({}, `Undo ${undo.id} was aborted and changed nothing.`),
+    button({ type: "button", class: "button small", onclick: reuseRepair }, "Reuse its repair"),
+  );
 }
 
 /**
  * @param {Undo} undo
  * @param {ActionOptions} options
  */
-export function renderProblems(undo, options) {
+function renderUndoProblems(undo, options) {
   return [
+    undo.state === "aborted" && renderAbortNotice(undo),
     undo.error && renderNotice("danger", undo.error),
     undo.blocked_shards.length > 0 &&
       undo.state !== "aborted" &&

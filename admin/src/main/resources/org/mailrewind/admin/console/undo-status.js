@@ -3,8 +3,8 @@
 /** @import { Tone } from "./components.js" */
 /** @import { Undo, UndoState } from "./types.js" */
 import { renderBadge, renderCard, renderEmptyState, renderLinkButton, renderProgressBar } from "./components.js";
-import { dd, div, dl, dt, p, span, strong } from "./dom.js";
-import { formatCount, formatDuration, formatPercent, formatQuantity, formatTime } from "./format.js";
+import { dd, div, dl, dt, p, pre, span, strong } from "./dom.js";
+import { describeScope, formatCount, formatDuration, formatPercent, formatQuantity, formatTime } from "./format.js";
 
 /** @type {Record<UndoState, Tone>} */
 const STATE_TONES = {
@@ -35,18 +35,11 @@ export function renderNoUndo() {
 }
 
 /** @param {Undo} undo */
-function describeFilterRepair({ repair, state, activated_filter_version: version, mailboxes, domains }) {
-  const replacement = repair.filter === null ? "Not replaced" : "Replaced";
-  if (version !== null) {
-    return `${replacement}; the commit activated v${version}`;
+function renderFilterOutcome({ filter_after_commit: outcome, activated_filter_version: version }) {
+  if (outcome) {
+    return outcome.changes ? strong({}, outcome.summary) : outcome.summary;
   }
-  const canActivate = ["rewound", "replaying", "replayed"].includes(state) && mailboxes.length + domains.length === 0;
-  if (canActivate && repair.filter !== null && repair.until === null) {
-    return "Replaced; the commit activates it unless a newer one is set";
-  }
-  return canActivate && repair.revert_undos.length > 0
-    ? `${replacement}; if a reverted undo set the active filter, the commit restores the previous one`
-    : `${replacement}; the active filter stays`;
+  return version === null ? "Not changed" : `The commit activated v${version}`;
 }
 
 /** @param {Undo} undo */
@@ -54,14 +47,16 @@ export function renderRepairSummary(undo) {
   const { repair } = undo;
   const rows = [
     ["Rewind point", undo.to],
-    ["Scope", [...undo.mailboxes, ...undo.domains].join(", ") || "All mailboxes"],
-    ["Filter", describeFilterRepair(undo)],
+    ["Scope", describeScope(undo) || "All mailboxes"],
+    ["Filter", repair.filter === null ? "Not replaced" : pre({ class: "script", tabindex: 0 }, repair.filter)],
+    ["Active filter", renderFilterOutcome(undo)],
     ["Repair from", repair.since],
     ["Repair until", repair.until],
     ["Cancels", [...repair.cancel_operations, ...repair.cancel_clients].join(", ")],
     ["Reverts", repair.revert_undos.join(", ")],
     ["Skipped", undo.skipped_mailboxes.join(", ")],
     ["Opened", `${formatTime(undo.started_at)} by ${undo.actor}`],
+    ["Revision", `${undo.repair_revision}, set ${formatTime(undo.repair_set_at)} by ${undo.repair_actor}`],
     ["Finished", undo.finished_at && formatTime(undo.finished_at)],
   ];
   return dl(

@@ -1,22 +1,41 @@
-/** @import { AuditEntry } from "./types.js" */
+/** @import { AuditEntry, ViewContext } from "./types.js" */
 import { getJson } from "./api.js";
-import { createLoader, renderEmptyState, renderPageHeader, renderTable } from "./components.js";
+import {
+  createLoader,
+  createTextInput,
+  renderEmptyState,
+  renderField,
+  renderForm,
+  renderPageHeader,
+  renderTable,
+} from "./components.js";
 import { button, code, div, span } from "./dom.js";
 import { formatTime } from "./format.js";
 
 const PAGE_ENTRY_COUNT = 200;
 const MAX_ENTRY_COUNT = 10_000;
 
-export function renderAuditView() {
+/** @param {ViewContext} context */
+export function renderAuditView({ parameters }) {
+  const searchInput = createTextInput({
+    name: "search",
+    placeholder: "An address, action, token, client or date",
+    value: parameters.get("search") ?? "",
+  });
   const loader = createLoader();
 
   /** @param {number} limit */
   function loadEntries(limit) {
+    const search = searchInput.value.trim();
+    history.replaceState(null, "", search ? `#audit?${new URLSearchParams({ search })}` : "#audit");
     void loader.load(async () => {
       /** @type {{entries: AuditEntry[]}} */
-      const { entries } = await getJson("/audit", { limit: String(limit) });
+      const { entries } = await getJson("/audit", { limit: String(limit), search });
       if (entries.length === 0) {
-        return renderEmptyState("No entries", "No operator has changed anything yet.");
+        return renderEmptyState(
+          "No entries",
+          search ? "No entry contains all these words." : "No operator has changed anything yet.",
+        );
       }
       return [
         renderTable(entries, [
@@ -44,6 +63,12 @@ export function renderAuditView() {
       "Audit log",
       "Every change made through the console, the command line or the API.",
       button({ class: "button", onclick: () => loadEntries(PAGE_ENTRY_COUNT) }, "Refresh"),
+    ),
+    renderForm(
+      "card fields",
+      () => loadEntries(PAGE_ENTRY_COUNT),
+      renderField("Entries that contain these words", searchInput),
+      button("button primary", "Filter"),
     ),
     div("card unbounded", loader.element),
   ];

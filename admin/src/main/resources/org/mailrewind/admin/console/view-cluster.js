@@ -15,6 +15,9 @@ import { state, watchState } from "./monitor.js";
 
 /** @param {Cluster} cluster */
 export function renderClusterBadge(cluster) {
+  if (cluster.healthy && cluster.warnings.length > 0) {
+    return renderBadge("warning", `Cluster healthy, ${formatQuantity(cluster.warnings.length, "warning")}`);
+  }
   if (cluster.healthy) {
     return renderBadge("success", "Cluster healthy");
   }
@@ -45,6 +48,9 @@ function formatUpCount(nodes) {
 
 /** @param {ClusterNode} node */
 function renderNodeState(node) {
+  if (state.errors.cluster) {
+    return renderBadge("neutral", `was ${node.state}`);
+  }
   return div(
     "row",
     renderBadge(node.state === "up" ? "success" : "danger", node.state),
@@ -77,27 +83,43 @@ function renderShards(cluster) {
   );
 }
 
+/**
+ * @param {import("./components.js").Tone} tone
+ * @param {string[]} messages
+ */
+function renderMessages(tone, messages) {
+  return (
+    messages.length > 0 &&
+    renderNotice(
+      tone,
+      ul(
+        {},
+        messages.map((message) => li({}, message)),
+      ),
+    )
+  );
+}
+
 /** @param {Cluster} cluster */
 function renderOverview(cluster) {
+  const statistics = [
+    ["Storage nodes up", formatUpCount(listNodes(cluster, "storage"))],
+    ["Front-ends up", formatUpCount(listNodes(cluster, "frontend"))],
+    [
+      "Shards with a leader",
+      `${cluster.shard_count - cluster.leaderless_shards.length} of ${cluster.shard_count}`,
+      cluster.moving_shards > 0 ? `${formatQuantity(cluster.moving_shards, "shard")} moving` : "",
+    ],
+    ["Coordinator leader", cluster.coordinator_leader ?? "None", `Feature level ${cluster.feature_level}`],
+  ];
   return [
-    cluster.problems.length > 0 &&
-      renderNotice(
-        cluster.serving ? "warning" : "danger",
-        ul(
-          {},
-          cluster.problems.map((problem) => li({}, problem)),
-        ),
+    renderMessages(cluster.serving ? "warning" : "danger", cluster.problems),
+    renderMessages("warning", cluster.warnings),
+    renderStatistics(
+      statistics.map(([name, value, detail]) =>
+        state.errors.cluster ? [name, "Unknown", `Stale: was ${value}`] : [name, value, detail],
       ),
-    renderStatistics([
-      ["Storage nodes up", formatUpCount(listNodes(cluster, "storage"))],
-      ["Front-ends up", formatUpCount(listNodes(cluster, "frontend"))],
-      [
-        "Shards with a leader",
-        `${cluster.shard_count - cluster.leaderless_shards.length} of ${cluster.shard_count}`,
-        cluster.moving_shards > 0 ? `${formatQuantity(cluster.moving_shards, "shard")} moving` : "",
-      ],
-      ["Coordinator leader", cluster.coordinator_leader ?? "None"],
-    ]),
+    ),
     renderShards(cluster),
   ];
 }
@@ -108,6 +130,7 @@ function renderStorageNodes(nodes) {
     ["Node", (node) => [node.name, node.coordinator && span("muted small", " · coordinator replica")]],
     ["State", renderNodeState],
     ["Host", (node) => node.host],
+    ["Version", (node) => node.version ?? "–"],
     ["Zone", (node) => node.zone || "–"],
     ["Replicas", (node) => formatCount(node.replicas ?? 0), "number"],
     ["Leaders", (node) => formatCount(node.leaders ?? 0), "number"],
@@ -126,6 +149,7 @@ function renderFrontends(nodes) {
     ["Node", (node) => node.name],
     ["State", renderNodeState],
     ["Host", (node) => node.host],
+    ["Version", (node) => node.version ?? "–"],
     ["IMAP port", (node) => String(node.imap_port ?? "–"), "number"],
     ["SMTP port", (node) => String(node.smtp_port ?? "–"), "number"],
     ["Latency p50", createLatencyCell("p50_ms"), "number"],
@@ -140,11 +164,12 @@ export function renderClusterView({ signal }) {
   const tables = createRegion("stack unbounded");
   watchState(signal, () => {
     const { cluster } = state;
-    overview.update(cluster && { ...cluster, nodes: cluster.nodes.map((node) => node.state) }, () =>
+    const isStale = state.errors.cluster !== null;
+    overview.update(cluster && { ...cluster, isStale, nodes: cluster.nodes.map((node) => node.state) }, () =>
       cluster ? renderOverview(cluster) : renderLoading(),
     );
     tables.update(
-      cluster?.nodes,
+      [cluster?.nodes, isStale],
       () =>
         cluster && [
           renderCard("Storage nodes", null, renderStorageNodes(listNodes(cluster, "storage"))),

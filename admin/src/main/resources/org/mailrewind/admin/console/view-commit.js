@@ -10,9 +10,10 @@ import {
   renderStatistics,
 } from "./components.js";
 import { createRegion, div, span } from "./dom.js";
+import { renderRevisionNotices } from "./draft-notices.js";
 import { formatCount, formatLatency, formatQuantity } from "./format.js";
 import { renderLatencyCard } from "./latency-chart.js";
-import { state, watchState } from "./monitor.js";
+import { getReportedUndo, state, watchState } from "./monitor.js";
 import { getControlsKey, getProblemsKey, renderControls, renderProblems } from "./undo-actions.js";
 import { renderNoUndo, renderProgress, renderRepairSummary } from "./undo-status.js";
 
@@ -50,11 +51,7 @@ function renderStateNotice(undo) {
         renderLinkButton("#preview", "Show changes", "small"),
       );
     case "aborted":
-      return renderNotice(
-        "neutral",
-        span({}, `Undo ${undo.id} was aborted and changed nothing.`),
-        renderLinkButton("#repair", "Edit repair", "small"),
-      );
+      return null;
   }
 }
 
@@ -66,7 +63,9 @@ function renderVerificationResult({ state: result, mailboxes_different: count, d
     passed: renderNotice("success", "Verification passed: a second replay gives the same mailboxes."),
     failed: renderNotice(
       "danger",
-      `Verification failed with ${formatQuantity(count, "different mailbox", "different mailboxes")}. ${addresses}`,
+      count === 0
+        ? "Verification failed: some mailboxes could not be replayed."
+        : `Verification failed with ${formatQuantity(count, "different mailbox", "different mailboxes")}. ${addresses}`,
     ),
   }[result];
 }
@@ -79,7 +78,7 @@ function renderFigures(undo) {
       ["Messages changed", formatCount(undo.changes)],
       ["Compensations", formatCount(undo.compensations)],
       ["Verbs replayed", formatCount(undo.verbs_replayed)],
-      ["Client latency p99", formatLatency(state.latencySamples.at(-1)?.p99Ms ?? 0)],
+      ["Client latency p99", state.errors.cluster ? "Unknown" : formatLatency(state.latencySamples.at(-1)?.p99Ms ?? 0)],
     ]),
     renderProgress(undo),
   ];
@@ -92,7 +91,7 @@ export function renderCommitView({ signal, readOnly }) {
   const options = { readOnly, errorOutput: div("stack") };
 
   watchState(signal, () => {
-    const { undo } = state;
+    const undo = getReportedUndo();
     actions.update(undo && getControlsKey(undo), () => undo && renderControls(undo, options));
     notices.update([undo === undefined, undo?.id, undo?.state, undo?.paused, undo?.verification?.state], () => {
       if (!undo) {
@@ -100,13 +99,13 @@ export function renderCommitView({ signal, readOnly }) {
       }
       return [renderStateNotice(undo), undo.verification && renderVerificationResult(undo.verification)];
     });
-    problems.update(undo && getProblemsKey(undo), () => undo && renderProblems(undo, options));
+    problems.update(getProblemsKey(), () => renderProblems(options));
     figures.update(
-      [undo, state.latencySamples.at(-1)?.p99Ms],
-      () => undo && !["rewound", "aborted"].includes(undo.state) && renderFigures(undo),
+      [undo, !state.errors.cluster, state.latencySamples.at(-1)?.p99Ms],
+      () => undo && undo.state !== "rewound" && renderFigures(undo),
     );
     summary.update(
-      undo && [getControlsKey(undo), undo.skipped_mailboxes],
+      undo && getControlsKey(undo),
       () => undo && renderCard(`Undo ${undo.id}`, null, renderRepairSummary(undo)),
     );
     latency.update([!undo, state.latencySamples.at(-1)], () => undo && renderLatencyCard());
@@ -118,8 +117,9 @@ export function renderCommitView({ signal, readOnly }) {
       actions.element,
     ),
     options.errorOutput,
-    notices.element,
+    renderRevisionNotices(signal),
     problems.element,
+    notices.element,
     figures.element,
     div("columns", latency.element, summary.element),
   ];

@@ -18,7 +18,7 @@ import {
 } from "./components.js";
 import { DeliveryChart } from "./delivery-chart.js";
 import { button, createRegion, div, p, span } from "./dom.js";
-import { getDraft, synchronizeDraft, updateDraft } from "./draft.js";
+import { getDraft, updateDraft } from "./draft.js";
 import { fetchHistory, findPointTimeMs, listEvents } from "./events.js";
 import { formatDuration, formatTime } from "./format.js";
 import { getOpenUndo, state, watchState } from "./monitor.js";
@@ -169,9 +169,6 @@ class DeliveriesView {
   #showUndoState() {
     const undo = getOpenUndo();
     this.#pointRegion.update([state.undo === undefined, undo?.id], () => {
-      if (state.undo !== undefined) {
-        synchronizeDraft(state.undo);
-      }
       this.#pointInput.value = getDraft().to;
       this.#update();
       return undo

@@ -16,12 +16,12 @@ import {
   renderTable,
 } from "./components.js";
 import { button, createRegion, div } from "./dom.js";
-import { getRepairKey } from "./draft.js";
+import { renderRevisionNotices } from "./draft-notices.js";
 import { formatCount, formatQuantity } from "./format.js";
-import { state, watchState } from "./monitor.js";
+import { getReportedUndo, watchState } from "./monitor.js";
 import { CHANGE_COLUMNS, renderInspection } from "./preview-mailbox.js";
 import { getControlsKey, getProblemsKey, renderControls, renderProblems } from "./undo-actions.js";
-import { renderNoUndo, renderProgress } from "./undo-status.js";
+import { renderNoUndo, renderProgress, renderRepairSummary } from "./undo-status.js";
 import { renderVerdictChanges } from "./verdicts.js";
 
 /**
@@ -118,12 +118,17 @@ async function renderReport(undo, parameters) {
 export function renderPreviewView({ signal, parameters, readOnly }) {
   const actions = createRegion("row");
   const problems = createRegion();
+  const summary = createRegion();
   const body = createRegion();
   const options = { readOnly, errorOutput: div("stack") };
 
   watchState(signal, () => {
-    const { undo } = state;
-    problems.update(undo && getProblemsKey(undo), () => undo && renderProblems(undo, options));
+    const undo = getReportedUndo();
+    problems.update(getProblemsKey(), () => renderProblems(options));
+    summary.update(
+      undo && getControlsKey(undo),
+      () => undo && renderCard(`Undo ${undo.id}`, null, renderRepairSummary(undo)),
+    );
     actions.update(undo && getControlsKey(undo), () => {
       if (undo?.state === "replayed") {
         return [
@@ -135,10 +140,10 @@ export function renderPreviewView({ signal, parameters, readOnly }) {
     });
     if (undo === undefined) {
       body.update("loading", renderLoading);
-    } else if (undo === null || undo.state === "aborted") {
+    } else if (undo === null) {
       body.update("absent", renderNoUndo);
     } else if (undo.state === "replayed" || undo.state === "committed") {
-      body.update([getRepairKey(undo), undo.state, undo.changes], () => {
+      body.update([undo.repair_revision, undo.state, undo.changes], () => {
         const loader = createLoader();
         void loader.load(() => renderReport(undo, parameters));
         return loader.element;
@@ -154,7 +159,9 @@ export function renderPreviewView({ signal, parameters, readOnly }) {
       actions.element,
     ),
     options.errorOutput,
+    renderRevisionNotices(signal),
     problems.element,
+    summary.element,
     body.element,
   ];
 }

@@ -3,6 +3,7 @@
 /** @import { Content } from "./dom.js" */
 /** @import { History } from "./events.js" */
 /** @import { Undo, ViewContext } from "./types.js" */
+import { ApiError, getJson } from "./api.js";
 import {
   createLoader,
   createTextInput,
@@ -14,20 +15,24 @@ import {
   renderLoading,
   renderNotice,
   renderPageHeader,
+  requestConfirmation,
 } from "./components.js";
-import { createRegion, div, fieldset, legend, p, span, strong } from "./dom.js";
+import { createRegion, div, fieldset, legend, p, setContents, span, strong } from "./dom.js";
+import { renderDraftNotices } from "./draft-notices.js";
 import {
   buildRepairRequest,
   buildRewindRequest,
+  discardDraft,
+  discardNewDraft,
   getDraft,
-  getRepairKey,
-  synchronizeDraft,
+  recordSentRepair,
+  replacesFilter,
   updateDraft,
 } from "./draft.js";
-import { fetchHistory } from "./events.js";
-import { describeOperation, formatTime } from "./format.js";
+import { describeOperationEffect, describeUndoEffect, fetchHistory } from "./events.js";
+import { formatTime } from "./format.js";
 import { changeUndo, getOpenUndo, state, watchState } from "./monitor.js";
-import { renderFilterRepair } from "./repair-filter.js";
+import { createFilterRepair, findActiveVersion } from "./repair-filter.js";
 
 const MAX_CHOICE_COUNT = 100;
 
@@ -78,7 +83,7 @@ function renderCancellations({ operations, undos }) {
       operations.map((operation) => ({
         id: operation.operation_id,
         time: operation.time,
-        description: describeOperation(operation),
+        description: describeOperationEffect(operation, undos),
       })),
       "There has been no purge or mailbox deletion.",
     ),
@@ -87,7 +92,7 @@ function renderCancellations({ operations, undos }) {
       "Revert undos",
       undos
         .filter((undo) => undo.state === "committed")
-        .map((undo) => ({ id: undo.id, time: undo.started_at, description: `Rewound to ${undo.to}` })),
+        .map((undo) => ({ id: undo.id, time: undo.started_at, description: describeUndoEffect(undo, undos) })),
       "No undo has been committed.",
     ),
     renderDraftField("cancelClients", "Cancel the actions of these client IP addresses", "None"),
@@ -115,27 +120,109 @@ function renderScope(undo) {
   );
 }
 
-/** @param {Undo | null} undo the open undo, whose repair is replaced */
-async function startReplay(undo) {
-  const draft = getDraft();
+/**
+ * @param {Undo | null} undo the open undo, whose repair is replaced
+ * @param {string} source the script in the editor
+ * @param {boolean} overridesLaterFilters
+ */
+async function startReplay(undo, source, overridesLaterFilters) {
+  const draft = { ...getDraft(), source };
   if (draft.to === "") {
     throw new Error("The rewind point is empty. Select one under Deliveries, or type it under Range and scope.");
   }
+  const repair = { ...buildRepairRequest(draft), override_later_filters: overridesLaterFilters || null };
   if (undo) {
-    await changeUndo("repair", undo, buildRepairRequest(draft));
+    recordSentRepair(await changeUndo("repair", undo, repair));
     await changeUndo("replay", undo);
   } else {
-    await changeUndo("run", null, { ...buildRewindRequest(draft), ...buildRepairRequest(draft), commit: false });
+    recordSentRepair(await changeUndo("run", null, { ...buildRewindRequest(draft), ...repair, commit: false }));
+    discardNewDraft();
   }
-  synchronizeDraft(state.undo ?? null);
   location.hash = "preview";
+}
+
+/**
+ * If the cluster refused a repair because an operator has since replaced its script, returns the point of that change.
+ *
+ * @param {unknown} error
+ */
+function findReplacementPoint(error) {
+  return error instanceof ApiError && error.status === 409 && error.message.includes("--override-later-filters")
+    ? /--until (filter:\d+)/.exec(error.message)?.[1]
+    : undefined;
 }
 
 /** @param {ViewContext} context */
 export function renderRepairView({ signal, readOnly }) {
-  const actions = createRegion("row");
+  const actions = div("row");
   const body = createRegion();
   const errorOutput = div("stack");
+  const options = { readOnly, errorOutput };
+  let reloadCount = 0;
+
+  /**
+   * @param {Undo | null} undo
+   * @param {Awaited<ReturnType<typeof createFilterRepair>>} filter
+   * @param {boolean} overridesLaterFilters
+   */
+  async function submitRepair(undo, filter, overridesLaterFilters = false) {
+    if (replacesFilter(getDraft())) {
+      /** @type {Pick<History, "filters">} */
+      const { filters } = await getJson("/filters");
+      if (findActiveVersion(filters) !== filter.activeVersion) {
+        reloadBody();
+        throw new Error(
+          `Filter v${findActiveVersion(filters)} became active while this page was open. Check the script, and replay again.`,
+        );
+      }
+    }
+    if (!filter.element.isConnected) {
+      throw new Error("The undo changed meanwhile. Check the repair, and replay again.");
+    }
+    try {
+      await startReplay(undo, filter.getSource(), overridesLaterFilters);
+    } catch (error) {
+      const until = findReplacementPoint(error);
+      if (until === undefined) {
+        throw error;
+      }
+      const version = until.replace("filter:", "v");
+      const endAtReplacement = () => {
+        updateDraft({ until });
+        return submitRepair(undo, filter).finally(reloadBody);
+      };
+      const small = { ...options, variant: "small" };
+      setContents(
+        errorOutput,
+        renderNotice(
+          "warning",
+          span(
+            {},
+            `This script was active before, and an operator has since replaced it with filter ${version}. End the repair there, or also refile the mail of the later filters.`,
+          ),
+          div(
+            "row",
+            renderActionButton(`End at ${version}`, small, endAtReplacement),
+            renderActionButton("Override later filters", small, () => submitRepair(undo, filter, true)),
+          ),
+        ),
+      );
+    }
+  }
+
+  async function confirmDiscard() {
+    if (
+      await requestConfirmation(
+        "Discard the draft?",
+        p({}, "The edits that you have not replayed are lost."),
+        "Discard",
+        "destructive",
+      )
+    ) {
+      discardDraft();
+      reloadBody();
+    }
+  }
 
   /**
    * @param {Undo | null} undo
@@ -152,40 +239,48 @@ export function renderRepairView({ signal, readOnly }) {
         renderLinkButton("#commit", "Show progress", "small"),
       );
     }
-    synchronizeDraft(state.undo);
     const loader = createLoader();
     void loader.load(async () => {
       const history = await fetchHistory();
-      const content = [
-        await renderFilterRepair(history.filters),
-        div("columns", renderScope(undo), renderCancellations(history)),
-      ];
-      // The button appears only now, when the draft holds the script that the operator sees.
+      const filter = await createFilterRepair(history.filters);
+      // The buttons appear only now, when the operator sees the script that they would send.
       if (loader.element.isConnected) {
-        actions.update(true, () =>
-          renderActionButton("Replay and preview", { variant: "primary", readOnly, errorOutput }, () =>
-            startReplay(undo),
+        setContents(
+          actions,
+          renderActionButton("Discard draft…", { errorOutput }, confirmDiscard),
+          renderActionButton("Replay and preview", { ...options, variant: "primary" }, () =>
+            submitRepair(undo, filter),
           ),
         );
       }
-      return content;
+      return [
+        div({ class: "columns", oninput: filter.refresh }, renderScope(undo), renderCancellations(history)),
+        filter.element,
+      ];
     });
-    return loader.element;
+    return [renderDraftNotices(reloadBody), loader.element];
   }
 
-  watchState(signal, () => {
+  function updateBody() {
     const undo = getOpenUndo();
-    body.update([state.undo === undefined, undo && getRepairKey(undo), undo?.state === "committing"], () => {
-      actions.update(false, () => null);
-      return renderBody(undo);
-    });
-  });
+    // The latest undo's id is in the key because an undo that begins and ends between two polls can change the filter.
+    body.update(
+      [reloadCount, state.undo === undefined, state.undo?.id, undo?.repair_revision, undo?.state === "committing"],
+      () => {
+        setContents(actions);
+        return renderBody(undo);
+      },
+    );
+  }
+
+  function reloadBody() {
+    reloadCount++;
+    updateBody();
+  }
+
+  watchState(signal, updateBody);
   return [
-    renderPageHeader(
-      "Repair",
-      "Describe what should have happened. Users see no change until you commit.",
-      actions.element,
-    ),
+    renderPageHeader("Repair", "Describe what should have happened. Users see no change until you commit.", actions),
     errorOutput,
     body.element,
   ];

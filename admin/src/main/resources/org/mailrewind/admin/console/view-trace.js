@@ -9,16 +9,17 @@ import {
   renderField,
   renderFolder,
   renderForm,
+  renderNotice,
   renderPageHeader,
   renderSubject,
   renderTable,
 } from "./components.js";
 import { button, dd, details, div, dl, dt, p, span, summary } from "./dom.js";
-import { formatQuantity, formatTime } from "./format.js";
+import { addTimeZone, formatQuantity, formatTime } from "./format.js";
 
 const CRITERIA = [
   { name: "recipient", title: "Recipient", placeholder: "user@example.org" },
-  { name: "sender", title: "Sender", placeholder: "Any" },
+  { name: "sender", title: "Sender", placeholder: "From or envelope" },
   { name: "message_id", title: "Message-ID", placeholder: "Any" },
   { name: "since", title: "Since", placeholder: "6h, or a time" },
   { name: "until", title: "Until", placeholder: "Now" },
@@ -38,7 +39,9 @@ function renderFolders(folders, absentText) {
 /** @param {Trace} trace */
 function renderTrace(trace) {
   const identifiers = [
-    ["Sender", trace.sender || "<>"],
+    ["From", trace.from || "None"],
+    ["Envelope sender", trace.sender || "<>"],
+    ["Envelope recipient", trace.recipient],
     ["Message-ID", trace.message_id || "None"],
     ["EMAILID", trace.email_id],
     ["Filter", `v${trace.filter_version}`],
@@ -62,12 +65,17 @@ function renderTrace(trace) {
         {},
         identifiers.map(([name, value]) => [dt({}, name), dd("user-text", value)]),
       ),
+      trace.events_omitted > 0 &&
+        renderNotice(
+          "warning",
+          `${formatQuantity(trace.events_omitted, "event")} omitted, the oldest fetches and flag changes first.`,
+        ),
       trace.events.length > 0 &&
         renderTable(trace.events, [
           ["Time", (event) => formatTime(event.time), "nowrap"],
           ["Verb", (event) => event.verb, "nowrap"],
           ["Effect", (event) => span("user-text", event.description)],
-          ["Client", (event) => event.client_address ?? "–", "nowrap"],
+          ["Client or operation", (event) => event.operation_id ?? event.client_address ?? "–", "nowrap"],
         ]),
     ),
   );
@@ -76,7 +84,11 @@ function renderTrace(trace) {
 /** @param {Record<string, string>} query */
 async function searchMessages(query) {
   /** @type {{messages: Trace[], truncated: boolean}} */
-  const { messages, truncated } = await getJson("/trace", query);
+  const { messages, truncated } = await getJson("/trace", {
+    ...query,
+    since: addTimeZone(query.since ?? ""),
+    until: addTimeZone(query.until ?? ""),
+  });
   if (messages.length === 0) {
     return renderEmptyState("No delivery matches", "Only deliveries within the retention window can be traced.");
   }

@@ -6,17 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.systemtests.fixture.TestCluster.waitUntil;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.bench.cluster.CommandResult;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Resource;
+import org.mailrewind.systemtests.fixture.Browser;
 import org.mailrewind.systemtests.fixture.Emails;
 import org.mailrewind.systemtests.fixture.TestCluster;
+import org.openqa.selenium.Keys;
 
 /** Retention with a window of seconds. */
 class UndoRetentionIT {
@@ -83,7 +87,7 @@ class UndoRetentionIT {
     }
 
     @Test
-    void expiredPointIsRefusedWithTheOldestPossibleOne() throws Exception {
+    void expiredPointIsRefusedWithTheOldestPossibleOne(@TempDir Path browserDirectory) throws Exception {
         String point = CLUSTER.createSnapshot();
         Instant beforeDelivery = Instant.now();
         CLUSTER.deliver(address, "mail");
@@ -93,6 +97,15 @@ class UndoRetentionIT {
 
         assertThat(result.exitStatus()).isEqualTo(1);
         assertThat(Instant.parse(ImapUser.findGroup(TIME, result.stderr()))).isBetween(beforeDelivery, Instant.now());
+
+        try (Browser browser = new Browser(browserDirectory)) {
+            browser.openConsole(CLUSTER, "storage1");
+            browser.signIn(CLUSTER, "admin.token");
+            browser.replaceValue("to", point, Keys.ENTER);
+            browser.clickElement("button", "Replay and preview");
+            browser.waitForText("[role='alert']", "has been reclaimed; the oldest possible rewind point is");
+            assertThat(browser.getValue("to")).isEqualTo(point);
+        }
     }
 
     private int countVerbs() throws IOException, InterruptedException {
