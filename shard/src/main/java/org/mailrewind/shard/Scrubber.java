@@ -1,5 +1,7 @@
 package org.mailrewind.shard;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,7 +26,9 @@ final class Scrubber {
     /** Bounds the higher rate, because a first pass over a full disk takes days. */
     static final long START_DURATION_SLICES = Duration.ofMinutes(2).dividedBy(SLICE_INTERVAL);
 
-    private static final Comparator<Progress> PRIORITY = Comparator.comparing(
+    private static final long RETRY_DELAY_SLICES = Duration.ofMinutes(1).dividedBy(SLICE_INTERVAL);
+private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+private static final Comparator<Progress> PRIORITY = Comparator.comparing(
                     (Progress progress) -> !progress.firstPass)
             .thenComparingLong(progress -> progress.dueSlice);
 
@@ -76,7 +80,12 @@ final class Scrubber {
                 return;
             }
         } catch (StorageException e) {
-            replica.reportIfCorrupt(e);
+            if (e.getKind() == StorageException.Kind.IO) {
+LOG.warn("The scrub cannot read a replica's files, and continues at the same row later", e);
+progress.dueSlice = slice + RETRY_DELAY_SLICES;
+return;
+}
+replica.reportIfCorrupt(e);
         }
         progress.scan = new ChecksumScan();
         progress.firstPass = false;

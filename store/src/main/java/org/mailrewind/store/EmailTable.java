@@ -344,11 +344,11 @@ public final class EmailTable {
         rows.put(STATE, Keys.of(mailbox, Keys.UPLOAD, uploadId), value);
     }
 
-    private byte[] getBodyKey(EmailId id) {
+    byte[] getBodyKey(EmailId id) {
         return Keys.of(mailbox, Keys.BODY, id.value());
     }
 
-    private byte[] getChunkKey(long uploadId, int index) {
+    byte[] getChunkKey(long uploadId, int index) {
         return Keys.of(mailbox, Keys.UPLOAD_CHUNK, uploadId, index);
     }
 

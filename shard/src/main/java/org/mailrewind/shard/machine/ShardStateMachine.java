@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.store.LostContent;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -155,7 +156,17 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         reopen();
     }
 
-    private void reopen() {
+    @Override
+public void salvage(@Nullable Path checkpoint) throws IOException {
+listener.onStateReplacement();
+shard.close();
+try {
+database.salvage(checkpoint);
+LostContent.insertPlaceholders(database);
+} finally { reopen(); }
+}
+
+private void reopen() {
         shard = new ShardWriter(database.openWriteBuffer(), listener);
         applier = new CommandApplier(shard, extension, listener::onCommandFailure);
     }

@@ -1,5 +1,6 @@
 package org.mailrewind.store.kv;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -49,13 +50,9 @@ final class Generation {
     Generation(StorageEngine engine, Path directory) {
         this.engine = engine;
         this.directory = directory;
-        List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Family.values())
-                .map(family -> new ColumnFamilyDescriptor(
-                        family.getRocksName().getBytes(UTF_8), engine.getFamilyOptions(family)))
-                .toList();
-        openFileLimit = engine.getOpenFileLimit();
-        try (DBOptions options = engine.createDatabaseOptions(openFileLimit)) {
-            rocks = RocksDB.open(options, directory.toString(), descriptors, handles);
+openFileLimit = engine.getOpenFileLimit();
+try (DBOptions options = engine.createDatabaseOptions(openFileLimit)) {
+rocks = RocksDB.open(options, directory.toString(), engine.listFamilyDescriptors(), handles);
         } catch (RocksDBException e) {
             throw StorageException.of(e);
         }
@@ -97,6 +94,7 @@ final class Generation {
             deleteOnClose = deleteFiles;
             engine.flushScheduler.remove(this);
             retired = true;
+spaceReclaimer.cancelRewrites();
             release();
         }
         return closed;
@@ -171,7 +169,9 @@ final class Generation {
         });
     }
 
-    /** Reclaims space first, because the checkpoint's hard links keep every file until the next checkpoint. */
+    long eraseDeletedRows(Duration interval) { return callWithReference(() -> spaceReclaimer.eraseDeletedRows(interval)); }
+
+/** Reclaims space first, because the checkpoint's hard links keep every file until the next checkpoint. */
     void writeCheckpoint(Path target) {
         runWithReference(() -> {
             spaceReclaimer.reclaimSpace();

@@ -1,5 +1,13 @@
 package org.mailrewind.store.kv;
 
+import java.nio.file.attribute.FileTime;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Files;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.concurrent.locks.ReentrantLock;
+import java.io.IOException;
+import java.time.Duration;
 import java.io.File;
 import java.util.EnumMap;
 import java.util.Map;
@@ -16,7 +24,8 @@ import org.rocksdb.TableProperties;
  *
  * <p>RocksDB compacts after a number of flushes, and learns only then which blobs are garbage. In a large family, the
  * garbage that waits for this is a small fraction. A small family would grow to several times its live size, so it is
- * rewritten whole once a quarter of it is deleted (journal/resource-bounds.md).
+ * rewritten whole once a quarter of it is deleted (journal/resource-bounds.md). Neither rule bounds the time for which a
+ * deleted row stays in the files; {@link #eraseDeletedRows} does.
  */
 final class SpaceReclaimer {
     /** Bounds the time by which a rewrite delays a checkpoint. */
@@ -24,24 +33,83 @@ final class SpaceReclaimer {
 
     private static final double MIN_GARBAGE_FRACTION = BlobCollectionPolicy.MIN_GARBAGE_FRACTION;
 
-    private final Generation generation;
+    /** Its modification time is the start of the last complete erasure. */
+private static final String ERASURE_MARKER = "last-erasure";
+private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
+
+private final ReentrantLock rewriteLock = new ReentrantLock();
+private final Generation generation;
     private final RocksDB rocks;
     private final File directory;
     private final Map<Family, Double> blobAgeCutoffs = new EnumMap<>(Family.class);
 
-    SpaceReclaimer(Generation generation, File directory) {
+    private @Nullable CompactRangeOptions runningRewrite;
+private boolean cancelled;
+
+SpaceReclaimer(Generation generation, File directory) {
         this.generation = generation;
         this.rocks = generation.rocks;
         this.directory = directory;
     }
 
     /** Blocks until the small families with enough garbage are rewritten. Writes may continue meanwhile. */
-    synchronized void reclaimSpace() throws RocksDBException {
+    void reclaimSpace() throws RocksDBException {
+// A checkpoint must not wait for the erasure of a large family.
+if (rewriteLock.tryLock()) { try { rewriteSmallFamilies(); } finally { rewriteLock.unlock(); } }
+}
+
+/** See {@link Database#eraseDeletedRows}. */
+long eraseDeletedRows(Duration interval) throws RocksDBException {
+File marker = new File(directory, ERASURE_MARKER);
+long startMs = System.currentTimeMillis();
+if (Math.abs(startMs - marker.lastModified()) < interval.toMillis()) { return 0; }
+long rewrittenBytes = 0;
+rewriteLock.lock();
+try {
+for (Family family : Family.values()) {
+if (hasDeletedRows(generation.getHandle(family))) {
+long sizeBytes = generation.getFileSizeBytes(family);
+if (!hasSpaceToRewrite(sizeBytes)) {
+LOG.warn("Deleted mail stays in {} until {} bytes are free", directory, 2 * sizeBytes);
+return rewrittenBytes;
+}
+rewrite(family);
+rewrittenBytes += sizeBytes;
+}
+}
+Files.setLastModifiedTime(Files.write(marker.toPath(), new byte[0]), FileTime.fromMillis(startMs));
+} catch (IOException e) {
+throw new StorageException(StorageException.Kind.IO, "cannot write " + marker, e);
+} finally { rewriteLock.unlock(); }
+return rewrittenBytes;
+}
+
+/** Makes a running rewrite, and every later one, fail soon. */
+synchronized void cancelRewrites() {
+cancelled = true;
+if (runningRewrite != null) { runningRewrite.setCanceled(true); }
+}
+
+private synchronized void setRunningRewrite(@Nullable CompactRangeOptions options) {
+runningRewrite = options == null ? null : options.setCanceled(cancelled);
+}
+
+private boolean hasSpaceToRewrite(long sizeBytes) { return 2 * sizeBytes < directory.getUsableSpace(); }
+
+/** Follows a deletion in the order in which it moves: memtables, table files, then garbage in blob files. */
+private boolean hasDeletedRows(ColumnFamilyHandle handle) throws RocksDBException {
+return rocks.getLongProperty(handle, "rocksdb.num-deletes-active-mem-table") > 0
+|| rocks.getLongProperty(handle, "rocksdb.num-deletes-imm-mem-tables") > 0
+|| rocks.getPropertiesOfAllTables(handle).values().stream().anyMatch(table -> table.getNumDeletions() > 0)
+|| rocks.getLongProperty(handle, "rocksdb.live-blob-file-garbage-size") > 0;
+}
+
+private void rewriteSmallFamilies() throws RocksDBException {
         for (Family family : Family.values()) {
             ColumnFamilyHandle handle = generation.getHandle(family);
             long sizeBytes = generation.getFileSizeBytes(family);
             if (sizeBytes <= MAX_REWRITTEN_FAMILY_BYTES
-                    && 2 * sizeBytes < directory.getUsableSpace()
+                    && hasSpaceToRewrite(sizeBytes)
                     && (hasManyDeletions(handle) || computeBlobAgeCutoff(handle) > 0)) {
                 rewrite(family);
             }
@@ -65,14 +133,15 @@ final class SpaceReclaimer {
         }
         try (CompactRangeOptions options = new CompactRangeOptions()) {
             options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
-            rocks.compactRange(generation.getHandle(family), null, null, options);
+            setRunningRewrite(options);
+try { rocks.compactRange(generation.getHandle(family), null, null, options); } finally { setRunningRewrite(null); }
         } finally {
             updateBlobCollection();
         }
     }
 
     /** Applies {@link BlobCollectionPolicy} to the later compactions. */
-    synchronized void updateBlobCollection() throws RocksDBException {
+    void updateBlobCollection() throws RocksDBException {
         for (Family family : Family.values()) {
             if (family.hasBlobFiles()) {
                 setBlobAgeCutoff(family, computeBlobAgeCutoff(generation.getHandle(family)));

@@ -2,6 +2,8 @@ package org.mailrewind.store.kv;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import org.rocksdb.ColumnFamilyDescriptor;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -177,9 +179,10 @@ public final class StorageEngine implements AutoCloseable {
         return new DBOptions(databaseOptions).setMaxOpenFiles(openFileLimit);
     }
 
-    ColumnFamilyOptions getFamilyOptions(Family family) {
-        return Objects.requireNonNull(familyOptions.get(family));
-    }
+    /** Returns the families in declaration order. */
+List<ColumnFamilyDescriptor> listFamilyDescriptors() {
+return familyOptions.entrySet().stream().map(entry -> new ColumnFamilyDescriptor(entry.getKey().getRocksName().getBytes(StandardCharsets.UTF_8), entry.getValue())).toList();
+}
 
     /** Returns the native memory in use for cached blocks and write buffers, or 0 once closed. */
     public synchronized long getMemoryUsageBytes() {

@@ -1,5 +1,6 @@
 package org.mailrewind.store.kv;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -8,9 +9,15 @@ import org.rocksdb.Status;
 public final class StorageException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    /** What failed. */
+    /**
+ * The Java binding does not expose errno, so only the text tells damage from a lack of space or file descriptors: a
+ * failed read of an open file, ENOENT, EIO, EUCLEAN and EBADMSG.
+ */
+private static final List<String> DAMAGE_MESSAGES = List.of("While pread", "No such file or directory", "Input/output error", "Structure needs cleaning", "Bad message");
+
+/** What failed. */
     public enum Kind {
-        /** A checksum does not match, or a file is truncated or missing. The replica must not serve. */
+        /** A checksum does not match, or a file is truncated, missing or unreadable. The replica must not serve. */
         CORRUPT,
         /** The database was closed or replaced by a checkpoint. */
         CLOSED,
@@ -27,9 +34,8 @@ public final class StorageException extends RuntimeException {
 
     static StorageException of(RocksDBException cause) {
         Status status = cause.getStatus();
-        // The Java binding has no subcode for a missing file, so only the text tells it from a transient error.
-        boolean corrupt = (status != null && status.getCode() == Status.Code.Corruption)
-                || String.valueOf(cause.getMessage()).contains("No such file or directory");
+        String message = String.valueOf(cause.getMessage());
+boolean corrupt = (status != null && status.getCode() == Status.Code.Corruption) || DAMAGE_MESSAGES.stream().anyMatch(message::contains);
         return new StorageException(corrupt ? Kind.CORRUPT : Kind.IO, "RocksDB: " + cause.getMessage(), cause);
     }
 
