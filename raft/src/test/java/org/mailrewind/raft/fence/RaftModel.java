@@ -12,41 +12,66 @@ import org.mailrewind.rpc.NodeAddress;
  * An abstract three-replica Raft whose disks can go back in time, guarded by the production {@link RecoveryFence}.
  *
  * <p>Each message exchange is one atomic step, but its result stays in the receiver's memory (votes, match indexes,
- * reports) for any number of steps, which covers delayed responses. An entry is represented by its term.
+ * reports) for any number of steps, which covers delayed responses. Replica 2 is the one that can be demoted.
+ *
+ * @param maxRestartCount bounds restarts and damage together
  */
-record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
-    /** The production rule, and weakened ones that must fail. */
+record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount) {
+    enum Scenario {
+/** A fixed configuration, and restarts from a current, old or empty disk. */
+RESTORED_DISK,
+/** A demotion, damage to either remaining voter, and restarts of the one whose disk may be emptied. */
+DAMAGE_AND_DEMOTION,
+/** A demotion, restarts from a current or empty disk, and an operator who resumes from a majority. */
+RESUMED_MAJORITY
+}
+
+/** The production rule, and weakened ones that must fail. */
     enum Rule {
         COMPLETE,
         NO_FENCE,
         ONE_REPORT_SUFFICES,
         NO_LOG_FLOOR,
-        NO_TERM_FLOOR
-    }
+        NO_TERM_FLOOR, DISCARD_FOR_ANY_PEER, NO_DISCARDED_POSITION }
 
     private static final List<NodeAddress> VOTERS = IntStream.rangeClosed(1, 3)
             .mapToObj(port -> new NodeAddress("node", port))
             .toList();
     private static final int NOBODY = -1;
-    private static final Disk EMPTY_DISK = new Disk(0, NOBODY, List.of());
+    private static final Disk EMPTY_DISK = new Disk(0, NOBODY, List.of(), LogPosition.EMPTY);
     /** The replicas are symmetric, so letting only this one lose data covers every single-disk failure. */
     private static final int UNRELIABLE = 0;
 
-    record Disk(int term, int vote, List<Integer> log) {
-        LogPosition getLastEntry() {
-            return log.isEmpty() ? LogPosition.EMPTY : new LogPosition(log.getLast(), log.size());
-        }
+private static final int DEMOTABLE = 2;
 
-        Disk enterTerm(int newTerm) {
-            return newTerm > term ? new Disk(newTerm, NOBODY, log) : this;
-        }
-    }
+    record Entry(int term, boolean demotion) {}
+
+record Disk(int term, int vote, List<Entry> log, LogPosition discardedEntry) {
+LogPosition getLastEntry() { return log.isEmpty() ? LogPosition.EMPTY : new LogPosition(log.getLast().term(), log.size()); }
+
+/** Returns 1 in the joint configuration of the demotion, and 2 in its final one. */
+long countDemotionEntries() { return log.stream().filter(Entry::demotion).count(); }
+
+List<NodeAddress> listVoters() { return countDemotionEntries() == 2 ? VOTERS.subList(0, DEMOTABLE) : VOTERS; }
+
+boolean isQuorum(int id, int otherId) { return countDemotionEntries() == 0 || (id != DEMOTABLE && otherId != DEMOTABLE); }
+
+Disk enterTerm(int newTerm) { return newTerm > term ? withVote(newTerm, NOBODY) : this; }
+
+Disk withVote(int newTerm, int newVote) { return new Disk(newTerm, newVote, log, discardedEntry); }
+
+Disk withLog(List<Entry> newLog) { return new Disk(term, vote, newLog, discardedEntry); }
+
+Disk withDiscardedEntry(LogPosition entry) { return new Disk(term, vote, log, entry); }
+
+Disk appendEntry(boolean demotion) { return withLog(Stream.concat(log.stream(), Stream.of(new Entry(term, demotion))).toList()); }
+}
 
     enum Role {
         FOLLOWER,
-        CANDIDATE,
-        LEADER
-    }
+        CANDIDATE, LEADER,
+/** Out of service: it sends and answers nothing. */
+DAMAGED }
 
     record Replica(Disk disk, Role role, RecoveryFence fence) {}
 
@@ -57,7 +82,7 @@ record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
             Disk backup,
             int restartCount,
             Set<Integer> termsWithLeader,
-            List<Integer> committed,
+            List<Entry> committed,
             int commitTerm,
             String violation) {
 
@@ -75,7 +100,7 @@ record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
         final Set<Integer> termsWithLeader;
         Disk backup;
         int restartCount;
-        List<Integer> committed;
+        List<Entry> committed;
         int commitTerm;
         String violation = "";
 
@@ -94,7 +119,8 @@ record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
                     || disk.term() != replicas.get(id).disk().term()) {
                 responses.removeIf(response -> response.receiver() == id);
             }
-            replicas.set(id, new Replica(disk, role, fence.withOwnState(createReport(disk))));
+            RecoveryFence next = fence.withOwnState(createReport(disk));
+replicas.set(id, new Replica(next.lifted() ? disk.withDiscardedEntry(LogPosition.EMPTY) : disk, role, next));
             return this;
         }
 
@@ -112,7 +138,8 @@ record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
     }
 
     private static ReplicaReport createReport(Disk disk) {
-        return new ReplicaReport(disk.term(), disk.getLastEntry(), VOTERS);
+        boolean rolledBack = disk.discardedEntry().index() > 0;
+return new ReplicaReport(disk.term(), disk.getLastEntry(), rolledBack && disk.log().isEmpty() ? List.of() : disk.listVoters(), rolledBack, disk.discardedEntry());
     }
 
     State createInitialState() {
@@ -126,11 +153,15 @@ record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
     List<State> listSuccessors(State state) {
         List<State> successors = new ArrayList<>();
         for (int id = 0; id < VOTERS.size(); id++) {
-            campaign(state, id, successors);
+            if (state.get(id).role() == Role.DAMAGED) { discardData(state, id, successors); continue; }
+if (scenario != Scenario.RESTORED_DISK) { demoteVoter(state, id, successors); }
+if (scenario == Scenario.DAMAGE_AND_DEMOTION && id != DEMOTABLE) { damageData(state, id, successors); }
+if (scenario == Scenario.RESUMED_MAJORITY) { resumeFromMajority(state, id, successors); }
+campaign(state, id, successors);
             receiveResponse(state, id, successors);
-            restart(state, id, successors);
+            if (scenario != Scenario.DAMAGE_AND_DEMOTION || id == UNRELIABLE) { restart(state, id, successors); }
             for (int peer = 0; peer < VOTERS.size(); peer++) {
-                if (peer != id) {
+                if (peer != id && state.get(peer).role() != Role.DAMAGED) {
                     probe(state, id, peer, successors);
                     requestVote(state, id, peer, successors);
                     replicate(state, id, peer, successors);
@@ -140,11 +171,50 @@ record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
         return successors;
     }
 
-    private void campaign(State state, int id, List<State> successors) {
+    /** A leader changes the configuration only after it has committed an entry of its term. */
+private static void demoteVoter(State state, int id, List<State> successors) {
+Replica leader = state.get(id);
+if (id != DEMOTABLE && leader.role() == Role.LEADER && leader.disk().countDemotionEntries() < 2 && state.committed().equals(leader.disk().log())) {
+Step step = new Step(state).set(id, leader.disk().appendEntry(true), Role.LEADER, leader.fence());
+step.responses.remove(new Response(id, Role.LEADER));
+successors.add(step.finish());
+}
+}
+
+private void damageData(State state, int id, List<State> successors) {
+Replica replica = state.get(id);
+if (state.restartCount() < maxRestartCount && !replica.disk().log().isEmpty()) {
+Step step = new Step(state).set(id, replica.disk(), Role.DAMAGED, RecoveryFence.raise(VOTERS.get(id)));
+step.restartCount++;
+successors.add(step.finish());
+}
+}
+
+private void discardData(State state, int id, List<State> successors) {
+Disk disk = state.get(id).disk();
+List<Replica> peers = List.of(state.get((id + 1) % 3), state.get((id + 2) % 3));
+LogPosition required = rule == Rule.DISCARD_FOR_ANY_PEER ? new LogPosition(1, 1) : disk.getLastEntry();
+if (peers.stream().noneMatch(peer -> peer.role() != Role.DAMAGED && peer.disk().getLastEntry().isAtLeast(required))) { return; }
+LogPosition discarded = rule == Rule.NO_DISCARDED_POSITION ? LogPosition.EMPTY : disk.getLastEntry().max(disk.discardedEntry());
+Step step = new Step(state).set(id, disk.withLog(List.of()).withDiscardedEntry(discarded), Role.FOLLOWER, RecoveryFence.raise(VOTERS.get(id)));
+if (isPrefix(state.committed(), disk.log()) && peers.stream().noneMatch(peer -> isPrefix(state.committed(), peer.disk().log()))) {
+step.violation = "the last copy of a committed entry is discarded";
+}
+successors.add(step.finish());
+}
+
+private static void resumeFromMajority(State state, int id, List<State> successors) {
+Replica replica = state.get(id);
+if (!replica.fence().lifted()) {
+successors.add(new Step(state).set(id, replica.disk(), replica.role(), replica.fence().acceptMajority(createReport(replica.disk()))).finish());
+}
+}
+
+private void campaign(State state, int id, List<State> successors) {
         Replica replica = state.get(id);
         int term = (int) Math.max(replica.disk().term(), replica.fence().getTermFloor()) + 1;
-        if (term <= maxTerm && replica.role() != Role.LEADER && replica.fence().allowsCampaign(term)) {
-            Disk disk = new Disk(term, id, replica.disk().log());
+        if (term <= maxTerm && replica.disk().listVoters().contains(VOTERS.get(id)) && replica.role() != Role.LEADER && replica.fence().allowsCampaign(term)) {
+            Disk disk = replica.disk().withVote(term, id);
             successors.add(new Step(state)
                     .set(id, disk, Role.CANDIDATE, replica.fence())
                     .finish());
@@ -162,8 +232,8 @@ record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
         Step step = new Step(state);
         Disk disk = voter.disk().enterTerm(candidate.term());
         if (disk.vote() == NOBODY && candidate.getLastEntry().isAtLeast(disk.getLastEntry())) {
-            disk = new Disk(disk.term(), id, disk.log());
-            step.responses.add(new Response(id, Role.CANDIDATE));
+            disk = disk.withVote(disk.term(), id);
+if (candidate.isQuorum(id, voterId)) { step.responses.add(new Response(id, Role.CANDIDATE)); }
         }
         Role role = disk.term() > voter.disk().term() ? Role.FOLLOWER : voter.role();
         successors.add(step.set(voterId, disk, role, voter.fence()).finish());
@@ -175,10 +245,9 @@ record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
         if (state.get(id).role() == Role.LEADER
                 && follower.disk().term() <= leader.term()
                 && follower.fence().allowsAcknowledgement(leader.term())) {
-            Disk disk = new Disk(
-                    leader.term(), follower.disk().enterTerm(leader.term()).vote(), leader.log());
+            Disk disk = follower.disk().enterTerm(leader.term()).withLog(leader.log());
             Step step = new Step(state).set(followerId, disk, Role.FOLLOWER, follower.fence());
-            step.responses.add(new Response(id, Role.LEADER));
+            if (leader.isQuorum(id, followerId)) { step.responses.add(new Response(id, Role.LEADER)); }
             successors.add(step.finish());
         }
     }
@@ -191,12 +260,11 @@ record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
         }
         Step step = new Step(state);
         if (replica.role() == Role.CANDIDATE) {
-            List<Integer> log =
-                    Stream.concat(disk.log().stream(), Stream.of(disk.term())).toList();
-            step.set(id, new Disk(disk.term(), id, log), Role.LEADER, replica.fence());
+            Disk elected = disk.appendEntry(false);
+step.set(id, elected, Role.LEADER, replica.fence());
             if (!step.termsWithLeader.add(disk.term())) {
                 step.violation = "two leaders in one term";
-            } else if (disk.term() > state.commitTerm() && !isPrefix(state.committed(), log)) {
+            } else if (disk.term() > state.commitTerm() && !isPrefix(state.committed(), elected.log())) {
                 step.violation = "a leader lacks a committed entry";
             }
         } else if (isPrefix(state.committed(), disk.log())) {
@@ -208,7 +276,7 @@ record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
         successors.add(step.finish());
     }
 
-    private static boolean isPrefix(List<Integer> prefix, List<Integer> log) {
+    private static boolean isPrefix(List<Entry> prefix, List<Entry> log) {
         return prefix.size() <= log.size() && log.subList(0, prefix.size()).equals(prefix);
     }
 
@@ -226,7 +294,7 @@ record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
             }
             successors.add(step.finish());
         }
-        if (id == UNRELIABLE) {
+        if (id == UNRELIABLE && scenario == Scenario.RESTORED_DISK) {
             Step step = new Step(state);
             step.backup = current;
             successors.add(step.finish());
@@ -238,11 +306,10 @@ record RaftModel(Rule rule, int maxTerm, int maxRestartCount) {
         if (replica.fence().lifted()) {
             return;
         }
-        Disk reported = state.get(peer).disk();
+        ReplicaReport reported = createReport(state.get(peer).disk());
         ReplicaReport report = new ReplicaReport(
                 rule == Rule.NO_TERM_FLOOR ? 0 : reported.term(),
-                rule == Rule.NO_LOG_FLOOR ? LogPosition.EMPTY : reported.getLastEntry(),
-                VOTERS);
+                rule == Rule.NO_LOG_FLOOR ? LogPosition.EMPTY : reported.lastEntry(), reported.voters(), reported.incomplete(), reported.discardedEntry());
         RecoveryFence fence = replica.fence().withReport(VOTERS.get(peer), report, createReport(replica.disk()));
         if (rule == Rule.ONE_REPORT_SUFFICES) {
             int thirdId = 3 - id - peer;

@@ -1,5 +1,7 @@
 package org.mailrewind.raft.fence;
 
+import org.mailrewind.raft.fence.RaftModel.Scenario;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -43,21 +45,35 @@ class RecoveryFenceTest {
 
     @Test
     void noInterleavingViolatesSafety() {
-        Exploration exploration = explore(new RaftModel(Rule.COMPLETE, MAX_TERM, MAX_RESTART_COUNT));
+        Exploration exploration = explore(new RaftModel(Scenario.RESTORED_DISK, Rule.COMPLETE, MAX_TERM, MAX_RESTART_COUNT));
         System.out.println(exploration);
         assertThat(exploration.violation()).isEmpty();
         assertThat(exploration.stateCount()).isGreaterThan(10_000);
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "COMPLETE")
+    @EnumSource(names = {"NO_FENCE", "ONE_REPORT_SUFFICES", "NO_LOG_FLOOR", "NO_TERM_FLOOR"})
     void everyPartOfTheRuleIsNecessary(Rule weakenedRule) {
-        Exploration exploration = explore(new RaftModel(weakenedRule, 3, 1));
+        Exploration exploration = explore(new RaftModel(Scenario.RESTORED_DISK, weakenedRule, 3, 1));
         System.out.println(weakenedRule + " " + exploration);
         assertThat(exploration.violation()).isNotEmpty();
     }
 
-    @Test
+    @ParameterizedTest
+@CsvSource({"COMPLETE, ''", "DISCARD_FOR_ANY_PEER, the last copy of a committed entry is discarded", "NO_DISCARDED_POSITION, a leader lacks a committed entry"})
+void damageWithDemotionIsSafeOnlyUnderTheCompleteRule(Rule rule, String expectedViolation) {
+Exploration exploration = explore(new RaftModel(Scenario.DAMAGE_AND_DEMOTION, rule, Integer.getInteger("model.terms", 2), Integer.getInteger("model.restarts", 2)));
+System.out.println(rule + " with damage " + exploration);
+assertThat(exploration.violation()).isEqualTo(expectedViolation);
+}
+
+@Test void resumingFromAnIntactMajorityIsSafe() {
+Exploration exploration = explore(new RaftModel(Scenario.RESUMED_MAJORITY, Rule.COMPLETE, Integer.getInteger("model.terms", 2), MAX_RESTART_COUNT));
+assertThat(exploration.violation()).isEmpty();
+assertThat(exploration.stateCount()).isGreaterThan(10_000);
+}
+
+@Test
     void followsTheConfigurationOfTheMostUpToDateLog() {
         ReplicaReport own = new ReplicaReport(0, LogPosition.EMPTY, NODES.subList(0, 3));
         List<NodeAddress> newVoters = List.of(NODES.get(0), NODES.get(1), NODES.get(4));
