@@ -74,7 +74,9 @@ public final class Node {
         launcher = newLauncher;
     }
 
-    public boolean isRunning() {
+    long getProcessId() { return requireNonNull(process).pid(); }
+
+public boolean isRunning() {
         return process != null && process.isAlive();
     }
 
@@ -97,7 +99,7 @@ public final class Node {
     public void setClockOffset(Duration offset) throws IOException {
         // The dynamic linker only warns about a missing library, which would turn the fault into none.
         if (!offset.isZero()
-                && !Files.readString(Path.of("/proc/" + requireNonNull(process).pid() + "/maps"))
+                && !Files.readString(Path.of("/proc/" + getProcessId() + "/maps"))
                         .contains("libfaketime")) {
             throw new IOException(name + " has not loaded libfaketime; install it or set FAKETIME_LIBRARY");
         }
@@ -120,7 +122,7 @@ public final class Node {
 
     public void sendSignal(String signal) throws IOException {
         Programs.runProgram(
-                "bash", "-c", "kill -" + signal + " " + requireNonNull(process).pid());
+                "bash", "-c", "kill -" + signal + " " + getProcessId());
     }
 
     public void awaitExit() {
