@@ -1,5 +1,6 @@
 package org.mailrewind.admin;
 
+import org.mailrewind.admin.routes.RecoveryRoutes;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ public final class AdminServer implements Protocol {
         Backend backend = new Backend(agent, shardClient);
         new NodeRoutes(agent::isReady, scrapeMetrics).register(router);
         new ClusterRoutes(backend, agent).register(router);
+new RecoveryRoutes(backend, agent.getRpcClient()).register(router);
         new MailboxRoutes(backend).register(router);
         new MigrationRoutes(backend).register(router);
         new OperationRoutes(backend).register(router);

@@ -50,6 +50,20 @@ paths:
     delete:
       summary: Forget a drained storage node or a stopped front-end
       responses: {"200": {$ref: "#/components/responses/ClusterStatus"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/cluster/resume:
+    post:
+      summary: Restart every leaderless group that has an intact majority. Nothing is lost unless a disk was restored from a copy.
+      description: Waits up to 10 seconds for the elections. It erases nothing, and may be repeated.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                properties:
+                  resumed: {type: array, items: {properties: {group: {type: string}, leader: {type: string}}}}
+                  refused: {type: array, items: {properties: {group: {type: string}, reason: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/cluster/force-recover:
     post:
       summary: Restart every leaderless group from its most complete reachable replica. Acknowledged writes can be lost.
@@ -60,6 +74,7 @@ paths:
             schema:
               properties:
                 groups: {type: array, items: {type: string}, description: "Shard numbers or `coordinator`; default: all leaderless groups"}
+                from: {type: string, description: "The node whose replicas to use; default: for each group, the most current one"}
                 accept_data_loss: {type: boolean}
       responses:
         "200":
@@ -72,7 +87,7 @@ paths:
                   risk: {type: string}
                   groups:
                     type: array
-                    items: {properties: {group: {type: string}, survivor: {type: string}, unreachable: {type: array, items: {type: string}}}}
+                    items: {properties: {group: {type: string}, survivor: {type: string}, damaged: {type: boolean}, unreachable: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/mailboxes:

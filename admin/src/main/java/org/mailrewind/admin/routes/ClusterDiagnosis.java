@@ -1,5 +1,10 @@
 package org.mailrewind.admin.routes;
 
+import java.util.Map;
+import java.util.Comparator;
+import java.util.stream.Collectors;
+import java.util.TreeMap;
+import org.mailrewind.coordinator.proto.ReplicaReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +37,7 @@ final class ClusterDiagnosis {
         checkNodes();
         checkFrontends();
         checkGroups();
+survey.listNodes().forEach(this::checkReplicas);
         checkPlacement();
         checkUpgrade();
         warnings.addAll(survey.getNodeWarnings());
@@ -101,11 +107,20 @@ final class ClusterDiagnosis {
     private String describeRemedy(List<Integer> groups) {
         Set<String> missingNodes = new TreeSet<>();
         groups.forEach(group -> missingNodes.addAll(survey.listMissingNodes(group)));
-        return missingNodes.isEmpty()
-                ? "; an election is in progress"
-                : "; start " + String.join(", ", missingNodes)
-                        + ", or see `cluster force-recover` if they are lost for good";
-    }
+        if (missingNodes.isEmpty() && groups.stream().noneMatch(survey::hasFailedReplica)) { return "; an election is in progress"; }
+boolean fenced = groups.stream().flatMap(group -> survey.listReplicas(group).stream()).anyMatch(replica -> replica.report().getRecovering() && !replica.report().getOutOfService());
+String repair = missingNodes.isEmpty() ? "repair the failed replicas" : "start " + String.join(", ", missingNodes);
+return fenced
+? "; restarted replicas wait behind the recovery fence until every voter is back; " + repair + ", or run `cluster resume` to continue with an intact majority; see `cluster force-recover` for what it refuses"
+: "; " + repair + ", or see `cluster force-recover` if they are lost for good";
+}
+
+private void checkReplicas(Node node) {
+Map<String, List<Integer>> groupsByFailure = survey.findReport(node).stream().flatMap(report -> report.getReplicasList().stream())
+.filter(replica -> !replica.getFailure().isEmpty()).sorted(Comparator.comparingInt(ReplicaReport::getGroup))
+.collect(Collectors.groupingBy(ReplicaReport::getFailure, TreeMap::new, Collectors.mapping(ReplicaReport::getGroup, Collectors.toList())));
+groupsByFailure.forEach((failure, groups) -> addHealthProblem(node.getDescription().getName() + " cannot serve " + describeGroups(groups) + ": " + failure));
+}
 
     private void checkPlacement() {
         Topologies.findGroupsSharingZones(topology)

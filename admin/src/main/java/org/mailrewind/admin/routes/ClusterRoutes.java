@@ -26,16 +26,8 @@ import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Cluster status, membership changes and forced recovery. */
+/** Cluster status and membership changes. */
 public record ClusterRoutes(Backend backend, StorageAgent agent) {
-    private static final Logger LOG = LoggerFactory.getLogger(ClusterRoutes.class);
-    private static final String COORDINATOR_NAME = "coordinator";
-    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
-    private static final String RISK =
-            "Each group restarts from the one replica named here. Every acknowledged write that only"
-                    + " the unreachable replicas hold is lost for good, and an undo in progress may be affected. Empty the data"
-                    + " directories of the unreachable nodes before you start them again.";
-
     public void register(Router router) {
         router.addQuery("/cluster", _ -> describeCluster());
         router.addAction("POST", "/cluster/nodes", this::addNode);
@@ -49,7 +41,6 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
                 "/cluster/nodes/{name}",
                 request -> changeMembership(
                         request, Command.newBuilder().setRemoveNode(request.getPathParameter("name"))));
-        router.addAction("POST", "/cluster/force-recover", this::forceRecover);
     }
 
     private JsonNode describeCluster() {
@@ -109,98 +100,4 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
         return describeCluster();
     }
 
-    private JsonNode forceRecover(Request request) throws InterruptedException {
-        Fields fields = request.readFields("groups", "accept_data_loss");
-        ClusterSurvey survey = takeSurvey();
-        List<Integer> groups = fields.getTexts("groups", backend.getShardCount() + 1).stream()
-                .map(this::parseGroup)
-                .distinct()
-                .toList();
-        if (groups.isEmpty()) {
-            // A group whose replicas all answer elects a leader by itself.
-            groups = Arrays.stream(Topologies.listGroups(survey.getTopology()))
-                    .filter(group -> survey.findLeader(group).isEmpty()
-                            && !survey.listMissingNodes(group).isEmpty())
-                    .boxed()
-                    .toList();
-        }
-        List<ClusterSurvey.Replica> survivors =
-                groups.stream().map(group -> chooseSurvivor(survey, group)).toList();
-        boolean apply = fields.getBoolean("accept_data_loss", false) && !survivors.isEmpty();
-        if (apply) {
-            recover(request, survivors);
-        }
-        return Json.createObject()
-                .put("applied", apply)
-                .put("risk", RISK)
-                .set(
-                        "groups",
-                        Json.toArray(
-                                survivors,
-                                survivor -> Json.createObject()
-                                        .put("group", formatGroup(survivor))
-                                        .put(
-                                                "survivor",
-                                                survivor.node().getDescription().getName())
-                                        .set(
-                                                "unreachable",
-                                                Json.toArray(survey.listMissingNodes(
-                                                        survivor.report().getGroup())))));
-    }
-
-    private void recover(Request request, List<ClusterSurvey.Replica> survivors) throws InterruptedException {
-        String detail = survivors.stream()
-                .map(survivor -> formatGroup(survivor) + " from "
-                        + survivor.node().getDescription().getName())
-                .collect(Collectors.joining(", "));
-        LOG.warn("{} forces the recovery of: {}", request.getActor(), detail);
-        CompletableFuture.allOf(survivors.stream()
-                        .map(survivor -> agent.getRpcClient()
-                                .call(
-                                        Topologies.getAddress(survivor.node()),
-                                        NodeMethods.FORCE_RECOVER,
-                                        ForceRecoverRequest.newBuilder()
-                                                .setGroup(survivor.report().getGroup())
-                                                .build(),
-                                        RECOVERY_TIMEOUT))
-                        .toArray(CompletableFuture[]::new))
-                .join();
-
-        try {
-            backend.recordAction(request, "cluster force-recover", detail);
-        } catch (UnavailableException e) {
-            LOG.warn("The forced recovery is missing from the audit log, because the coordinator has no leader");
-        }
-    }
-
-    private static ClusterSurvey.Replica chooseSurvivor(ClusterSurvey survey, int group) {
-        String name = Topologies.describeGroup(group);
-        if (survey.findLeader(group).isPresent()) {
-            throw new ApiException(ApiException.Code.CONFLICT, name + " has a leader and needs no forced recovery");
-        }
-        return survey.listReplicas(group).stream()
-                .max(Comparator.comparingLong((ClusterSurvey.Replica replica) ->
-                                replica.report().getLastLogTerm())
-                        .thenComparingLong(replica -> replica.report().getLastLogIndex()))
-                .orElseThrow(() -> new ApiException(
-                        ApiException.Code.CONFLICT,
-                        name + " has no reachable replica; start one of "
-                                + String.join(", ", survey.listMissingNodes(group))));
-    }
-
-    private int parseGroup(String text) {
-        if (text.equalsIgnoreCase(COORDINATOR_NAME)) {
-            return Topologies.COORDINATOR_GROUP;
-        }
-        if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) >= backend.getShardCount()) {
-            throw ApiException.invalid(
-                    "group '" + text + "' must be `coordinator` or a shard number below " + backend.getShardCount());
-        }
-        return Integer.parseInt(text);
-    }
-
-    private static String formatGroup(ClusterSurvey.Replica replica) {
-        int group = replica.report().getGroup();
-        return group == Topologies.COORDINATOR_GROUP ? COORDINATOR_NAME : Integer.toString(group);
-    }
 }

@@ -33,7 +33,7 @@ final class ClusterSurvey {
     private static final String UNREPORTED_VERSION = "0.1.0";
 
     /** One running replica. */
-    record Replica(Node node, ReplicaReport report) {}
+    record Replica(Node node, ReplicaReport report) { String getNodeName() { return node.getDescription().getName(); } }
 
     private record Probe(Optional<StatusResponse> response, long answeredMs) {}
 
@@ -141,7 +141,9 @@ final class ClusterSurvey {
         return replicasByGroup.getOrDefault(group, List.of());
     }
 
-    /** Ignores a replica that claims to lead a term that another replica has already left. */
+    boolean hasFailedReplica(int group) { return listReplicas(group).stream().anyMatch(replica -> !replica.report().getFailure().isEmpty()); }
+
+/** Ignores a replica that claims to lead a term that another replica has already left. */
     Optional<Replica> findLeader(int group) {
         long latestTerm = listReplicas(group).stream()
                 .mapToLong(replica -> replica.report().getTerm())

@@ -1,5 +1,7 @@
 package org.mailrewind.coordinator.node;
 
+import org.mailrewind.coordinator.proto.ResumeRequest;
+import org.mailrewind.coordinator.proto.ResumeResponse;
 import java.time.Duration;
 import org.mailrewind.coordinator.proto.ClockRequest;
 import org.mailrewind.coordinator.proto.ClockResponse;
@@ -36,7 +38,9 @@ public final class NodeMethods {
                     "node.GetClock", ClockRequest.parser(), ClockResponse.parser())
             .withTrafficClass(TrafficClass.CONTROL);
 
-    static final long HEARTBEAT_INTERVAL_MS = 500;
+    public static final RpcMethod<ResumeRequest, ResumeResponse> RESUME = RpcMethod.of("node.Resume", ResumeRequest.parser(), ResumeResponse.parser());
+
+static final long HEARTBEAT_INTERVAL_MS = 500;
     static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
     private NodeMethods() {}

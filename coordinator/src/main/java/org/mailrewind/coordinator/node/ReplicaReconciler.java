@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.node;
 
+import org.mailrewind.raft.RaftGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -76,7 +77,11 @@ final class ReplicaReconciler {
         return Optional.ofNullable(replicas.get(group));
     }
 
-    List<ReplicaReport> createReports(Topology topology) {
+    RaftGroup<?, ?> getGroup(int group) {
+return findReplica(group).orElseThrow(() -> new IllegalStateException("this node has no replica of " + Topologies.describeGroup(group))).getGroup();
+}
+
+List<ReplicaReport> createReports(Topology topology) {
         return replicas.entrySet().stream()
                 .map(entry -> entry.getValue().createReport(listRequired(topology, entry.getKey())))
                 .toList();

@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.node;
 
+import org.mailrewind.coordinator.proto.ResumeResponse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -186,14 +187,8 @@ public final class StorageAgent implements AutoCloseable {
         server.register(NodeMethods.HEARTBEAT, this::answerHeartbeat);
         server.register(NodeMethods.COORDINATOR, this::answerCoordinatorRequest);
         server.register(
-                NodeMethods.FORCE_RECOVER,
-                request -> reconciler
-                        .findReplica(request.getGroup())
-                        .orElseThrow(() -> new IllegalStateException(
-                                "this node has no replica of " + Topologies.describeGroup(request.getGroup())))
-                        .getGroup()
-                        .forceRecover()
-                        .thenApply(_ -> ForceRecoverResponse.getDefaultInstance()));
+                NodeMethods.FORCE_RECOVER, request -> reconciler.getGroup(request.getGroup()).forceRecover().thenApply(_ -> ForceRecoverResponse.getDefaultInstance()));
+server.register(NodeMethods.RESUME, request -> completedFuture(ResumeResponse.newBuilder().setRefusal(reconciler.getGroup(request.getGroup()).resumeFromMajority().orElse("")).build()));
     }
 
     /** Every node samples the same sources, so all arrive at the same time. */
