@@ -8,7 +8,7 @@ import org.mailrewind.raft.proto.ProbeRequest;
 import org.mailrewind.rpc.NodeAddress;
 
 /**
- * A repair that destroys data, and therefore waits until a peer has proven an intact copy that is at least as current.
+ * A repair that destroys data, and therefore waits until a voter has proven an intact copy that is at least as current.
  *
  * <p>The proof answers a request sent after this replica left service, and only a replica in service gives one. So two
  * damaged replicas cannot each discard their data on the strength of the other's.
@@ -52,8 +52,8 @@ final class PendingDiscard {
         context.client()
                 .call(peer, LibraryProtocol.PROBE, request, PROOF_TIMEOUT)
                 .whenComplete((response, _) -> {
-                    if (response != null
-                            && response.getRunning()
+                    // A learner cannot become the leader that would send its copy.
+if (response != null && response.getVotersList().contains(peer.toString())
                             && new LogPosition(response.getLastLogTerm(), response.getLastLogIndex())
                                     .isAtLeast(requiredEntry)) {
                         proven = true;

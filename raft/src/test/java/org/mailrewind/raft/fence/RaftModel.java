@@ -192,12 +192,12 @@ successors.add(step.finish());
 
 private void discardData(State state, int id, List<State> successors) {
 Disk disk = state.get(id).disk();
-List<Replica> peers = List.of(state.get((id + 1) % 3), state.get((id + 2) % 3));
+List<Integer> peerIds = List.of((id + 1) % 3, (id + 2) % 3);
 LogPosition required = rule == Rule.DISCARD_FOR_ANY_PEER ? new LogPosition(1, 1) : disk.getLastEntry();
-if (peers.stream().noneMatch(peer -> peer.role() != Role.DAMAGED && peer.disk().getLastEntry().isAtLeast(required))) { return; }
+if (peerIds.stream().filter(peer -> state.get(peer).disk().listVoters().contains(VOTERS.get(peer))).map(state::get).noneMatch(peer -> peer.role() != Role.DAMAGED && peer.disk().getLastEntry().isAtLeast(required))) { return; }
 LogPosition discarded = rule == Rule.NO_DISCARDED_POSITION ? LogPosition.EMPTY : disk.getLastEntry().max(disk.discardedEntry());
 Step step = new Step(state).set(id, disk.withLog(List.of()).withDiscardedEntry(discarded), Role.FOLLOWER, RecoveryFence.raise(VOTERS.get(id)));
-if (isPrefix(state.committed(), disk.log()) && peers.stream().noneMatch(peer -> isPrefix(state.committed(), peer.disk().log()))) {
+if (isPrefix(state.committed(), disk.log()) && peerIds.stream().map(state::get).noneMatch(peer -> isPrefix(state.committed(), peer.disk().log()))) {
 step.violation = "the last copy of a committed entry is discarded";
 }
 successors.add(step.finish());
