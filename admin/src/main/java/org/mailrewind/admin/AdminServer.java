@@ -1,6 +1,5 @@
 package org.mailrewind.admin;
 
-import org.mailrewind.admin.routes.RecoveryRoutes;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -15,6 +14,7 @@ import org.mailrewind.admin.routes.MailboxRoutes;
 import org.mailrewind.admin.routes.MigrationRoutes;
 import org.mailrewind.admin.routes.NodeRoutes;
 import org.mailrewind.admin.routes.OperationRoutes;
+import org.mailrewind.admin.routes.RecoveryRoutes;
 import org.mailrewind.admin.routes.UndoRoutes;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.coordinator.node.StorageAgent;
@@ -33,7 +33,7 @@ public final class AdminServer implements Protocol {
         Backend backend = new Backend(agent, shardClient);
         new NodeRoutes(agent::isReady, scrapeMetrics).register(router);
         new ClusterRoutes(backend, agent).register(router);
-new RecoveryRoutes(backend, agent.getRpcClient()).register(router);
+        new RecoveryRoutes(backend, agent.getRpcClient()).register(router);
         new MailboxRoutes(backend).register(router);
         new MigrationRoutes(backend).register(router);
         new OperationRoutes(backend).register(router);

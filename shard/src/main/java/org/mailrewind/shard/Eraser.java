@@ -1,40 +1,45 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.store.kv.StorageException;
-import org.slf4j.LoggerFactory;
 import java.time.Duration;
-import org.slf4j.Logger;
 import java.util.Collection;
+import org.mailrewind.store.kv.StorageException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Bounds the time for which deleted mail stays in the table and blob files of a node's replicas, by rewriting them one
  * at a time (journal/erasure.md). One thread uses an instance.
  */
 final class Eraser {
-static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);
+    static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);
 
-/** The average rate. It also bounds the replaced files that checkpoints keep on disk until the next one. */
-private static final long BYTES_PER_SECOND = 16 << 20;
-private static final Logger LOG = LoggerFactory.getLogger(Eraser.class);
+    /** The average rate. It also bounds the replaced files that checkpoints keep on disk until the next one. */
+    private static final long BYTES_PER_SECOND = 16 << 20;
 
-private final Collection<ShardReplica> replicas;
-private final Duration erasureInterval;
+    private static final Logger LOG = LoggerFactory.getLogger(Eraser.class);
 
-/** Takes a live view of the node's {@code replicas}. */
-Eraser(Collection<ShardReplica> replicas, Duration erasureInterval) { this.replicas = replicas; this.erasureInterval = erasureInterval; }
+    private final Collection<ShardReplica> replicas;
+    private final Duration erasureInterval;
 
-/** Blocks until every replica that is due is rewritten, or the thread is interrupted. */
-void eraseDueReplicas() {
-for (ShardReplica replica : replicas) {
-try {
-long rewrittenBytes = replica.getDatabase().eraseDeletedRows(erasureInterval);
-Thread.sleep(Duration.ofSeconds(rewrittenBytes).dividedBy(BYTES_PER_SECOND));
-} catch (StorageException e) {
-LOG.warn("The erasure of shard {} will be attempted again: {}", replica.getShard(), e.getMessage());
-replica.reportIfCorrupt(e);
-} catch (InterruptedException _) {
-Thread.currentThread().interrupt();
-return;
-}
-}
-}
+    /** Takes a live view of the node's {@code replicas}. */
+    Eraser(Collection<ShardReplica> replicas, Duration erasureInterval) {
+        this.replicas = replicas;
+        this.erasureInterval = erasureInterval;
+    }
+
+    /** Blocks until every replica that is due is rewritten, or the thread is interrupted. */
+    void eraseDueReplicas() {
+        for (ShardReplica replica : replicas) {
+            try {
+                long rewrittenBytes = replica.getDatabase().eraseDeletedRows(erasureInterval);
+                Thread.sleep(Duration.ofSeconds(rewrittenBytes).dividedBy(BYTES_PER_SECOND));
+            } catch (StorageException e) {
+                LOG.warn("The erasure of shard {} will be attempted again: {}", replica.getShard(), e.getMessage());
+                replica.reportIfCorrupt(e);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                return;
+            }
+        }
+    }
 }

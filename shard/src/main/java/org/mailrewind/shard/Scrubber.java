@@ -1,7 +1,5 @@
 package org.mailrewind.shard;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -10,6 +8,8 @@ import java.util.Map;
 import org.mailrewind.store.kv.ChecksumScan;
 import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.StorageException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads all data of a node's replicas at a bounded rate, so that corruption which no client would find, on a follower
@@ -27,8 +27,8 @@ final class Scrubber {
     static final long START_DURATION_SLICES = Duration.ofMinutes(2).dividedBy(SLICE_INTERVAL);
 
     private static final long RETRY_DELAY_SLICES = Duration.ofMinutes(1).dividedBy(SLICE_INTERVAL);
-private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
-private static final Comparator<Progress> PRIORITY = Comparator.comparing(
+    private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+    private static final Comparator<Progress> PRIORITY = Comparator.comparing(
                     (Progress progress) -> !progress.firstPass)
             .thenComparingLong(progress -> progress.dueSlice);
 
@@ -81,11 +81,11 @@ private static final Comparator<Progress> PRIORITY = Comparator.comparing(
             }
         } catch (StorageException e) {
             if (e.getKind() == StorageException.Kind.IO) {
-LOG.warn("The scrub cannot read a replica's files, and continues at the same row later", e);
-progress.dueSlice = slice + RETRY_DELAY_SLICES;
-return;
-}
-replica.reportIfCorrupt(e);
+                LOG.warn("The scrub cannot read a replica's files, and continues at the same row later", e);
+                progress.dueSlice = slice + RETRY_DELAY_SLICES;
+                return;
+            }
+            replica.reportIfCorrupt(e);
         }
         progress.scan = new ChecksumScan();
         progress.firstPass = false;

@@ -56,8 +56,9 @@ public final class ShardHost implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-scrub-"));
     private final ScheduledExecutorService comparisonTimer =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-comparison-"));
-    private final ScheduledExecutorService erasureTimer = Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-erasure-"));
-private final Timer requestTimer;
+    private final ScheduledExecutorService erasureTimer =
+            Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-erasure-"));
+    private final Timer requestTimer;
     private boolean closed;
 
     public ShardHost(
@@ -93,8 +94,12 @@ private final Timer requestTimer;
         Scrubber scrubber = new Scrubber(replicas.values(), options.scrubBytesPerSecond());
         scrubTimer.scheduleWithFixedDelay(
                 scrubber::verifyNextSlice, 0, Scrubber.SLICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-long checkMs = Eraser.CHECK_INTERVAL.toMillis();
-erasureTimer.scheduleWithFixedDelay(new Eraser(replicas.values(), options.getErasureInterval())::eraseDueReplicas, checkMs, checkMs, TimeUnit.MILLISECONDS);
+        long checkMs = Eraser.CHECK_INTERVAL.toMillis();
+        erasureTimer.scheduleWithFixedDelay(
+                new Eraser(replicas.values(), options.getErasureInterval())::eraseDueReplicas,
+                checkMs,
+                checkMs,
+                TimeUnit.MILLISECONDS);
     }
 
     /** Returns the timer of the node's mailbox requests, without long polls. */
@@ -238,8 +243,8 @@ erasureTimer.scheduleWithFixedDelay(new Eraser(replicas.values(), options.getEra
         scrubTimer.close();
         comparisonTimer.shutdownNow();
         comparisonTimer.close();
-// Closing a replica cancels its rewrite and waits for it.
-erasureTimer.shutdownNow();
+        // Closing a replica cancels its rewrite and waits for it.
+        erasureTimer.shutdownNow();
         // Each replica hands over its leadership and flushes, which mostly waits.
         try (var closers = Executors.newThreadPerTaskExecutor(
                 Thread.ofPlatform().name("shard-close-", 1).factory())) {

@@ -1,80 +1,111 @@
 package org.mailrewind.store;
 
-import org.mailrewind.store.kv.Database;
-import org.mailrewind.store.kv.WriteBuffer;
-import org.mailrewind.store.kv.Snapshot;
-import org.mailrewind.model.MailboxId;
-import org.mailrewind.store.kv.Encoder;
-import org.slf4j.LoggerFactory;
-import org.mailrewind.store.kv.Decoder;
-import org.mailrewind.store.kv.Family;
-import org.slf4j.Logger;
-import org.mailrewind.model.EmailId;
-import org.mailrewind.store.kv.Cursor;
 import com.google.protobuf.ByteString;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.store.kv.Cursor;
+import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.Snapshot;
+import org.mailrewind.store.kv.WriteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Gives each email whose content a {@linkplain Database#salvage salvage} has dropped a placeholder of the same size.
  * Otherwise every fetch, search and replay that includes the email would fail as a whole.
  */
 public final class LostContent {
-private static final Logger LOG = LoggerFactory.getLogger(LostContent.class);
-private static final String NOTICE = "[Lost to disk damage]";
-private static final String LINE_END = "\r\n";
-/** Valid in a body, and as the continuation of a header field. */
-private static final String FILLER_LINE = LINE_END + " " + NOTICE;
+    private static final Logger LOG = LoggerFactory.getLogger(LostContent.class);
+    private static final String NOTICE = "[Lost to disk damage]";
+    private static final String LINE_END = "\r\n";
+    /** Valid in a body, and as the continuation of a header field. */
+    private static final String FILLER_LINE = LINE_END + " " + NOTICE;
 
-private final WriteBuffer rows;
+    private final WriteBuffer rows;
 
-private LostContent(WriteBuffer rows) { this.rows = rows; }
+    private LostContent(WriteBuffer rows) {
+        this.rows = rows;
+    }
 
-/** Needs the database's only write buffer. */
-public static void insertPlaceholders(Database database) {
-try (Snapshot snapshot = database.openBulkSnapshot();
-Cursor state = snapshot.scan(Family.STATE, Keys.EMPTY_VALUE, new Encoder().putFixed(-1).putByte(Keys.LAST).build());
-WriteBuffer rows = database.openWriteBuffer()) {
-LostContent content = new LostContent(rows);
-while (state.next()) {
-byte[] key = state.getKey();
-if (key[Long.BYTES] == Keys.EMAIL) {
-content.completeEmail(new MailboxId(new Decoder(key).readFixed()), new EmailId(Keys.decode(key).readOrdered()), StoredEmail.decode(state.getValue()));
-}
-}
-}
-}
+    /** Needs the database's only write buffer. */
+    public static void insertPlaceholders(Database database) {
+        try (Snapshot snapshot = database.openBulkSnapshot();
+                Cursor state = snapshot.scan(
+                        Family.STATE,
+                        Keys.EMPTY_VALUE,
+                        new Encoder().putFixed(-1).putByte(Keys.LAST).build());
+                WriteBuffer rows = database.openWriteBuffer()) {
+            LostContent content = new LostContent(rows);
+            while (state.next()) {
+                byte[] key = state.getKey();
+                if (key[Long.BYTES] == Keys.EMAIL) {
+                    content.completeEmail(
+                            new MailboxId(new Decoder(key).readFixed()),
+                            new EmailId(Keys.decode(key).readOrdered()),
+                            StoredEmail.decode(state.getValue()));
+                }
+            }
+        }
+    }
 
-private void completeEmail(MailboxId mailbox, EmailId id, StoredEmail email) {
-EmailTable emails = new EmailTable(rows, mailbox);
-boolean replaced = replaceHeaderIfLost(Keys.ofPosition(mailbox, id.value()), Math.min(email.headerSizeBytes(), EmailTable.MAX_STORED_HEADER_BYTES));
-int chunkBytes = email.chunkSizeBytes();
-if (chunkBytes == 0) {
-replaced |= replaceBodyIfLost(emails.getBodyKey(id), email.sizeBytes() - email.headerSizeBytes());
-} else {
-for (int offset = 0; offset < email.sizeBytes(); offset += chunkBytes) {
-replaced |= replaceBodyIfLost(emails.getChunkKey(email.uploadId(), offset / chunkBytes), Math.min(chunkBytes, email.sizeBytes() - offset));
-}
-}
-if (replaced) {
-LOG.error("A placeholder replaces the lost part of email {} in mailbox {}", id, mailbox);
-rows.commit();
-}
-}
+    private void completeEmail(MailboxId mailbox, EmailId id, StoredEmail email) {
+        EmailTable emails = new EmailTable(rows, mailbox);
+        boolean replaced = replaceHeaderIfLost(
+                Keys.ofPosition(mailbox, id.value()),
+                Math.min(email.headerSizeBytes(), EmailTable.MAX_STORED_HEADER_BYTES));
+        int chunkBytes = email.chunkSizeBytes();
+        if (chunkBytes == 0) {
+            replaced |= replaceBodyIfLost(
+                    emails.getBodyKey(id), ByteString.EMPTY, email.sizeBytes() - email.headerSizeBytes());
+        } else {
+            // The chunks hold the whole email, so the header block is restored from its copy.
+            ByteString header = ByteString.copyFrom(emails.readHeader(id));
+            for (int offset = 0; offset < email.sizeBytes(); offset += chunkBytes) {
+                int end = Math.min(offset + chunkBytes, email.sizeBytes());
+                ByteString prefix = header.substring(Math.min(offset, header.size()), Math.min(end, header.size()));
+                replaced |= replaceBodyIfLost(
+                        emails.getChunkKey(email.uploadId(), offset / chunkBytes), prefix, end - offset);
+            }
+        }
+        if (replaced) {
+            LOG.error("A placeholder replaces the lost part of email {} in mailbox {}", id, mailbox);
+            rows.commit();
+        }
+    }
 
-private boolean replaceHeaderIfLost(byte[] key, int sizeBytes) {
-if (rows.get(Family.HEADERS, key) != null) { return false; }
-rows.put(Family.HEADERS, key, createPlaceholder("Subject: " + NOTICE + LINE_END + "Comments:", LINE_END + LINE_END, sizeBytes).toByteArray());
-return true;
-}
+    private boolean replaceHeaderIfLost(byte[] key, int sizeBytes) {
+        if (rows.get(Family.HEADERS, key) != null) {
+            return false;
+        }
+        rows.put(
+                Family.HEADERS,
+                key,
+                createPlaceholder("Subject: " + NOTICE + LINE_END + "Comments:", LINE_END + LINE_END, sizeBytes)
+                        .toByteArray());
+        return true;
+    }
 
-private boolean replaceBodyIfLost(byte[] key, int sizeBytes) {
-byte[] row = rows.get(Family.BODIES, key);
-boolean lost = row == null ? sizeBytes > 0 : !new BodyRow(row, row.length).getRuns().isEmpty() && rows.get(Family.ATTACHMENTS, key) == null;
-if (lost) { rows.put(Family.BODIES, key, PackedBody.wrap(createPlaceholder(NOTICE, LINE_END, sizeBytes)).bodyRow().toByteArray()); }
-return lost;
-}
+    private boolean replaceBodyIfLost(byte[] key, ByteString prefix, int sizeBytes) {
+        byte[] row = rows.get(Family.BODIES, key);
+        boolean lost = row == null
+                ? sizeBytes > 0
+                : !new BodyRow(row, row.length).getRuns().isEmpty() && rows.get(Family.ATTACHMENTS, key) == null;
+        if (lost) {
+            ByteString content = prefix.concat(createPlaceholder(NOTICE, LINE_END, sizeBytes - prefix.size()));
+            rows.put(Family.BODIES, key, PackedBody.wrap(content).bodyRow().toByteArray());
+        }
+        return lost;
+    }
 
-private static ByteString createPlaceholder(String firstLine, String terminator, int sizeBytes) {
-int fillerBytes = Math.max(0, sizeBytes - firstLine.length() - terminator.length());
-String text = firstLine + FILLER_LINE.repeat(fillerBytes / FILLER_LINE.length()) + " ".repeat(fillerBytes % FILLER_LINE.length());
-return ByteString.copyFromUtf8(text.substring(0, Math.max(0, sizeBytes - terminator.length())) + terminator).substring(0, sizeBytes);
-}
+    private static ByteString createPlaceholder(String firstLine, String terminator, int sizeBytes) {
+        int fillerBytes = Math.max(0, sizeBytes - firstLine.length() - terminator.length());
+        String text = firstLine
+                + FILLER_LINE.repeat(fillerBytes / FILLER_LINE.length())
+                + " ".repeat(fillerBytes % FILLER_LINE.length());
+        return ByteString.copyFromUtf8(text.substring(0, Math.max(0, sizeBytes - terminator.length())) + terminator)
+                .substring(0, sizeBytes);
+    }
 }

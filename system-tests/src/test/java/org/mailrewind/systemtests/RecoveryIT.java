@@ -2,92 +2,121 @@ package org.mailrewind.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.systemtests.fixture.TestCluster.waitUntil;
-import jakarta.mail.Message;
-import java.util.List;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
-import java.util.Base64;
-import java.util.Random;
+import jakarta.mail.Message;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.UncheckedIOException;
-import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Comparator;
-import org.mailrewind.systemtests.fixture.Emails;
-import java.io.IOException;
-import java.util.stream.Stream;
+import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
-import org.mailrewind.systemtests.fixture.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.systemtests.fixture.Emails;
 import org.mailrewind.systemtests.fixture.MailClient;
+import org.mailrewind.systemtests.fixture.TestCluster;
+
 /** Faults that stop shards, and the operator's commands that restart them. */
 class RecoveryIT {
-private static final int EMAIL_COUNT = 10;
+    private static final int EMAIL_COUNT = 10;
 
-@AutoClose private TestCluster cluster;
+    @AutoClose
+    private TestCluster cluster;
 
-@Test void majorityResumesAndTheLastCurrentCopyIsSalvaged() throws Exception {
-cluster = TestCluster.start("--shards", "2", "--frontends", "1", "--set", "storage.log_size=2MiB");
-String mailbox = cluster.createMailbox();
-cluster.deliver(mailbox, "before the power cut");
-cluster.waitUntilHealthy();
-Path damagedDirectory = getDataDirectory("storage1");
-Path emptiedDirectory = getDataDirectory("storage2");
-killTogether("storage1", "storage2", "storage3");
-cluster.startNode("storage1");
-cluster.startNode("storage2");
-waitForProblem("recovery fence until every voter is back; start storage3, or run `cluster resume`");
+    @Test
+    void majorityResumesAndTheLastCurrentCopyIsSalvaged() throws Exception {
+        cluster = TestCluster.start("--shards", "2", "--frontends", "1", "--set", "storage.log_size=2MiB");
+        String mailbox = cluster.createMailbox();
+        cluster.deliver(mailbox, "before the power cut");
+        cluster.waitUntilHealthy();
+        Path damagedDirectory = getDataDirectory("storage1");
+        Path emptiedDirectory = getDataDirectory("storage2");
+        killTogether("storage1", "storage2", "storage3");
+        cluster.startNode("storage1");
+        cluster.startNode("storage2");
+        waitForProblem("recovery fence until every voter is back; start storage3, or run `cluster resume`");
 
-waitUntil("no group is refused", () -> cluster.execute("cluster", "resume").exitStatus() == 0);
-assertThat(cluster.run("audit", "list").toString()).contains("cluster resume");
-for (int index = 0; index < EMAIL_COUNT; index++) {
-byte[] attachment = new byte[200_000];
-new Random(index).nextBytes(attachment);
-cluster.deliverRaw(mailbox, Emails.build(mailbox, "mail " + index) + Base64.getMimeEncoder().encodeToString(attachment) + "\r\n");
-}
-waitUntil("a checkpoint holds mail", () -> findCheckpointBlob(damagedDirectory).isPresent());
+        waitUntil(
+                "no group is refused",
+                () -> cluster.execute("cluster", "resume").exitStatus() == 0);
+        assertThat(cluster.run("audit", "list").toString()).contains("cluster resume");
+        for (int index = 0; index < EMAIL_COUNT; index++) {
+            byte[] attachment = new byte[200_000];
+            new Random(index).nextBytes(attachment);
+            cluster.deliverRaw(
+                    mailbox,
+                    Emails.build(mailbox, "mail " + index)
+                            + Base64.getMimeEncoder().encodeToString(attachment) + "\r\n");
+        }
+        waitUntil(
+                "a checkpoint holds mail",
+                () -> findCheckpointBlob(damagedDirectory).isPresent());
 
-killTogether("storage1", "storage2");
-Path blobFile = findCheckpointBlob(damagedDirectory).orElseThrow();
-byte[] content = Files.readAllBytes(blobFile);
-content[1000] ^= 1;
-Files.write(blobFile, content);
-Files.move(emptiedDirectory, cluster.getDirectory().resolve("removed-disk"));
-for (String name : List.of("storage1", "storage2", "storage3")) { cluster.startNode(name); }
-waitForProblem("the damaged data is kept");
-assertThat(cluster.execute("cluster", "resume").stdout()).contains("Refused");
+        killTogether("storage1", "storage2");
+        Path blobFile = findCheckpointBlob(damagedDirectory).orElseThrow();
+        byte[] content = Files.readAllBytes(blobFile);
+        content[1000] ^= 1;
+        Files.write(blobFile, content);
+        Files.move(emptiedDirectory, cluster.getDirectory().resolve("removed-disk"));
+        for (String name : List.of("storage1", "storage2", "storage3")) {
+            cluster.startNode(name);
+        }
+        waitForProblem("the damaged data is kept");
+        assertThat(cluster.execute("cluster", "resume").stdout()).contains("Refused");
 
-JsonNode recovery = cluster.run("cluster", "force-recover", "--accept-data-loss");
-assertThat(recovery.path("groups").findValuesAsText("survivor")).containsExactly("storage1");
-cluster.waitUntilHealthy();
-cluster.killNode("storage1");
-try (MailClient client = cluster.login(mailbox)) {
-List<String> bodies = new ArrayList<>();
-for (Message message : client.openFolder("INBOX").getMessages()) { bodies.add(message.getContent().toString()); }
-assertThat(bodies).hasSize(EMAIL_COUNT + 1);
-assertThat(bodies.stream().filter(body -> body.contains("[Lost to disk damage]")).count()).isOne();
-}
-}
+        JsonNode recovery = cluster.run("cluster", "force-recover", "--accept-data-loss");
+        assertThat(recovery.path("groups").findValuesAsText("survivor")).containsExactly("storage1");
+        cluster.waitUntilHealthy();
+        // The other two must have copied the salvaged state.
+        cluster.killNode("storage1");
+        try (MailClient client = cluster.login(mailbox)) {
+            List<String> bodies = new ArrayList<>();
+            for (Message message : client.openFolder("INBOX").getMessages()) {
+                bodies.add(message.getContent().toString());
+            }
+            assertThat(bodies).hasSize(EMAIL_COUNT + 1);
+            assertThat(bodies.stream()
+                            .filter(body -> body.contains("[Lost to disk damage]"))
+                            .count())
+                    .isOne();
+        }
+    }
 
-private Path getDataDirectory(String name) throws IOException { return Path.of(cluster.getStatus().getNode(name).json().path("data_directory").asText()); }
+    private Path getDataDirectory(String name) throws IOException {
+        return Path.of(
+                cluster.getStatus().getNode(name).json().path("data_directory").asText());
+    }
 
-/** Leaves the survivors no time to demote a node. */
-private void killTogether(String... names) throws IOException {
-List<ProcessHandle> processes = new ArrayList<>();
-for (String name : names) { processes.add(ProcessHandle.of(cluster.getStatus().getNode(name).json().path("pid").asLong()).orElseThrow()); }
-processes.forEach(ProcessHandle::destroyForcibly);
-processes.forEach(process -> process.onExit().join());
-}
+    /** Leaves the survivors no time to demote a node. */
+    private void killTogether(String... names) throws IOException {
+        List<ProcessHandle> processes = new ArrayList<>();
+        for (String name : names) {
+            processes.add(ProcessHandle.of(
+                            cluster.getStatus().getNode(name).json().path("pid").asLong())
+                    .orElseThrow());
+        }
+        processes.forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+    }
 
-private void waitForProblem(String text) {
-waitUntil("status says: " + text, () -> cluster.execute("cluster", "status").stdout().contains(text));
-}
+    private void waitForProblem(String text) {
+        waitUntil(
+                "status says: " + text,
+                () -> cluster.execute("cluster", "status").stdout().contains(text));
+    }
 
-private static Optional<Path> findCheckpointBlob(Path dataDirectory) throws IOException {
-try (Stream<Path> files = Files.walk(dataDirectory.resolve("raft/groups"))) {
-return files.filter(file -> file.toString().matches(".*/snapshot_\\d+/.*\\.blob")).max(Comparator.comparingLong(file -> file.toFile().length()));
-} catch (UncheckedIOException _) {
-return Optional.empty(); // A checkpoint was replaced meanwhile.
-}
-}
+    private static Optional<Path> findCheckpointBlob(Path dataDirectory) throws IOException {
+        try (Stream<Path> files = Files.walk(dataDirectory.resolve("raft/groups"))) {
+            return files.filter(file -> file.toString().matches(".*/snapshot_\\d+/.*\\.blob"))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()));
+        } catch (UncheckedIOException _) {
+            return Optional.empty(); // A checkpoint was replaced meanwhile.
+        }
+    }
 }

@@ -1,19 +1,19 @@
 package org.mailrewind.admin.routes;
 
-import java.util.Map;
-import java.util.Comparator;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import org.mailrewind.coordinator.proto.ReplicaReport;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.OpenUndoReport;
+import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.model.FeatureLevel;
@@ -37,7 +37,7 @@ final class ClusterDiagnosis {
         checkNodes();
         checkFrontends();
         checkGroups();
-survey.listNodes().forEach(this::checkReplicas);
+        survey.listNodes().forEach(this::checkReplicas);
         checkPlacement();
         checkUpgrade();
         warnings.addAll(survey.getNodeWarnings());
@@ -107,20 +107,33 @@ survey.listNodes().forEach(this::checkReplicas);
     private String describeRemedy(List<Integer> groups) {
         Set<String> missingNodes = new TreeSet<>();
         groups.forEach(group -> missingNodes.addAll(survey.listMissingNodes(group)));
-        if (missingNodes.isEmpty() && groups.stream().noneMatch(survey::hasFailedReplica)) { return "; an election is in progress"; }
-boolean fenced = groups.stream().flatMap(group -> survey.listReplicas(group).stream()).anyMatch(replica -> replica.report().getRecovering() && !replica.report().getOutOfService());
-String repair = missingNodes.isEmpty() ? "repair the failed replicas" : "start " + String.join(", ", missingNodes);
-return fenced
-? "; restarted replicas wait behind the recovery fence until every voter is back; " + repair + ", or run `cluster resume` to continue with an intact majority; see `cluster force-recover` for what it refuses"
-: "; " + repair + ", or see `cluster force-recover` if they are lost for good";
-}
+        if (missingNodes.isEmpty() && groups.stream().noneMatch(survey::hasFailedReplica)) {
+            return "; an election is in progress";
+        }
+        boolean fenced = groups.stream()
+                .flatMap(group -> survey.listReplicas(group).stream())
+                .anyMatch(replica ->
+                        replica.report().getRecovering() && !replica.report().getOutOfService());
+        String repair =
+                missingNodes.isEmpty() ? "repair the failed replicas" : "start " + String.join(", ", missingNodes);
+        return fenced
+                ? "; restarted replicas wait behind the recovery fence until every voter is back; " + repair
+                        + ", or run `cluster resume` to continue with an intact majority; see `cluster force-recover` for what it refuses"
+                : "; " + repair + ", or see `cluster force-recover` if they are lost for good";
+    }
 
-private void checkReplicas(Node node) {
-Map<String, List<Integer>> groupsByFailure = survey.findReport(node).stream().flatMap(report -> report.getReplicasList().stream())
-.filter(replica -> !replica.getFailure().isEmpty()).sorted(Comparator.comparingInt(ReplicaReport::getGroup))
-.collect(Collectors.groupingBy(ReplicaReport::getFailure, TreeMap::new, Collectors.mapping(ReplicaReport::getGroup, Collectors.toList())));
-groupsByFailure.forEach((failure, groups) -> addHealthProblem(node.getDescription().getName() + " cannot serve " + describeGroups(groups) + ": " + failure));
-}
+    private void checkReplicas(Node node) {
+        Map<String, List<Integer>> groupsByFailure = survey.findReport(node).stream()
+                .flatMap(report -> report.getReplicasList().stream())
+                .filter(replica -> !replica.getFailure().isEmpty())
+                .sorted(Comparator.comparingInt(ReplicaReport::getGroup))
+                .collect(Collectors.groupingBy(
+                        ReplicaReport::getFailure,
+                        TreeMap::new,
+                        Collectors.mapping(ReplicaReport::getGroup, Collectors.toList())));
+        groupsByFailure.forEach((failure, groups) -> addHealthProblem(
+                node.getDescription().getName() + " cannot serve " + describeGroups(groups) + ": " + failure));
+    }
 
     private void checkPlacement() {
         Topologies.findGroupsSharingZones(topology)

@@ -1,15 +1,9 @@
 package org.mailrewind.admin.routes;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
-import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
 import org.mailrewind.admin.http.Router;
 import org.mailrewind.client.UnavailableException;
@@ -17,14 +11,11 @@ import org.mailrewind.coordinator.node.NodeMethods;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
-import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.proto.TopologyRequest;
 import org.mailrewind.rpc.NodeAddress;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Cluster status and membership changes. */
 public record ClusterRoutes(Backend backend, StorageAgent agent) {
@@ -99,5 +90,4 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
                 backend.query(Backend.createQuery(Subject.SUBJECT_TOPOLOGY)).getTopology());
         return describeCluster();
     }
-
 }

@@ -33,7 +33,11 @@ final class ClusterSurvey {
     private static final String UNREPORTED_VERSION = "0.1.0";
 
     /** One running replica. */
-    record Replica(Node node, ReplicaReport report) { String getNodeName() { return node.getDescription().getName(); } }
+    record Replica(Node node, ReplicaReport report) {
+        String getNodeName() {
+            return node.getDescription().getName();
+        }
+    }
 
     private record Probe(Optional<StatusResponse> response, long answeredMs) {}
 
@@ -141,9 +145,12 @@ final class ClusterSurvey {
         return replicasByGroup.getOrDefault(group, List.of());
     }
 
-    boolean hasFailedReplica(int group) { return listReplicas(group).stream().anyMatch(replica -> !replica.report().getFailure().isEmpty()); }
+    boolean hasFailedReplica(int group) {
+        return listReplicas(group).stream()
+                .anyMatch(replica -> !replica.report().getFailure().isEmpty());
+    }
 
-/** Ignores a replica that claims to lead a term that another replica has already left. */
+    /** Ignores a replica that claims to lead a term that another replica has already left. */
     Optional<Replica> findLeader(int group) {
         long latestTerm = listReplicas(group).stream()
                 .mapToLong(replica -> replica.report().getTerm())

@@ -1,100 +1,124 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.coordinator.proto.ResumeRequest;
-import java.util.List;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
-import org.mailrewind.admin.http.Json;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import org.mailrewind.admin.http.ApiException;
-import org.mailrewind.coordinator.proto.ForceRecoverRequest;
-import org.mailrewind.rpc.RpcClient;
-import java.time.Duration;
-import org.mailrewind.coordinator.placement.Topologies;
-import java.util.Map;
-import org.slf4j.Logger;
-import java.util.Comparator;
-import java.util.stream.Collectors;
-import org.mailrewind.admin.http.Router;
-import java.util.TreeMap;
-import org.slf4j.LoggerFactory;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.Optional;
-import org.mailrewind.client.UnavailableException;
-import java.util.Collections;
-import org.mailrewind.coordinator.node.NodeMethods;
-import org.mailrewind.admin.http.Request;
-import org.mailrewind.admin.http.Fields;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.mailrewind.admin.http.ApiException;
+import org.mailrewind.admin.http.Fields;
+import org.mailrewind.admin.http.Json;
+import org.mailrewind.admin.http.Request;
+import org.mailrewind.admin.http.Router;
+import org.mailrewind.client.UnavailableException;
+import org.mailrewind.coordinator.node.NodeMethods;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.ForceRecoverRequest;
+import org.mailrewind.coordinator.proto.ResumeRequest;
+import org.mailrewind.rpc.RpcClient;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** The two ways to restart groups without a leader: from an intact majority, or by force from one replica. */
 public record RecoveryRoutes(Backend backend, RpcClient rpc) {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryRoutes.class);
     private static final String COORDINATOR_NAME = "coordinator";
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
-private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-private static final String RISK =
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final String RISK =
             "Each group restarts from the one replica named here. Every acknowledged write that only"
                     + " the unreachable replicas hold is lost for good, and an undo in progress may be affected. Empty the data"
                     + " directories of the unreachable nodes before you start them again. A damaged replica also loses"
-+ " its unreadable data. Run `cluster resume` first: it restarts the groups that still have an intact majority.";
+                    + " its unreadable data. Run `cluster resume` first: it restarts the groups that still have an intact majority.";
 
+    public void register(Router router) {
+        router.addAction("POST", "/cluster/resume", this::resumeGroups);
+        router.addAction("POST", "/cluster/force-recover", this::forceRecover);
+    }
 
-public void register(Router router) {
-router.addAction("POST", "/cluster/resume", this::resumeGroups);
-router.addAction("POST", "/cluster/force-recover", this::forceRecover);
-}
+    private ClusterSurvey takeSurvey() {
+        return ClusterSurvey.take(rpc, backend.getTopology());
+    }
 
-private ClusterSurvey takeSurvey() { return ClusterSurvey.take(rpc, backend.getTopology()); }
+    private static List<Integer> listLeaderlessGroups(ClusterSurvey survey) {
+        return Arrays.stream(Topologies.listGroups(survey.getTopology()))
+                .filter(group -> survey.findLeader(group).isEmpty())
+                .boxed()
+                .toList();
+    }
 
-private static List<Integer> listLeaderlessGroups(ClusterSurvey survey) {
-return Arrays.stream(Topologies.listGroups(survey.getTopology())).filter(group -> survey.findLeader(group).isEmpty()).boxed().toList();
-}
+    private JsonNode resumeGroups(Request request) throws InterruptedException {
+        ClusterSurvey survey = takeSurvey();
+        Map<Integer, List<String>> obstacles = new TreeMap<>();
+        List<Integer> electingGroups = new ArrayList<>();
+        for (int group : listLeaderlessGroups(survey)) {
+            List<String> reasons = new ArrayList<>();
+            survey.listReplicas(group)
+                    .forEach(replica -> resumeReplica(replica)
+                            .ifPresent(refusal -> reasons.add(replica.getNodeName() + ": " + refusal)));
+            if (reasons.size() < survey.listReplicas(group).size()) {
+                electingGroups.add(group);
+            }
+            survey.listMissingNodes(group).forEach(name -> reasons.add(name + " is down"));
+            obstacles.put(group, reasons);
+        }
+        long deadlineNanos = System.nanoTime() + ELECTION_TIMEOUT.toNanos();
+        while (!Collections.disjoint(electingGroups, listLeaderlessGroups(survey))
+                && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL);
+            survey = takeSurvey();
+        }
+        ObjectNode result = Json.createObject();
+        ArrayNode resumed = result.putArray("resumed");
+        ArrayNode refused = result.putArray("refused");
+        for (Map.Entry<Integer, List<String>> group : obstacles.entrySet()) {
+            String name = formatGroup(group.getKey());
+            String reason =
+                    group.getValue().isEmpty() ? "its election has not finished" : String.join("; ", group.getValue());
+            survey.findLeader(group.getKey())
+                    .ifPresentOrElse(
+                            leader -> resumed.addObject().put("group", name).put("leader", leader.getNodeName()),
+                            () -> refused.addObject().put("group", name).put("reason", reason));
+        }
+        if (!resumed.isEmpty()) {
+            recordAction(request, "cluster resume", String.join(", ", resumed.findValuesAsText("group")));
+        }
+        return result;
+    }
 
-private JsonNode resumeGroups(Request request) throws InterruptedException {
-ClusterSurvey survey = takeSurvey();
-Map<Integer, List<String>> obstacles = new TreeMap<>();
-List<Integer> electingGroups = new ArrayList<>();
-for (int group : listLeaderlessGroups(survey)) {
-List<String> reasons = new ArrayList<>();
-survey.listReplicas(group).forEach(replica -> resumeReplica(replica).ifPresent(refusal -> reasons.add(replica.getNodeName() + ": " + refusal)));
-if (reasons.size() < survey.listReplicas(group).size()) { electingGroups.add(group); }
-survey.listMissingNodes(group).forEach(name -> reasons.add(name + " is down"));
-obstacles.put(group, reasons);
-}
-long deadlineNanos = System.nanoTime() + ELECTION_TIMEOUT.toNanos();
-while (!Collections.disjoint(electingGroups, listLeaderlessGroups(survey)) && System.nanoTime() - deadlineNanos < 0) {
-Thread.sleep(POLL_INTERVAL);
-survey = takeSurvey();
-}
-ObjectNode result = Json.createObject();
-ArrayNode resumed = result.putArray("resumed");
-ArrayNode refused = result.putArray("refused");
-for (Map.Entry<Integer, List<String>> group : obstacles.entrySet()) {
-String name = formatGroup(group.getKey());
-String reason = group.getValue().isEmpty() ? "its election has not finished" : String.join("; ", group.getValue());
-survey.findLeader(group.getKey()).ifPresentOrElse(
-leader -> resumed.addObject().put("group", name).put("leader", leader.getNodeName()),
-() -> refused.addObject().put("group", name).put("reason", reason));
-}
-if (!resumed.isEmpty()) { recordAction(request, "cluster resume", String.join(", ", resumed.findValuesAsText("group"))); }
-return result;
-}
+    /** Returns the replica's refusal, if any. */
+    private Optional<String> resumeReplica(ClusterSurvey.Replica replica) {
+        ResumeRequest request =
+                ResumeRequest.newBuilder().setGroup(replica.report().getGroup()).build();
+        String refusal = rpc.call(
+                        Topologies.getAddress(replica.node()), NodeMethods.RESUME, request, Backend.SHARD_TIMEOUT)
+                .handle((response, failure) ->
+                        response != null ? response.getRefusal() : "the request failed: " + failure.getMessage())
+                .join();
+        return refusal.isEmpty() ? Optional.empty() : Optional.of(refusal);
+    }
 
-/** Returns the replica's refusal, if any. */
-private Optional<String> resumeReplica(ClusterSurvey.Replica replica) {
-ResumeRequest request = ResumeRequest.newBuilder().setGroup(replica.report().getGroup()).build();
-String refusal = rpc.call(Topologies.getAddress(replica.node()), NodeMethods.RESUME, request, Backend.SHARD_TIMEOUT)
-.handle((response, failure) -> response != null ? response.getRefusal() : "the request failed: " + failure.getMessage()).join();
-return refusal.isEmpty() ? Optional.empty() : Optional.of(refusal);
-}
-
-private void recordAction(Request request, String action, String detail) throws InterruptedException {
-try { backend.recordAction(request, action, detail); } catch (UnavailableException e) {
-LOG.warn("The coordinator has no leader, so the audit log lacks `{}` by {}: {}", action, request.getActor(), detail);
-}
-}
+    private void recordAction(Request request, String action, String detail) throws InterruptedException {
+        try {
+            backend.recordAction(request, action, detail);
+        } catch (UnavailableException e) {
+            LOG.warn(
+                    "The coordinator has no leader, so the audit log lacks `{}` by {}: {}",
+                    action,
+                    request.getActor(),
+                    detail);
+        }
+    }
 
     private JsonNode forceRecover(Request request) throws InterruptedException {
         Fields fields = request.readFields("groups", "from", "accept_data_loss");
@@ -105,10 +129,13 @@ LOG.warn("The coordinator has no leader, so the audit log lacks `{}` by {}: {}",
                 .toList();
         if (groups.isEmpty()) {
             // A group whose replicas all answer without a failure elects a leader by itself.
-groups = listLeaderlessGroups(survey).stream().filter(group -> !survey.listMissingNodes(group).isEmpty() || survey.hasFailedReplica(group)).toList();
+            groups = listLeaderlessGroups(survey).stream()
+                    .filter(group -> !survey.listMissingNodes(group).isEmpty() || survey.hasFailedReplica(group))
+                    .toList();
         }
-        List<ClusterSurvey.Replica> survivors =
-                groups.stream().map(group -> chooseSurvivor(survey, group, fields.findText("from"))).toList();
+        List<ClusterSurvey.Replica> survivors = groups.stream()
+                .map(group -> chooseSurvivor(survey, group, fields.findText("from")))
+                .toList();
         boolean apply = fields.getBoolean("accept_data_loss", false) && !survivors.isEmpty();
         if (apply) {
             recover(request, survivors);
@@ -121,7 +148,11 @@ groups = listLeaderlessGroups(survey).stream().filter(group -> !survey.listMissi
                         Json.toArray(
                                 survivors,
                                 survivor -> Json.createObject()
-                                        .put("group", formatGroup(survivor.report().getGroup())).put("survivor", survivor.getNodeName()).put("damaged", survivor.report().getOutOfService())
+                                        .put(
+                                                "group",
+                                                formatGroup(survivor.report().getGroup()))
+                                        .put("survivor", survivor.getNodeName())
+                                        .put("damaged", survivor.report().getOutOfService())
                                         .set(
                                                 "unreachable",
                                                 Json.toArray(survey.listMissingNodes(
@@ -134,14 +165,13 @@ groups = listLeaderlessGroups(survey).stream().filter(group -> !survey.listMissi
                 .collect(Collectors.joining(", "));
         LOG.warn("{} forces the recovery of: {}", request.getActor(), detail);
         CompletableFuture.allOf(survivors.stream()
-                        .map(survivor -> rpc
-                                .call(
-                                        Topologies.getAddress(survivor.node()),
-                                        NodeMethods.FORCE_RECOVER,
-                                        ForceRecoverRequest.newBuilder()
-                                                .setGroup(survivor.report().getGroup())
-                                                .build(),
-                                        RECOVERY_TIMEOUT))
+                        .map(survivor -> rpc.call(
+                                Topologies.getAddress(survivor.node()),
+                                NodeMethods.FORCE_RECOVER,
+                                ForceRecoverRequest.newBuilder()
+                                        .setGroup(survivor.report().getGroup())
+                                        .build(),
+                                RECOVERY_TIMEOUT))
                         .toArray(CompletableFuture[]::new))
                 .join();
 
@@ -149,19 +179,23 @@ groups = listLeaderlessGroups(survey).stream().filter(group -> !survey.listMissi
     }
 
     /** Returns the replica with the most current log, and among equals one without damage. */
-private static ClusterSurvey.Replica chooseSurvivor(ClusterSurvey survey, int group, Optional<String> nodeName) {
+    private static ClusterSurvey.Replica chooseSurvivor(ClusterSurvey survey, int group, Optional<String> nodeName) {
         String name = Topologies.describeGroup(group);
         if (survey.findLeader(group).isPresent()) {
             throw new ApiException(ApiException.Code.CONFLICT, name + " has a leader and needs no forced recovery");
         }
         return survey.listReplicas(group).stream()
-                .filter(replica -> nodeName.map(replica.getNodeName()::equals).orElse(true)).max(Comparator.comparingLong((ClusterSurvey.Replica replica) ->
+                .filter(replica -> nodeName.map(replica.getNodeName()::equals).orElse(true))
+                .max(Comparator.comparingLong((ClusterSurvey.Replica replica) ->
                                 replica.report().getLastLogTerm())
-                        .thenComparingLong(replica -> replica.report().getLastLogIndex()).thenComparing(replica -> !replica.report().getOutOfService()))
+                        .thenComparingLong(replica -> replica.report().getLastLogIndex())
+                        .thenComparing(replica -> !replica.report().getOutOfService()))
                 .orElseThrow(() -> new ApiException(
                         ApiException.Code.CONFLICT,
-                        nodeName.isPresent() ? name + " has no reachable replica on " + nodeName.get() : name + " has no reachable replica; start one of "
-                                + String.join(", ", survey.listMissingNodes(group))));
+                        nodeName.isPresent()
+                                ? name + " has no reachable replica on " + nodeName.get()
+                                : name + " has no reachable replica; start one of "
+                                        + String.join(", ", survey.listMissingNodes(group))));
     }
 
     private int parseGroup(String text) {

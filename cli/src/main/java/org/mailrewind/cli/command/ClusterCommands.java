@@ -187,17 +187,27 @@ final class ClusterCommands extends BaseCommand {
         printResult(status, "Removed " + name + ".");
     }
 
-    @Command(name = "resume", description = "Restart each leaderless group from its intact majority. Nothing is lost unless a disk was restored from a copy.")
-int resumeGroups() throws IOException, InterruptedException {
-ObjectNode result = getClient().post(Resource.of("cluster", "resume"), Json.createObject());
-printResult(result, _ -> "Resumed " + formatCount(result.path("resumed").size(), "group") + ".\n"
-+ formatSection("Resumed", result.path("resumed"), "group", "leader") + formatSection("Refused", result.path("refused"), "group", "reason"));
-if (result.path("refused").isEmpty()) { return ExitCode.OK; }
-getErrorOutput().println("mailrewind: the refused groups have no leader. Start their nodes, or see `cluster force-recover`.");
-return ExitCode.SOFTWARE;
-}
+    @Command(
+            name = "resume",
+            description =
+                    "Restart each leaderless group from its intact majority. Nothing is lost unless a disk was restored from a copy.")
+    int resumeGroups() throws IOException, InterruptedException {
+        ObjectNode result = getClient().post(Resource.of("cluster", "resume"), Json.createObject());
+        printResult(
+                result,
+                _ -> "Resumed " + formatCount(result.path("resumed").size(), "group") + ".\n"
+                        + formatSection("Resumed", result.path("resumed"), "group", "leader")
+                        + formatSection("Refused", result.path("refused"), "group", "reason"));
+        if (result.path("refused").isEmpty()) {
+            return ExitCode.OK;
+        }
+        getErrorOutput()
+                .println(
+                        "mailrewind: the refused groups have no leader. Start their nodes, or see `cluster force-recover`.");
+        return ExitCode.SOFTWARE;
+    }
 
-@Command(
+    @Command(
             name = "force-recover",
             description =
                     "Restart leaderless groups from their most complete reachable replica. Acknowledged writes can be lost.")
@@ -208,7 +218,14 @@ return ExitCode.SOFTWARE;
                             description =
                                     "A shard number or `coordinator`. Repeatable. Default: every leaderless group.")
                     @Nullable
-                    List<String> groups, @Option(names = "--from", paramLabel = "NAME", description = "The node whose replicas to use. Default: for each group, the most current one, even if it is damaged.") @Nullable String nodeName,
+                    List<String> groups,
+            @Option(
+                            names = "--from",
+                            paramLabel = "NAME",
+                            description =
+                                    "The node whose replicas to use. Default: for each group, the most current one, even if it is damaged.")
+                    @Nullable
+                    String nodeName,
             @Option(
                             names = "--accept-data-loss",
                             description = "Carry it out. Without this, only show what would be done.")

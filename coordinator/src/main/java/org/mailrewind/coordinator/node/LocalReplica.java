@@ -78,7 +78,9 @@ final class LocalReplica {
                 .setLeader(leader)
                 .setTerm(status.term())
                 .setRecovering(isRecovering(status))
-                .setFailure(group.findFailure().orElse("")).setOutOfService(status.role() == GroupStatus.Role.RECOVERING).setLastLogTerm(status.lastLogTerm())
+                .setFailure(group.findFailure().orElse(""))
+                .setOutOfService(status.role() == GroupStatus.Role.RECOVERING)
+                .setLastLogTerm(status.lastLogTerm())
                 .setLastLogIndex(status.lastLogIndex())
                 .setMembershipSettled(leader && !changing && listMembers(status).equals(Set.copyOf(required)))
                 .setFollowersCurrent(

@@ -1,7 +1,5 @@
 package org.mailrewind.coordinator.node;
 
-import org.mailrewind.coordinator.proto.ResumeRequest;
-import org.mailrewind.coordinator.proto.ResumeResponse;
 import java.time.Duration;
 import org.mailrewind.coordinator.proto.ClockRequest;
 import org.mailrewind.coordinator.proto.ClockResponse;
@@ -11,6 +9,8 @@ import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverResponse;
 import org.mailrewind.coordinator.proto.HeartbeatResponse;
 import org.mailrewind.coordinator.proto.NodeReport;
+import org.mailrewind.coordinator.proto.ResumeRequest;
+import org.mailrewind.coordinator.proto.ResumeResponse;
 import org.mailrewind.coordinator.proto.StatusRequest;
 import org.mailrewind.coordinator.proto.StatusResponse;
 import org.mailrewind.coordinator.proto.TopologyRequest;
@@ -38,9 +38,10 @@ public final class NodeMethods {
                     "node.GetClock", ClockRequest.parser(), ClockResponse.parser())
             .withTrafficClass(TrafficClass.CONTROL);
 
-    public static final RpcMethod<ResumeRequest, ResumeResponse> RESUME = RpcMethod.of("node.Resume", ResumeRequest.parser(), ResumeResponse.parser());
+    public static final RpcMethod<ResumeRequest, ResumeResponse> RESUME =
+            RpcMethod.of("node.Resume", ResumeRequest.parser(), ResumeResponse.parser());
 
-static final long HEARTBEAT_INTERVAL_MS = 500;
+    static final long HEARTBEAT_INTERVAL_MS = 500;
     static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
     private NodeMethods() {}

@@ -1,6 +1,5 @@
 package org.mailrewind.coordinator.node;
 
-import org.mailrewind.raft.RaftGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.function.LongSupplier;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,10 +78,13 @@ final class ReplicaReconciler {
     }
 
     RaftGroup<?, ?> getGroup(int group) {
-return findReplica(group).orElseThrow(() -> new IllegalStateException("this node has no replica of " + Topologies.describeGroup(group))).getGroup();
-}
+        return findReplica(group)
+                .orElseThrow(() ->
+                        new IllegalStateException("this node has no replica of " + Topologies.describeGroup(group)))
+                .getGroup();
+    }
 
-List<ReplicaReport> createReports(Topology topology) {
+    List<ReplicaReport> createReports(Topology topology) {
         return replicas.entrySet().stream()
                 .map(entry -> entry.getValue().createReport(listRequired(topology, entry.getKey())))
                 .toList();

@@ -1,6 +1,5 @@
 package org.mailrewind.coordinator.node;
 
-import org.mailrewind.coordinator.proto.ResumeResponse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -29,6 +28,7 @@ import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.ReplicaReport;
+import org.mailrewind.coordinator.proto.ResumeResponse;
 import org.mailrewind.coordinator.proto.StatusResponse;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.TopologyRequest;
@@ -187,8 +187,19 @@ public final class StorageAgent implements AutoCloseable {
         server.register(NodeMethods.HEARTBEAT, this::answerHeartbeat);
         server.register(NodeMethods.COORDINATOR, this::answerCoordinatorRequest);
         server.register(
-                NodeMethods.FORCE_RECOVER, request -> reconciler.getGroup(request.getGroup()).forceRecover().thenApply(_ -> ForceRecoverResponse.getDefaultInstance()));
-server.register(NodeMethods.RESUME, request -> completedFuture(ResumeResponse.newBuilder().setRefusal(reconciler.getGroup(request.getGroup()).resumeFromMajority().orElse("")).build()));
+                NodeMethods.FORCE_RECOVER,
+                request -> reconciler
+                        .getGroup(request.getGroup())
+                        .forceRecover()
+                        .thenApply(_ -> ForceRecoverResponse.getDefaultInstance()));
+        server.register(
+                NodeMethods.RESUME,
+                request -> completedFuture(ResumeResponse.newBuilder()
+                        .setRefusal(reconciler
+                                .getGroup(request.getGroup())
+                                .resumeFromMajority()
+                                .orElse(""))
+                        .build()));
     }
 
     /** Every node samples the same sources, so all arrive at the same time. */

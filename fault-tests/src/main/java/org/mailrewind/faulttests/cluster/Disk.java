@@ -1,9 +1,8 @@
 package org.mailrewind.faulttests.cluster;
 
-import java.io.RandomAccessFile;
-import java.util.HashMap;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -14,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -124,34 +124,43 @@ public final class Disk {
     }
 
     /** Returns the table and blob files of the databases and their checkpoints. The node may be frozen. */
-public List<Path> listDataFiles() throws IOException {
-try (Stream<Path> files = Files.walk(mountPoint)) {
-return files.filter(file -> file.toString().endsWith(".sst") || file.toString().endsWith(".blob")).sorted().toList();
-}
-}
+    public List<Path> listDataFiles() throws IOException {
+        try (Stream<Path> files = Files.walk(mountPoint)) {
+            return files.filter(file ->
+                            file.toString().endsWith(".sst") || file.toString().endsWith(".blob"))
+                    .sorted()
+                    .toList();
+        }
+    }
 
-/** Flips a bit in one file of each checkpoint. Closing the result flips them back, even while the node runs. */
-public Closeable damageCheckpoints() throws IOException {
-Map<Path, RandomAccessFile> filesByCheckpoint = new HashMap<>();
-for (Path path : listDataFiles()) {
-if (path.toString().contains("/snapshot_") && !filesByCheckpoint.containsKey(path.getParent())) {
-RandomAccessFile file = new RandomAccessFile(path.toFile(), "rwd");
-filesByCheckpoint.put(path.getParent(), file);
-flipBit(file);
-}
-}
-return () -> { for (RandomAccessFile file : filesByCheckpoint.values()) { try (file) { flipBit(file); } } };
-}
+    /** Flips a bit in one file of each checkpoint. Closing the result flips them back, even while the node runs. */
+    public Closeable damageCheckpoints() throws IOException {
+        Map<Path, RandomAccessFile> filesByCheckpoint = new HashMap<>();
+        for (Path path : listDataFiles()) {
+            if (path.toString().contains("/snapshot_") && !filesByCheckpoint.containsKey(path.getParent())) {
+                RandomAccessFile file = new RandomAccessFile(path.toFile(), "rwd");
+                filesByCheckpoint.put(path.getParent(), file);
+                flipBit(file);
+            }
+        }
+        return () -> {
+            for (RandomAccessFile file : filesByCheckpoint.values()) {
+                try (file) {
+                    flipBit(file);
+                }
+            }
+        };
+    }
 
-private static void flipBit(RandomAccessFile file) throws IOException {
-long offset = file.length() / 3;
-file.seek(offset);
-int value = file.read();
-file.seek(offset);
-file.write(value ^ 1);
-}
+    private static void flipBit(RandomAccessFile file) throws IOException {
+        long offset = file.length() / 3;
+        file.seek(offset);
+        int value = file.read();
+        file.seek(offset);
+        file.write(value ^ 1);
+    }
 
-private void mountImage() throws IOException {
+    private void mountImage() throws IOException {
         Programs.runProgram("mount", "-o", "loop,discard", image, mountPoint);
     }
 

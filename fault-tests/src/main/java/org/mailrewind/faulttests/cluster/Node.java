@@ -74,9 +74,11 @@ public final class Node {
         launcher = newLauncher;
     }
 
-    long getProcessId() { return requireNonNull(process).pid(); }
+    long getProcessId() {
+        return requireNonNull(process).pid();
+    }
 
-public boolean isRunning() {
+    public boolean isRunning() {
         return process != null && process.isAlive();
     }
 
@@ -121,8 +123,7 @@ public boolean isRunning() {
     }
 
     public void sendSignal(String signal) throws IOException {
-        Programs.runProgram(
-                "bash", "-c", "kill -" + signal + " " + getProcessId());
+        Programs.runProgram("bash", "-c", "kill -" + signal + " " + getProcessId());
     }
 
     public void awaitExit() {

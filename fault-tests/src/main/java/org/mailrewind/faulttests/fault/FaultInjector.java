@@ -1,17 +1,16 @@
 package org.mailrewind.faulttests.fault;
 
-import org.mailrewind.faulttests.cluster.SystemCallFault;
-import java.util.ArrayList;
-import java.io.Closeable;
-import java.nio.file.Path;
-import java.util.Map;
-import java.io.UncheckedIOException;
-import java.util.Collections;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -22,6 +21,7 @@ import org.mailrewind.faulttests.check.Waits;
 import org.mailrewind.faulttests.cluster.AdminClient;
 import org.mailrewind.faulttests.cluster.Node;
 import org.mailrewind.faulttests.cluster.Sandbox;
+import org.mailrewind.faulttests.cluster.SystemCallFault;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +34,15 @@ public final class FaultInjector {
     private static final Duration ELECTION_TIME = Duration.ofSeconds(8);
 
     private static final Duration DEMOTION_TIME = Duration.ofSeconds(13);
-private static final List<FaultKind> OVERLAPPING_KINDS = List.of(FaultKind.FREEZE, FaultKind.POWER_LOSS, FaultKind.ISOLATE, FaultKind.READ_ERRORS, FaultKind.HUNG_DISK, FaultKind.SLOW_DISK);
+    private static final List<FaultKind> OVERLAPPING_KINDS = List.of(
+            FaultKind.FREEZE,
+            FaultKind.POWER_LOSS,
+            FaultKind.ISOLATE,
+            FaultKind.READ_ERRORS,
+            FaultKind.HUNG_DISK,
+            FaultKind.SLOW_DISK);
 
-private final Sandbox sandbox;
+    private final Sandbox sandbox;
     private final AdminClient admin;
     private final Random random;
 
@@ -131,15 +137,15 @@ private final Sandbox sandbox;
             case INTERRUPTED_MEMBERSHIP_CHANGE -> changeMembership(List.of(node));
             case INTERRUPTED_RECOVERY -> interruptRecovery(node);
             case FLAPPING -> flapNodes();
-case READ_ERRORS, HUNG_DISK, SLOW_DISK -> holdDiskFault(kind, node, hold);
-case DAMAGE_WITH_DEMOTION -> damageAfterDemotion(node, peers, serviceCheck);
-case POWER_LOSS_WITH_DEAD_NODE -> resumeWithoutNode(node, others, hold);
-case CONCURRENT_FAULTS -> {
-List<Node> targets = new ArrayList<>(peers);
-Collections.shuffle(targets, random);
-targets.addFirst(node);
-overlapFaults(targets.subList(0, 2 + random.nextInt(2)), duration);
-}
+            case READ_ERRORS, HUNG_DISK, SLOW_DISK -> holdDiskFault(kind, node, hold);
+            case DAMAGE_WITH_DEMOTION -> damageAfterDemotion(node, peers, serviceCheck);
+            case POWER_LOSS_WITH_DEAD_NODE -> resumeWithoutNode(node, others, hold);
+            case CONCURRENT_FAULTS -> {
+                List<Node> targets = new ArrayList<>(peers);
+                Collections.shuffle(targets, random);
+                targets.addFirst(node);
+                overlapFaults(targets.subList(0, 2 + random.nextInt(2)), duration);
+            }
         }
         if (outage.get() != null) {
             throw outage.get();
@@ -286,69 +292,89 @@ overlapFaults(targets.subList(0, 2 + random.nextInt(2)), duration);
     }
 
     private void holdDiskFault(FaultKind kind, Node node, Runnable hold) throws IOException {
-try (SystemCallFault _ = switch (kind) {
-case READ_ERRORS -> SystemCallFault.failReads(node, waitForDataFiles(node));
-case HUNG_DISK -> SystemCallFault.delaySyncs(node, Waits.TIMEOUT.multipliedBy(10));
-default -> SystemCallFault.delaySyncs(node, Duration.ofMillis(50 + random.nextInt(950)));
-}) { hold.run(); }
-}
+        try (SystemCallFault _ = switch (kind) {
+            case READ_ERRORS -> SystemCallFault.failReads(node, waitForDataFiles(node));
+            case HUNG_DISK -> SystemCallFault.delaySyncs(node, Waits.TIMEOUT.multipliedBy(10));
+            default -> SystemCallFault.delaySyncs(node, Duration.ofMillis(50 + random.nextInt(950)));
+        }) {
+            hold.run();
+        }
+    }
 
-private static List<Path> waitForDataFiles(Node node) {
-List<Path> files = new ArrayList<>();
-Waits.waitUntil("a data file on " + node, () -> {
-node.sendSignal("STOP");
-try { return files.addAll(node.getDisk().listDataFiles()); } finally { node.sendSignal("CONT"); }
-});
-return files;
-}
+    private static List<Path> waitForDataFiles(Node node) {
+        List<Path> files = new ArrayList<>();
+        Waits.waitUntil("a data file on " + node, () -> {
+            node.sendSignal("STOP");
+            try {
+                return files.addAll(node.getDisk().listDataFiles());
+            } finally {
+                node.sendSignal("CONT");
+            }
+        });
+        return files;
+    }
 
-/** The damage is undone in the end, so mail is lost only if a replica has discarded the last current copy. */
-private void damageAfterDemotion(Node node, List<Node> peers, Runnable serviceCheck) throws IOException {
-Node demoted = pickNode(peers);
-Node second = pickNode(listOthers(peers, List.of(demoted)));
-demoted.kill();
-Waits.sleep(DEMOTION_TIME);
-serviceCheck.run();
-node.kill();
-second.kill();
-if (random.nextBoolean()) { second.getDisk().eraseData(); }
-try (Closeable _ = node.getDisk().damageCheckpoints(); Closeable _ = second.getDisk().damageCheckpoints()) {
-for (Node stopped : List.of(node, second, demoted)) { stopped.start(); }
-waitUntilListening(node);
-Waits.sleep(ELECTION_TIME);
-}
-}
+    /** The damage is undone in the end, so mail is lost only if a replica has discarded the last current copy. */
+    private void damageAfterDemotion(Node node, List<Node> peers, Runnable serviceCheck) throws IOException {
+        Node demoted = pickNode(peers);
+        Node second = pickNode(listOthers(peers, List.of(demoted)));
+        demoted.kill();
+        Waits.sleep(DEMOTION_TIME);
+        serviceCheck.run();
+        node.kill();
+        second.kill();
+        if (random.nextBoolean()) {
+            second.getDisk().eraseData();
+        }
+        try (Closeable _ = node.getDisk().damageCheckpoints();
+                Closeable _ = second.getDisk().damageCheckpoints()) {
+            for (Node stopped : List.of(node, second, demoted)) {
+                stopped.start();
+            }
+            waitUntilListening(node);
+            Waits.sleep(ELECTION_TIME);
+        }
+    }
 
-private void resumeWithoutNode(Node dead, List<Node> others, Runnable hold) throws IOException {
-dead.sendKillSignal();
-crashNodes(others, true, () -> {});
-crashNodes(List.of(dead), true, () -> {
-Waits.waitUntil("`cluster resume` without a refusal", () -> admin.post("/cluster/resume", Map.of()).required("refused").isEmpty());
-hold.run();
-});
-}
+    private void resumeWithoutNode(Node dead, List<Node> others, Runnable hold) throws IOException {
+        dead.sendKillSignal();
+        crashNodes(others, true, () -> {});
+        crashNodes(List.of(dead), true, () -> {
+            Waits.waitUntil(
+                    "`cluster resume` without a refusal",
+                    () -> admin.post("/cluster/resume", Map.of())
+                            .required("refused")
+                            .isEmpty());
+            hold.run();
+        });
+    }
 
-/** Starts a fault on each of {@code nodes}, and ends them in reverse order after {@code duration}. */
-private void overlapFaults(List<Node> nodes, Duration duration) {
-if (nodes.isEmpty()) { Waits.sleep(duration); return; }
-Node node = nodes.getFirst();
-Runnable hold = () -> {
-Waits.sleep(Duration.ofMillis(random.nextInt(1500)));
-overlapFaults(nodes.subList(1, nodes.size()), duration);
-};
-FaultKind kind = OVERLAPPING_KINDS.get(random.nextInt(OVERLAPPING_KINDS.size()));
-LOG.info("Adding {} on {}", kind, node);
-try {
-switch (kind) {
-case FREEZE -> freezeNode(node, hold);
-case POWER_LOSS -> crashNodes(List.of(node), true, hold);
-case ISOLATE -> holdPartition(List.of(node), listOthers(sandbox.getNodes(), List.of(node)), true, hold);
-default -> holdDiskFault(kind, node, hold);
-}
-} catch (IOException e) { throw new UncheckedIOException(e); }
-}
+    /** Starts a fault on each of {@code nodes}, and ends them in reverse order after {@code duration}. */
+    private void overlapFaults(List<Node> nodes, Duration duration) {
+        if (nodes.isEmpty()) {
+            Waits.sleep(duration);
+            return;
+        }
+        Node node = nodes.getFirst();
+        Runnable hold = () -> {
+            Waits.sleep(Duration.ofMillis(random.nextInt(1500)));
+            overlapFaults(nodes.subList(1, nodes.size()), duration);
+        };
+        FaultKind kind = OVERLAPPING_KINDS.get(random.nextInt(OVERLAPPING_KINDS.size()));
+        LOG.info("Adding {} on {}", kind, node);
+        try {
+            switch (kind) {
+                case FREEZE -> freezeNode(node, hold);
+                case POWER_LOSS -> crashNodes(List.of(node), true, hold);
+                case ISOLATE -> holdPartition(List.of(node), listOthers(sandbox.getNodes(), List.of(node)), true, hold);
+                default -> holdDiskFault(kind, node, hold);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
-private void interruptRecovery(Node node) throws IOException {
+    private void interruptRecovery(Node node) throws IOException {
         node.kill();
         node.getDisk().eraseData();
         node.start();

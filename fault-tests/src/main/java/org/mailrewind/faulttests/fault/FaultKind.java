@@ -42,18 +42,18 @@ public enum FaultKind {
     FLAPPING(false),
     /** As {@link #CLOCK_SKEW}, by 30 days, which is more than the retention window. */
     LARGE_CLOCK_SKEW(false),
-/** Every read of the target's present table and blob files fails with EIO. */
-READ_ERRORS(false),
-/** No sync of the target returns. */
-HUNG_DISK(false),
-/** Each sync of the target takes up to a second. */
-SLOW_DISK(false),
-/** One peer is down until it is demoted. It returns while the target is damaged, and another peer damaged or empty. */
-DAMAGE_WITH_DEMOTION(false),
-/** As {@link #CLUSTER_POWER_LOSS}, but the target stays down and the operator runs {@code cluster resume}. */
-POWER_LOSS_WITH_DEAD_NODE(false),
-/** Overlapping freezes, partitions, power losses and disk faults on two or three storage nodes. */
-CONCURRENT_FAULTS(false);
+    /** Every read of the target's present table and blob files fails with EIO. */
+    READ_ERRORS(false),
+    /** No sync of the target returns. */
+    HUNG_DISK(false),
+    /** Each sync of the target takes up to a second. */
+    SLOW_DISK(false),
+    /** One peer is down until it is demoted. It returns while the target is damaged, and another peer damaged or empty. */
+    DAMAGE_WITH_DEMOTION(false),
+    /** As {@link #CLUSTER_POWER_LOSS}, but the target stays down and the operator runs {@code cluster resume}. */
+    POWER_LOSS_WITH_DEAD_NODE(false),
+    /** Overlapping freezes, partitions, power losses and disk faults on two or three storage nodes. */
+    CONCURRENT_FAULTS(false);
 
     private final boolean applicableToFrontend;
 

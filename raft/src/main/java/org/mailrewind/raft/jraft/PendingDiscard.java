@@ -53,7 +53,8 @@ final class PendingDiscard {
                 .call(peer, LibraryProtocol.PROBE, request, PROOF_TIMEOUT)
                 .whenComplete((response, _) -> {
                     // A learner cannot become the leader that would send its copy.
-if (response != null && response.getVotersList().contains(peer.toString())
+                    if (response != null
+                            && response.getVotersList().contains(peer.toString())
                             && new LogPosition(response.getLastLogTerm(), response.getLastLogIndex())
                                     .isAtLeast(requiredEntry)) {
                         proven = true;

@@ -18,21 +18,24 @@ import org.mailrewind.rpc.NodeAddress;
  */
 record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount) {
     enum Scenario {
-/** A fixed configuration, and restarts from a current, old or empty disk. */
-RESTORED_DISK,
-/** A demotion, damage to either remaining voter, and restarts of the one whose disk may be emptied. */
-DAMAGE_AND_DEMOTION,
-/** A demotion, restarts from a current or empty disk, and an operator who resumes from a majority. */
-RESUMED_MAJORITY
-}
+        /** A fixed configuration, and restarts from a current, old or empty disk. */
+        RESTORED_DISK,
+        /** A demotion, damage to either remaining voter, and restarts of the one whose disk may be emptied. */
+        DAMAGE_AND_DEMOTION,
+        /** A demotion, restarts from a current or empty disk, and an operator who resumes from a majority. */
+        RESUMED_MAJORITY
+    }
 
-/** The production rule, and weakened ones that must fail. */
+    /** The production rule, and weakened ones that must fail. */
     enum Rule {
         COMPLETE,
         NO_FENCE,
         ONE_REPORT_SUFFICES,
         NO_LOG_FLOOR,
-        NO_TERM_FLOOR, DISCARD_FOR_ANY_PEER, NO_DISCARDED_POSITION }
+        NO_TERM_FLOOR,
+        DISCARD_FOR_ANY_PEER,
+        NO_DISCARDED_POSITION
+    }
 
     private static final List<NodeAddress> VOTERS = IntStream.rangeClosed(1, 3)
             .mapToObj(port -> new NodeAddress("node", port))
@@ -42,36 +45,59 @@ RESUMED_MAJORITY
     /** The replicas are symmetric, so letting only this one lose data covers every single-disk failure. */
     private static final int UNRELIABLE = 0;
 
-private static final int DEMOTABLE = 2;
+    private static final int DEMOTABLE = 2;
 
     record Entry(int term, boolean demotion) {}
 
-record Disk(int term, int vote, List<Entry> log, LogPosition discardedEntry) {
-LogPosition getLastEntry() { return log.isEmpty() ? LogPosition.EMPTY : new LogPosition(log.getLast().term(), log.size()); }
+    record Disk(int term, int vote, List<Entry> log, LogPosition discardedEntry) {
+        LogPosition getLastEntry() {
+            return log.isEmpty()
+                    ? LogPosition.EMPTY
+                    : new LogPosition(log.getLast().term(), log.size());
+        }
 
-/** Returns 1 in the joint configuration of the demotion, and 2 in its final one. */
-long countDemotionEntries() { return log.stream().filter(Entry::demotion).count(); }
+        /** Returns 1 in the joint configuration of the demotion, and 2 in its final one. */
+        long countDemotionEntries() {
+            return log.stream().filter(Entry::demotion).count();
+        }
 
-List<NodeAddress> listVoters() { return countDemotionEntries() == 2 ? VOTERS.subList(0, DEMOTABLE) : VOTERS; }
+        List<NodeAddress> listVoters() {
+            return countDemotionEntries() == 2 ? VOTERS.subList(0, DEMOTABLE) : VOTERS;
+        }
 
-boolean isQuorum(int id, int otherId) { return countDemotionEntries() == 0 || (id != DEMOTABLE && otherId != DEMOTABLE); }
+        boolean isQuorum(int id, int otherId) {
+            return countDemotionEntries() == 0 || (id != DEMOTABLE && otherId != DEMOTABLE);
+        }
 
-Disk enterTerm(int newTerm) { return newTerm > term ? withVote(newTerm, NOBODY) : this; }
+        Disk enterTerm(int newTerm) {
+            return newTerm > term ? withVote(newTerm, NOBODY) : this;
+        }
 
-Disk withVote(int newTerm, int newVote) { return new Disk(newTerm, newVote, log, discardedEntry); }
+        Disk withVote(int newTerm, int newVote) {
+            return new Disk(newTerm, newVote, log, discardedEntry);
+        }
 
-Disk withLog(List<Entry> newLog) { return new Disk(term, vote, newLog, discardedEntry); }
+        Disk withLog(List<Entry> newLog) {
+            return new Disk(term, vote, newLog, discardedEntry);
+        }
 
-Disk withDiscardedEntry(LogPosition entry) { return new Disk(term, vote, log, entry); }
+        Disk withDiscardedEntry(LogPosition entry) {
+            return new Disk(term, vote, log, entry);
+        }
 
-Disk appendEntry(boolean demotion) { return withLog(Stream.concat(log.stream(), Stream.of(new Entry(term, demotion))).toList()); }
-}
+        Disk appendEntry(boolean demotion) {
+            return withLog(Stream.concat(log.stream(), Stream.of(new Entry(term, demotion)))
+                    .toList());
+        }
+    }
 
     enum Role {
         FOLLOWER,
-        CANDIDATE, LEADER,
-/** Out of service: it sends and answers nothing. */
-DAMAGED }
+        CANDIDATE,
+        LEADER,
+        /** Out of service: it sends and answers nothing. */
+        DAMAGED
+    }
 
     record Replica(Disk disk, Role role, RecoveryFence fence) {}
 
@@ -120,7 +146,8 @@ DAMAGED }
                 responses.removeIf(response -> response.receiver() == id);
             }
             RecoveryFence next = fence.withOwnState(createReport(disk));
-replicas.set(id, new Replica(next.lifted() ? disk.withDiscardedEntry(LogPosition.EMPTY) : disk, role, next));
+            replicas.set(
+                    id, new Replica(next.lifted() ? disk.withDiscardedEntry(LogPosition.EMPTY) : disk, role, next));
             return this;
         }
 
@@ -139,7 +166,12 @@ replicas.set(id, new Replica(next.lifted() ? disk.withDiscardedEntry(LogPosition
 
     private static ReplicaReport createReport(Disk disk) {
         boolean rolledBack = disk.discardedEntry().index() > 0;
-return new ReplicaReport(disk.term(), disk.getLastEntry(), rolledBack && disk.log().isEmpty() ? List.of() : disk.listVoters(), rolledBack, disk.discardedEntry());
+        return new ReplicaReport(
+                disk.term(),
+                disk.getLastEntry(),
+                rolledBack && disk.log().isEmpty() ? List.of() : disk.listVoters(),
+                rolledBack,
+                disk.discardedEntry());
     }
 
     State createInitialState() {
@@ -153,13 +185,24 @@ return new ReplicaReport(disk.term(), disk.getLastEntry(), rolledBack && disk.lo
     List<State> listSuccessors(State state) {
         List<State> successors = new ArrayList<>();
         for (int id = 0; id < VOTERS.size(); id++) {
-            if (state.get(id).role() == Role.DAMAGED) { discardData(state, id, successors); continue; }
-if (scenario != Scenario.RESTORED_DISK) { demoteVoter(state, id, successors); }
-if (scenario == Scenario.DAMAGE_AND_DEMOTION && id != DEMOTABLE) { damageData(state, id, successors); }
-if (scenario == Scenario.RESUMED_MAJORITY) { resumeFromMajority(state, id, successors); }
-campaign(state, id, successors);
+            if (state.get(id).role() == Role.DAMAGED) {
+                discardData(state, id, successors);
+                continue;
+            }
+            if (scenario != Scenario.RESTORED_DISK) {
+                demoteVoter(state, id, successors);
+            }
+            if (scenario == Scenario.DAMAGE_AND_DEMOTION && id != DEMOTABLE) {
+                damageData(state, id, successors);
+            }
+            if (scenario == Scenario.RESUMED_MAJORITY) {
+                resumeFromMajority(state, id, successors);
+            }
+            campaign(state, id, successors);
             receiveResponse(state, id, successors);
-            if (scenario != Scenario.DAMAGE_AND_DEMOTION || id == UNRELIABLE) { restart(state, id, successors); }
+            if (scenario != Scenario.DAMAGE_AND_DEMOTION || id == UNRELIABLE) {
+                restart(state, id, successors);
+            }
             for (int peer = 0; peer < VOTERS.size(); peer++) {
                 if (peer != id && state.get(peer).role() != Role.DAMAGED) {
                     probe(state, id, peer, successors);
@@ -172,48 +215,77 @@ campaign(state, id, successors);
     }
 
     /** A leader changes the configuration only after it has committed an entry of its term. */
-private static void demoteVoter(State state, int id, List<State> successors) {
-Replica leader = state.get(id);
-if (id != DEMOTABLE && leader.role() == Role.LEADER && leader.disk().countDemotionEntries() < 2 && state.committed().equals(leader.disk().log())) {
-Step step = new Step(state).set(id, leader.disk().appendEntry(true), Role.LEADER, leader.fence());
-step.responses.remove(new Response(id, Role.LEADER));
-successors.add(step.finish());
-}
-}
+    private static void demoteVoter(State state, int id, List<State> successors) {
+        Replica leader = state.get(id);
+        if (id != DEMOTABLE
+                && leader.role() == Role.LEADER
+                && leader.disk().countDemotionEntries() < 2
+                && state.committed().equals(leader.disk().log())) {
+            Step step = new Step(state).set(id, leader.disk().appendEntry(true), Role.LEADER, leader.fence());
+            step.responses.remove(new Response(id, Role.LEADER));
+            successors.add(step.finish());
+        }
+    }
 
-private void damageData(State state, int id, List<State> successors) {
-Replica replica = state.get(id);
-if (state.restartCount() < maxRestartCount && !replica.disk().log().isEmpty()) {
-Step step = new Step(state).set(id, replica.disk(), Role.DAMAGED, RecoveryFence.raise(VOTERS.get(id)));
-step.restartCount++;
-successors.add(step.finish());
-}
-}
+    private void damageData(State state, int id, List<State> successors) {
+        Replica replica = state.get(id);
+        if (state.restartCount() < maxRestartCount && !replica.disk().log().isEmpty()) {
+            Step step = new Step(state).set(id, replica.disk(), Role.DAMAGED, RecoveryFence.raise(VOTERS.get(id)));
+            step.restartCount++;
+            successors.add(step.finish());
+        }
+    }
 
-private void discardData(State state, int id, List<State> successors) {
-Disk disk = state.get(id).disk();
-List<Integer> peerIds = List.of((id + 1) % 3, (id + 2) % 3);
-LogPosition required = rule == Rule.DISCARD_FOR_ANY_PEER ? new LogPosition(1, 1) : disk.getLastEntry();
-if (peerIds.stream().filter(peer -> state.get(peer).disk().listVoters().contains(VOTERS.get(peer))).map(state::get).noneMatch(peer -> peer.role() != Role.DAMAGED && peer.disk().getLastEntry().isAtLeast(required))) { return; }
-LogPosition discarded = rule == Rule.NO_DISCARDED_POSITION ? LogPosition.EMPTY : disk.getLastEntry().max(disk.discardedEntry());
-Step step = new Step(state).set(id, disk.withLog(List.of()).withDiscardedEntry(discarded), Role.FOLLOWER, RecoveryFence.raise(VOTERS.get(id)));
-if (isPrefix(state.committed(), disk.log()) && peerIds.stream().map(state::get).noneMatch(peer -> isPrefix(state.committed(), peer.disk().log()))) {
-step.violation = "the last copy of a committed entry is discarded";
-}
-successors.add(step.finish());
-}
+    private void discardData(State state, int id, List<State> successors) {
+        Disk disk = state.get(id).disk();
+        List<Integer> peerIds = List.of((id + 1) % 3, (id + 2) % 3);
+        LogPosition required = rule == Rule.DISCARD_FOR_ANY_PEER ? new LogPosition(1, 1) : disk.getLastEntry();
+        if (peerIds.stream()
+                .filter(peer -> state.get(peer).disk().listVoters().contains(VOTERS.get(peer)))
+                .map(state::get)
+                .noneMatch(peer -> peer.role() != Role.DAMAGED
+                        && peer.disk().getLastEntry().isAtLeast(required))) {
+            return;
+        }
+        LogPosition discarded = rule == Rule.NO_DISCARDED_POSITION
+                ? LogPosition.EMPTY
+                : disk.getLastEntry().max(disk.discardedEntry());
+        Step step = new Step(state)
+                .set(
+                        id,
+                        disk.withLog(List.of()).withDiscardedEntry(discarded),
+                        Role.FOLLOWER,
+                        RecoveryFence.raise(VOTERS.get(id)));
+        if (isPrefix(state.committed(), disk.log())
+                && peerIds.stream()
+                        .map(state::get)
+                        .noneMatch(
+                                peer -> isPrefix(state.committed(), peer.disk().log()))) {
+            step.violation = "the last copy of a committed entry is discarded";
+        }
+        successors.add(step.finish());
+    }
 
-private static void resumeFromMajority(State state, int id, List<State> successors) {
-Replica replica = state.get(id);
-if (!replica.fence().lifted()) {
-successors.add(new Step(state).set(id, replica.disk(), replica.role(), replica.fence().acceptMajority(createReport(replica.disk()))).finish());
-}
-}
+    private static void resumeFromMajority(State state, int id, List<State> successors) {
+        Replica replica = state.get(id);
+        if (!replica.fence().lifted()) {
+            successors.add(new Step(state)
+                    .set(
+                            id,
+                            replica.disk(),
+                            replica.role(),
+                            replica.fence().acceptMajority(createReport(replica.disk())))
+                    .finish());
+        }
+    }
 
-private void campaign(State state, int id, List<State> successors) {
+    private void campaign(State state, int id, List<State> successors) {
         Replica replica = state.get(id);
         int term = (int) Math.max(replica.disk().term(), replica.fence().getTermFloor()) + 1;
-        if (term <= maxTerm && replica.disk().listVoters().contains(VOTERS.get(id)) && replica.role() != Role.LEADER && replica.fence().allowsCampaign(term)) {
+        if (term <= maxTerm
+                && replica.disk().listVoters().contains(VOTERS.get(id))
+                && replica.role() != Role.LEADER
+                && replica.fence().allowsCampaign(term)) {
             Disk disk = replica.disk().withVote(term, id);
             successors.add(new Step(state)
                     .set(id, disk, Role.CANDIDATE, replica.fence())
@@ -233,7 +305,9 @@ private void campaign(State state, int id, List<State> successors) {
         Disk disk = voter.disk().enterTerm(candidate.term());
         if (disk.vote() == NOBODY && candidate.getLastEntry().isAtLeast(disk.getLastEntry())) {
             disk = disk.withVote(disk.term(), id);
-if (candidate.isQuorum(id, voterId)) { step.responses.add(new Response(id, Role.CANDIDATE)); }
+            if (candidate.isQuorum(id, voterId)) {
+                step.responses.add(new Response(id, Role.CANDIDATE));
+            }
         }
         Role role = disk.term() > voter.disk().term() ? Role.FOLLOWER : voter.role();
         successors.add(step.set(voterId, disk, role, voter.fence()).finish());
@@ -247,7 +321,9 @@ if (candidate.isQuorum(id, voterId)) { step.responses.add(new Response(id, Role.
                 && follower.fence().allowsAcknowledgement(leader.term())) {
             Disk disk = follower.disk().enterTerm(leader.term()).withLog(leader.log());
             Step step = new Step(state).set(followerId, disk, Role.FOLLOWER, follower.fence());
-            if (leader.isQuorum(id, followerId)) { step.responses.add(new Response(id, Role.LEADER)); }
+            if (leader.isQuorum(id, followerId)) {
+                step.responses.add(new Response(id, Role.LEADER));
+            }
             successors.add(step.finish());
         }
     }
@@ -261,7 +337,7 @@ if (candidate.isQuorum(id, voterId)) { step.responses.add(new Response(id, Role.
         Step step = new Step(state);
         if (replica.role() == Role.CANDIDATE) {
             Disk elected = disk.appendEntry(false);
-step.set(id, elected, Role.LEADER, replica.fence());
+            step.set(id, elected, Role.LEADER, replica.fence());
             if (!step.termsWithLeader.add(disk.term())) {
                 step.violation = "two leaders in one term";
             } else if (disk.term() > state.commitTerm() && !isPrefix(state.committed(), elected.log())) {
@@ -309,7 +385,10 @@ step.set(id, elected, Role.LEADER, replica.fence());
         ReplicaReport reported = createReport(state.get(peer).disk());
         ReplicaReport report = new ReplicaReport(
                 rule == Rule.NO_TERM_FLOOR ? 0 : reported.term(),
-                rule == Rule.NO_LOG_FLOOR ? LogPosition.EMPTY : reported.lastEntry(), reported.voters(), reported.incomplete(), reported.discardedEntry());
+                rule == Rule.NO_LOG_FLOOR ? LogPosition.EMPTY : reported.lastEntry(),
+                reported.voters(),
+                reported.incomplete(),
+                reported.discardedEntry());
         RecoveryFence fence = replica.fence().withReport(VOTERS.get(peer), report, createReport(replica.disk()));
         if (rule == Rule.ONE_REPORT_SUFFICES) {
             int thirdId = 3 - id - peer;

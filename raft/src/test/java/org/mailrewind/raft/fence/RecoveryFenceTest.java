@@ -1,7 +1,5 @@
 package org.mailrewind.raft.fence;
 
-import org.mailrewind.raft.fence.RaftModel.Scenario;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -12,8 +10,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.mailrewind.raft.fence.RaftModel.Rule;
+import org.mailrewind.raft.fence.RaftModel.Scenario;
 import org.mailrewind.raft.fence.RaftModel.State;
 import org.mailrewind.rpc.NodeAddress;
 
@@ -45,7 +45,8 @@ class RecoveryFenceTest {
 
     @Test
     void noInterleavingViolatesSafety() {
-        Exploration exploration = explore(new RaftModel(Scenario.RESTORED_DISK, Rule.COMPLETE, MAX_TERM, MAX_RESTART_COUNT));
+        Exploration exploration =
+                explore(new RaftModel(Scenario.RESTORED_DISK, Rule.COMPLETE, MAX_TERM, MAX_RESTART_COUNT));
         System.out.println(exploration);
         assertThat(exploration.violation()).isEmpty();
         assertThat(exploration.stateCount()).isGreaterThan(10_000);
@@ -60,20 +61,30 @@ class RecoveryFenceTest {
     }
 
     @ParameterizedTest
-@CsvSource({"COMPLETE, ''", "DISCARD_FOR_ANY_PEER, the last copy of a committed entry is discarded", "NO_DISCARDED_POSITION, a leader lacks a committed entry"})
-void damageWithDemotionIsSafeOnlyUnderTheCompleteRule(Rule rule, String expectedViolation) {
-Exploration exploration = explore(new RaftModel(Scenario.DAMAGE_AND_DEMOTION, rule, Integer.getInteger("model.terms", 2), Integer.getInteger("model.restarts", 2)));
-System.out.println(rule + " with damage " + exploration);
-assertThat(exploration.violation()).isEqualTo(expectedViolation);
-}
+    @CsvSource({
+        "COMPLETE, ''",
+        "DISCARD_FOR_ANY_PEER, the last copy of a committed entry is discarded",
+        "NO_DISCARDED_POSITION, a leader lacks a committed entry"
+    })
+    void damageWithDemotionIsSafeOnlyUnderTheCompleteRule(Rule rule, String expectedViolation) {
+        Exploration exploration = explore(new RaftModel(
+                Scenario.DAMAGE_AND_DEMOTION,
+                rule,
+                Integer.getInteger("model.terms", 2),
+                Integer.getInteger("model.restarts", 2)));
+        System.out.println(rule + " with damage " + exploration);
+        assertThat(exploration.violation()).isEqualTo(expectedViolation);
+    }
 
-@Test void resumingFromAnIntactMajorityIsSafe() {
-Exploration exploration = explore(new RaftModel(Scenario.RESUMED_MAJORITY, Rule.COMPLETE, Integer.getInteger("model.terms", 2), MAX_RESTART_COUNT));
-assertThat(exploration.violation()).isEmpty();
-assertThat(exploration.stateCount()).isGreaterThan(10_000);
-}
+    @Test
+    void resumingFromAnIntactMajorityIsSafe() {
+        Exploration exploration = explore(new RaftModel(
+                Scenario.RESUMED_MAJORITY, Rule.COMPLETE, Integer.getInteger("model.terms", 2), MAX_RESTART_COUNT));
+        assertThat(exploration.violation()).isEmpty();
+        assertThat(exploration.stateCount()).isGreaterThan(10_000);
+    }
 
-@Test
+    @Test
     void followsTheConfigurationOfTheMostUpToDateLog() {
         ReplicaReport own = new ReplicaReport(0, LogPosition.EMPTY, NODES.subList(0, 3));
         List<NodeAddress> newVoters = List.of(NODES.get(0), NODES.get(1), NODES.get(4));

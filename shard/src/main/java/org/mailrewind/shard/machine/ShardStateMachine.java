@@ -1,6 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.store.LostContent;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import org.mailrewind.shard.proto.DigestRange;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.ChangeListener;
+import org.mailrewind.store.LostContent;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.kv.Database;
@@ -157,16 +157,18 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     }
 
     @Override
-public void salvage(@Nullable Path checkpoint) throws IOException {
-listener.onStateReplacement();
-shard.close();
-try {
-database.salvage(checkpoint);
-LostContent.insertPlaceholders(database);
-} finally { reopen(); }
-}
+    public void salvage(@Nullable Path checkpoint) throws IOException {
+        listener.onStateReplacement();
+        shard.close();
+        try {
+            database.salvage(checkpoint);
+            LostContent.insertPlaceholders(database);
+        } finally {
+            reopen();
+        }
+    }
 
-private void reopen() {
+    private void reopen() {
         shard = new ShardWriter(database.openWriteBuffer(), listener);
         applier = new CommandApplier(shard, extension, listener::onCommandFailure);
     }

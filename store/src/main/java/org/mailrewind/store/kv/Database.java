@@ -1,16 +1,16 @@
 package org.mailrewind.store.kv;
 
-import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,27 +92,37 @@ public final class Database implements AutoCloseable {
     }
 
     /**
- * Replaces all rows with those that are readable. Open snapshots start to fail.
- *
- * @param checkpoint the files to read, or null to read this database
- */
-public void salvage(@Nullable Path checkpoint) throws IOException {
-Path copy = directory.resolve("salvaging");
-try {
-try (Salvage salvage = new Salvage(engine, copy)) {
-if (checkpoint == null) { salvage.copyFrom(generation); } else { salvage.copyFrom(checkpoint); }
-} catch (RocksDBException e) { throw new IOException(e.getMessage(), e); }
-install(copy);
-} finally { deleteRecursively(copy); }
-}
+     * Replaces all rows with those that are readable. Open snapshots start to fail.
+     *
+     * @param checkpoint the files to read, or null to read this database
+     */
+    public void salvage(@Nullable Path checkpoint) throws IOException {
+        Path copy = directory.resolve("salvaging");
+        try {
+            try (Salvage salvage = new Salvage(engine, copy)) {
+                if (checkpoint == null) {
+                    salvage.copyFrom(generation);
+                } else {
+                    salvage.copyFrom(checkpoint);
+                }
+            } catch (RocksDBException e) {
+                throw new IOException(e.getMessage(), e);
+            }
+            install(copy);
+        } finally {
+            deleteRecursively(copy);
+        }
+    }
 
-/**
- * Rewrites each family whose files hold deleted rows, unless the last such pass began less than {@code interval} ago.
- * Blocks; writes may continue. Returns the size of the rewritten families.
- */
-public long eraseDeletedRows(Duration interval) { return generation.eraseDeletedRows(interval); }
+    /**
+     * Rewrites each family whose files hold deleted rows, unless the last such pass began less than {@code interval} ago.
+     * Blocks; writes may continue. Returns the size of the rewritten families.
+     */
+    public long eraseDeletedRows(Duration interval) {
+        return generation.eraseDeletedRows(interval);
+    }
 
-/** Deletes all rows. Open snapshots start to fail. */
+    /** Deletes all rows. Open snapshots start to fail. */
     public void clear() throws IOException {
         replaceWith(List.of());
     }

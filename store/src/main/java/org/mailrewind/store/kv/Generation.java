@@ -1,19 +1,15 @@
 package org.mailrewind.store.kv;
 
-import java.time.Duration;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
@@ -50,9 +46,9 @@ final class Generation {
     Generation(StorageEngine engine, Path directory) {
         this.engine = engine;
         this.directory = directory;
-openFileLimit = engine.getOpenFileLimit();
-try (DBOptions options = engine.createDatabaseOptions(openFileLimit)) {
-rocks = RocksDB.open(options, directory.toString(), engine.listFamilyDescriptors(), handles);
+        openFileLimit = engine.getOpenFileLimit();
+        try (DBOptions options = engine.createDatabaseOptions(openFileLimit)) {
+            rocks = RocksDB.open(options, directory.toString(), engine.listFamilyDescriptors(), handles);
         } catch (RocksDBException e) {
             throw StorageException.of(e);
         }
@@ -94,7 +90,7 @@ rocks = RocksDB.open(options, directory.toString(), engine.listFamilyDescriptors
             deleteOnClose = deleteFiles;
             engine.flushScheduler.remove(this);
             retired = true;
-spaceReclaimer.cancelRewrites();
+            spaceReclaimer.cancelRewrites();
             release();
         }
         return closed;
@@ -169,9 +165,11 @@ spaceReclaimer.cancelRewrites();
         });
     }
 
-    long eraseDeletedRows(Duration interval) { return callWithReference(() -> spaceReclaimer.eraseDeletedRows(interval)); }
+    long eraseDeletedRows(Duration interval) {
+        return callWithReference(() -> spaceReclaimer.eraseDeletedRows(interval));
+    }
 
-/** Reclaims space first, because the checkpoint's hard links keep every file until the next checkpoint. */
+    /** Reclaims space first, because the checkpoint's hard links keep every file until the next checkpoint. */
     void writeCheckpoint(Path target) {
         runWithReference(() -> {
             spaceReclaimer.reclaimSpace();

@@ -1,110 +1,143 @@
 package org.mailrewind.store.kv;
 
 import java.math.BigInteger;
-import org.jspecify.annotations.Nullable;
-import java.util.Iterator;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.RocksDBException;
-import java.util.Arrays;
-import java.util.List;
-import org.rocksdb.FlushOptions;
 import java.nio.file.Path;
-import org.rocksdb.DBOptions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Copies the readable rows of a damaged database into a new one. Closing it flushes the copy. */
 final class Salvage implements AutoCloseable {
-private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
-/** Rows that share this many key bytes with a damaged row may be lost with it. Only keys with names are longer. */
-private static final int SEARCH_KEY_BYTES = 32;
+    private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
+    /** Rows that share this many key bytes with a damaged row may be lost with it. Only keys with names are longer. */
+    private static final int SEARCH_KEY_BYTES = 32;
 
-private final StorageEngine engine;
-private final Generation target;
-private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final StorageEngine engine;
+    private final Generation target;
+    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
 
-Salvage(StorageEngine engine, Path targetDirectory) {
-this.engine = engine;
-target = new Generation(engine, targetDirectory);
-}
+    Salvage(StorageEngine engine, Path targetDirectory) {
+        this.engine = engine;
+        target = new Generation(engine, targetDirectory);
+    }
 
-void copyFrom(Generation source) throws RocksDBException {
-source.acquire();
-try {
-for (Family family : Family.values()) { copyFamily(source.rocks, source.getHandle(family), family); }
-} finally { source.release(); }
-}
+    void copyFrom(Generation source) throws RocksDBException {
+        source.acquire();
+        try {
+            for (Family family : Family.values()) {
+                copyFamily(source.rocks, source.getHandle(family), family);
+            }
+        } finally {
+            source.release();
+        }
+    }
 
-/** Opens {@code checkpoint} without the checks that refuse a database with a damaged table file. */
-void copyFrom(Path checkpoint) throws RocksDBException {
-List<ColumnFamilyHandle> handles = new ArrayList<>();
-try (DBOptions options = engine.createDatabaseOptions(engine.getOpenFileLimit());
-RocksDB source = RocksDB.openReadOnly(options.setParanoidChecks(false), checkpoint.toString(), engine.listFamilyDescriptors(), handles)) {
-Iterator<ColumnFamilyHandle> handle = handles.iterator();
-for (Family family : Family.values()) { copyFamily(source, handle.next(), family); }
-}
-}
+    /** Opens {@code checkpoint} without the checks that refuse a database with a damaged table file. */
+    void copyFrom(Path checkpoint) throws RocksDBException {
+        List<ColumnFamilyHandle> handles = new ArrayList<>();
+        try (DBOptions options = engine.createDatabaseOptions(engine.getOpenFileLimit());
+                RocksDB source = RocksDB.openReadOnly(
+                        options.setParanoidChecks(false),
+                        checkpoint.toString(),
+                        engine.listFamilyDescriptors(),
+                        handles)) {
+            Iterator<ColumnFamilyHandle> handle = handles.iterator();
+            for (Family family : Family.values()) {
+                copyFamily(source, handle.next(), family);
+            }
+        }
+    }
 
-private void copyFamily(RocksDB source, ColumnFamilyHandle handle, Family family) throws RocksDBException {
-for (byte[] key = new byte[0]; key != null; ) {
-try (RocksIterator rows = source.newIterator(handle)) {
-for (rows.seek(key); rows.isValid(); rows.next()) {
-key = rows.key();
-target.rocks.put(target.getHandle(family), writeOptions, key, rows.value());
-}
-if (!hasMetDamage(rows)) { return; }
-LOG.error("Dropping the unreadable rows of {} after key {}", family, HexFormat.of().formatHex(key));
-key = findKeyAfterDamage(rows, key);
-}
-}
-}
+    private void copyFamily(RocksDB source, ColumnFamilyHandle handle, Family family) throws RocksDBException {
+        for (byte[] key = new byte[0]; key != null; ) {
+            try (RocksIterator rows = source.newIterator(handle)) {
+                for (rows.seek(key); rows.isValid(); rows.next()) {
+                    key = rows.key();
+                    target.rocks.put(target.getHandle(family), writeOptions, key, rows.value());
+                }
+                if (!hasMetDamage(rows)) {
+                    return;
+                }
+                LOG.error(
+                        "Dropping the unreadable rows of {} after key {}",
+                        family,
+                        HexFormat.of().formatHex(key));
+                key = findKeyAfterDamage(rows, key);
+            }
+        }
+    }
 
-/**
- * Returns a key just behind the damage that follows {@code lastKey}, or null if it extends to the end. An iterator
- * cannot step over damage or name its keys, so this treats keys as numbers and searches: it doubles the distance until
- * a seek succeeds, and then bisects.
- */
-private static byte @Nullable [] findKeyAfterDamage(RocksIterator rows, byte[] lastKey) throws RocksDBException {
-int keyBytes = Math.max(SEARCH_KEY_BYTES, lastKey.length);
-BigInteger maxKey = BigInteger.ONE.shiftLeft(Byte.SIZE * keyBytes).subtract(BigInteger.ONE);
-BigInteger damaged = new BigInteger(1, Arrays.copyOf(lastKey, keyBytes));
-BigInteger readable = damaged.add(BigInteger.ONE).min(maxKey);
-for (int exponent = 1; isSeekDamaged(rows, toKey(readable, keyBytes)); exponent++) {
-if (readable.equals(maxKey)) { return null; }
-damaged = readable;
-readable = damaged.add(BigInteger.ONE.shiftLeft(exponent)).min(maxKey);
-}
-while (readable.subtract(damaged).compareTo(BigInteger.ONE) > 0) {
-BigInteger middle = damaged.add(readable).shiftRight(1);
-if (isSeekDamaged(rows, toKey(middle, keyBytes))) { damaged = middle; } else { readable = middle; }
-}
-return toKey(readable, keyBytes);
-}
+    /**
+     * Returns a key just behind the damage that follows {@code lastKey}, or null if it extends to the end. An iterator
+     * cannot step over damage or name its keys, so this treats keys as numbers and searches: it doubles the distance until
+     * a seek succeeds, and then bisects.
+     */
+    private static byte @Nullable [] findKeyAfterDamage(RocksIterator rows, byte[] lastKey) throws RocksDBException {
+        int keyBytes = Math.max(SEARCH_KEY_BYTES, lastKey.length);
+        BigInteger maxKey = BigInteger.ONE.shiftLeft(Byte.SIZE * keyBytes).subtract(BigInteger.ONE);
+        BigInteger damaged = new BigInteger(1, Arrays.copyOf(lastKey, keyBytes));
+        BigInteger readable = damaged.add(BigInteger.ONE).min(maxKey);
+        for (int exponent = 1; isSeekDamaged(rows, toKey(readable, keyBytes)); exponent++) {
+            if (readable.equals(maxKey)) {
+                return null;
+            }
+            damaged = readable;
+            readable = damaged.add(BigInteger.ONE.shiftLeft(exponent)).min(maxKey);
+        }
+        while (readable.subtract(damaged).compareTo(BigInteger.ONE) > 0) {
+            BigInteger middle = damaged.add(readable).shiftRight(1);
+            if (isSeekDamaged(rows, toKey(middle, keyBytes))) {
+                damaged = middle;
+            } else {
+                readable = middle;
+            }
+        }
+        return toKey(readable, keyBytes);
+    }
 
-private static byte[] toKey(BigInteger number, int keyBytes) {
-// The extra high bit fixes the length of the encoding.
-return Arrays.copyOfRange(number.setBit(Byte.SIZE * keyBytes).toByteArray(), 1, keyBytes + 1);
-}
+    private static byte[] toKey(BigInteger number, int keyBytes) {
+        // The extra high bit fixes the length of the encoding.
+        return Arrays.copyOfRange(number.setBit(Byte.SIZE * keyBytes).toByteArray(), 1, keyBytes + 1);
+    }
 
-private static boolean isSeekDamaged(RocksIterator rows, byte[] key) throws RocksDBException {
-rows.seek(key);
-return hasMetDamage(rows);
-}
+    private static boolean isSeekDamaged(RocksIterator rows, byte[] key) throws RocksDBException {
+        rows.seek(key);
+        return hasMetDamage(rows);
+    }
 
-private static boolean hasMetDamage(RocksIterator rows) throws RocksDBException {
-try { rows.status(); return false; } catch (RocksDBException e) {
-if (StorageException.of(e).getKind() != StorageException.Kind.CORRUPT) { throw e; }
-return true;
-}
-}
+    private static boolean hasMetDamage(RocksIterator rows) throws RocksDBException {
+        try {
+            rows.status();
+            return false;
+        } catch (RocksDBException e) {
+            if (StorageException.of(e).getKind() != StorageException.Kind.CORRUPT) {
+                throw e;
+            }
+            return true;
+        }
+    }
 
-@Override public void close() throws RocksDBException {
-try (writeOptions; FlushOptions options = new FlushOptions()) {
-target.rocks.flush(options, Arrays.stream(Family.values()).map(target::getHandle).toList());
-} finally { target.retire(false).join(); }
-}
+    @Override
+    public void close() throws RocksDBException {
+        try (writeOptions;
+                FlushOptions options = new FlushOptions()) {
+            target.rocks.flush(
+                    options,
+                    Arrays.stream(Family.values()).map(target::getHandle).toList());
+        } finally {
+            target.retire(false).join();
+        }
+    }
 }

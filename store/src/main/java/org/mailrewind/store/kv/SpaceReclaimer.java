@@ -1,16 +1,14 @@
 package org.mailrewind.store.kv;
 
-import java.nio.file.attribute.FileTime;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Files;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.concurrent.locks.ReentrantLock;
-import java.io.IOException;
-import java.time.Duration;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
@@ -18,6 +16,8 @@ import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.TableProperties;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Returns the disk space of one database's deleted rows. The caller holds a reference to the generation.
@@ -34,19 +34,20 @@ final class SpaceReclaimer {
     private static final double MIN_GARBAGE_FRACTION = BlobCollectionPolicy.MIN_GARBAGE_FRACTION;
 
     /** Its modification time is the start of the last complete erasure. */
-private static final String ERASURE_MARKER = "last-erasure";
-private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
+    private static final String ERASURE_MARKER = "last-erasure";
 
-private final ReentrantLock rewriteLock = new ReentrantLock();
-private final Generation generation;
+    private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
+
+    private final ReentrantLock rewriteLock = new ReentrantLock();
+    private final Generation generation;
     private final RocksDB rocks;
     private final File directory;
     private final Map<Family, Double> blobAgeCutoffs = new EnumMap<>(Family.class);
 
     private @Nullable CompactRangeOptions runningRewrite;
-private boolean cancelled;
+    private boolean cancelled;
 
-SpaceReclaimer(Generation generation, File directory) {
+    SpaceReclaimer(Generation generation, File directory) {
         this.generation = generation;
         this.rocks = generation.rocks;
         this.directory = directory;
@@ -54,57 +55,72 @@ SpaceReclaimer(Generation generation, File directory) {
 
     /** Blocks until the small families with enough garbage are rewritten. Writes may continue meanwhile. */
     void reclaimSpace() throws RocksDBException {
-// A checkpoint must not wait for the erasure of a large family.
-if (rewriteLock.tryLock()) { try { rewriteSmallFamilies(); } finally { rewriteLock.unlock(); } }
-}
+        // A checkpoint must not wait for the erasure of a large family.
+        if (rewriteLock.tryLock()) {
+            try {
+                rewriteSmallFamilies();
+            } finally {
+                rewriteLock.unlock();
+            }
+        }
+    }
 
-/** See {@link Database#eraseDeletedRows}. */
-long eraseDeletedRows(Duration interval) throws RocksDBException {
-File marker = new File(directory, ERASURE_MARKER);
-long startMs = System.currentTimeMillis();
-if (Math.abs(startMs - marker.lastModified()) < interval.toMillis()) { return 0; }
-long rewrittenBytes = 0;
-rewriteLock.lock();
-try {
-for (Family family : Family.values()) {
-if (hasDeletedRows(generation.getHandle(family))) {
-long sizeBytes = generation.getFileSizeBytes(family);
-if (!hasSpaceToRewrite(sizeBytes)) {
-LOG.warn("Deleted mail stays in {} until {} bytes are free", directory, 2 * sizeBytes);
-return rewrittenBytes;
-}
-rewrite(family);
-rewrittenBytes += sizeBytes;
-}
-}
-Files.setLastModifiedTime(Files.write(marker.toPath(), new byte[0]), FileTime.fromMillis(startMs));
-} catch (IOException e) {
-throw new StorageException(StorageException.Kind.IO, "cannot write " + marker, e);
-} finally { rewriteLock.unlock(); }
-return rewrittenBytes;
-}
+    /** See {@link Database#eraseDeletedRows}. */
+    long eraseDeletedRows(Duration interval) throws RocksDBException {
+        File marker = new File(directory, ERASURE_MARKER);
+        long startMs = System.currentTimeMillis();
+        if (Math.abs(startMs - marker.lastModified()) < interval.toMillis()) {
+            return 0;
+        }
+        long rewrittenBytes = 0;
+        rewriteLock.lock();
+        try {
+            for (Family family : Family.values()) {
+                if (hasDeletedRows(generation.getHandle(family))) {
+                    long sizeBytes = generation.getFileSizeBytes(family);
+                    if (!hasSpaceToRewrite(sizeBytes)) {
+                        LOG.warn("Deleted mail stays in {} until {} bytes are free", directory, 2 * sizeBytes);
+                        return rewrittenBytes;
+                    }
+                    rewrite(family);
+                    rewrittenBytes += sizeBytes;
+                }
+            }
+            Files.setLastModifiedTime(Files.write(marker.toPath(), new byte[0]), FileTime.fromMillis(startMs));
+        } catch (IOException e) {
+            throw new StorageException(StorageException.Kind.IO, "cannot write " + marker, e);
+        } finally {
+            rewriteLock.unlock();
+        }
+        return rewrittenBytes;
+    }
 
-/** Makes a running rewrite, and every later one, fail soon. */
-synchronized void cancelRewrites() {
-cancelled = true;
-if (runningRewrite != null) { runningRewrite.setCanceled(true); }
-}
+    /** Makes a running rewrite, and every later one, fail soon. */
+    synchronized void cancelRewrites() {
+        cancelled = true;
+        if (runningRewrite != null) {
+            runningRewrite.setCanceled(true);
+        }
+    }
 
-private synchronized void setRunningRewrite(@Nullable CompactRangeOptions options) {
-runningRewrite = options == null ? null : options.setCanceled(cancelled);
-}
+    private synchronized void setRunningRewrite(@Nullable CompactRangeOptions options) {
+        runningRewrite = options == null ? null : options.setCanceled(cancelled);
+    }
 
-private boolean hasSpaceToRewrite(long sizeBytes) { return 2 * sizeBytes < directory.getUsableSpace(); }
+    private boolean hasSpaceToRewrite(long sizeBytes) {
+        return 2 * sizeBytes < directory.getUsableSpace();
+    }
 
-/** Follows a deletion in the order in which it moves: memtables, table files, then garbage in blob files. */
-private boolean hasDeletedRows(ColumnFamilyHandle handle) throws RocksDBException {
-return rocks.getLongProperty(handle, "rocksdb.num-deletes-active-mem-table") > 0
-|| rocks.getLongProperty(handle, "rocksdb.num-deletes-imm-mem-tables") > 0
-|| rocks.getPropertiesOfAllTables(handle).values().stream().anyMatch(table -> table.getNumDeletions() > 0)
-|| rocks.getLongProperty(handle, "rocksdb.live-blob-file-garbage-size") > 0;
-}
+    /** Follows a deletion in the order in which it moves: memtables, table files, then garbage in blob files. */
+    private boolean hasDeletedRows(ColumnFamilyHandle handle) throws RocksDBException {
+        return rocks.getLongProperty(handle, "rocksdb.num-deletes-active-mem-table") > 0
+                || rocks.getLongProperty(handle, "rocksdb.num-deletes-imm-mem-tables") > 0
+                || rocks.getPropertiesOfAllTables(handle).values().stream()
+                        .anyMatch(table -> table.getNumDeletions() > 0)
+                || rocks.getLongProperty(handle, "rocksdb.live-blob-file-garbage-size") > 0;
+    }
 
-private void rewriteSmallFamilies() throws RocksDBException {
+    private void rewriteSmallFamilies() throws RocksDBException {
         for (Family family : Family.values()) {
             ColumnFamilyHandle handle = generation.getHandle(family);
             long sizeBytes = generation.getFileSizeBytes(family);
@@ -134,7 +150,11 @@ private void rewriteSmallFamilies() throws RocksDBException {
         try (CompactRangeOptions options = new CompactRangeOptions()) {
             options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
             setRunningRewrite(options);
-try { rocks.compactRange(generation.getHandle(family), null, null, options); } finally { setRunningRewrite(null); }
+            try {
+                rocks.compactRange(generation.getHandle(family), null, null, options);
+            } finally {
+                setRunningRewrite(null);
+            }
         } finally {
             updateBlobCollection();
         }

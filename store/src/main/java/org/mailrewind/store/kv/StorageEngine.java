@@ -2,18 +2,17 @@ package org.mailrewind.store.kv;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-import org.rocksdb.ColumnFamilyDescriptor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
@@ -180,9 +179,12 @@ public final class StorageEngine implements AutoCloseable {
     }
 
     /** Returns the families in declaration order. */
-List<ColumnFamilyDescriptor> listFamilyDescriptors() {
-return familyOptions.entrySet().stream().map(entry -> new ColumnFamilyDescriptor(entry.getKey().getRocksName().getBytes(StandardCharsets.UTF_8), entry.getValue())).toList();
-}
+    List<ColumnFamilyDescriptor> listFamilyDescriptors() {
+        return familyOptions.entrySet().stream()
+                .map(entry -> new ColumnFamilyDescriptor(
+                        entry.getKey().getRocksName().getBytes(StandardCharsets.UTF_8), entry.getValue()))
+                .toList();
+    }
 
     /** Returns the native memory in use for cached blocks and write buffers, or 0 once closed. */
     public synchronized long getMemoryUsageBytes() {

@@ -1,14 +1,14 @@
 package org.mailrewind.store.kv;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.nio.file.Files;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
@@ -50,35 +50,40 @@ class ResourceLimitTest {
         }
     }
 
-    @ParameterizedTest @EnumSource(Family.class)
-void erasureRemovesASingleDeletedRowFromTheFiles(Family family) throws IOException {
-try (Database database = new Database(engine, directory.resolve("database")); WriteBuffer buffer = database.openWriteBuffer()) {
-putRows(buffer, family, 100);
-database.writeCheckpoint(directory.resolve("written"));
-assertThat(database.eraseDeletedRows(Duration.ZERO)).isZero();
-buffer.delete(family, getKey(50));
-buffer.commit();
-assertThat(database.eraseDeletedRows(Duration.ofDays(1))).isZero();
-database.writeCheckpoint(directory.resolve("before"));
-assertThat(containsValue("before", 50)).isTrue();
+    @ParameterizedTest
+    @EnumSource(Family.class)
+    void erasureRemovesASingleDeletedRowFromTheFiles(Family family) throws IOException {
+        try (Database database = new Database(engine, directory.resolve("database"));
+                WriteBuffer buffer = database.openWriteBuffer()) {
+            putRows(buffer, family, 100);
+            database.writeCheckpoint(directory.resolve("written"));
+            assertThat(database.eraseDeletedRows(Duration.ZERO)).isZero();
+            buffer.delete(family, getKey(50));
+            buffer.commit();
+            assertThat(database.eraseDeletedRows(Duration.ofDays(1))).isZero();
+            database.writeCheckpoint(directory.resolve("before"));
+            assertThat(containsValue("before", 50)).isTrue();
 
-assertThat(database.eraseDeletedRows(Duration.ZERO)).isPositive();
-database.writeCheckpoint(directory.resolve("after"));
-assertThat(containsValue("after", 50)).isFalse();
-assertThat(containsValue("after", 51)).isTrue();
-assertThat(database.eraseDeletedRows(Duration.ZERO)).isZero();
-}
-}
+            assertThat(database.eraseDeletedRows(Duration.ZERO)).isPositive();
+            database.writeCheckpoint(directory.resolve("after"));
+            assertThat(containsValue("after", 50)).isFalse();
+            assertThat(containsValue("after", 51)).isTrue();
+            assertThat(database.eraseDeletedRows(Duration.ZERO)).isZero();
+        }
+    }
 
-/** Random values are not compressed. */
-private boolean containsValue(String checkpoint, int index) throws IOException {
-for (File file : directory.resolve(checkpoint).toFile().listFiles()) {
-if (Files.readString(file.toPath(), ISO_8859_1).contains(new String(getValue(index), 100, 32, ISO_8859_1))) { return true; }
-}
-return false;
-}
+    /** Random values are not compressed. */
+    private boolean containsValue(String checkpoint, int index) throws IOException {
+        for (File file : directory.resolve(checkpoint).toFile().listFiles()) {
+            if (Files.readString(file.toPath(), ISO_8859_1)
+                    .contains(new String(getValue(index), 100, 32, ISO_8859_1))) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-@Test
+    @Test
     void checkpointRewritesNothingAfterFewDeletions() throws IOException {
         try (Database database = new Database(engine, directory.resolve("database"));
                 WriteBuffer buffer = database.openWriteBuffer()) {

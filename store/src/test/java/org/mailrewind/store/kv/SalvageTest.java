@@ -1,64 +1,84 @@
 package org.mailrewind.store.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
+
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.RocksDBException;
-import java.util.Random;
-import java.nio.file.Path;
 import org.rocksdb.Status;
-import org.junit.jupiter.api.AutoClose;
-import java.io.IOException;
+
 class SalvageTest {
-private static final int ROW_COUNT = 2000;
+    private static final int ROW_COUNT = 2000;
 
-@AutoClose private final StorageEngine engine = new StorageEngine(256 << 20, 2);
+    @AutoClose
+    private final StorageEngine engine = new StorageEngine(256 << 20, 2);
 
-@TempDir private Path directory;
+    @TempDir
+    private Path directory;
 
-/** A value of 4,000 bytes is a blob of its own. A table block holds about 160 values of 100 bytes. */
-@ParameterizedTest
-@CsvSource({".blob, 4000, 1, false", ".blob, 4000, 1, true", ".sst, 100, 170, false", ".sst, 100, 170, true"})
-void losesOnlyTheDamagedBlobOrBlock(String suffix, int valueBytes, int maxLostRows, boolean fromCheckpoint) throws IOException {
-Path checkpoint = directory.resolve("checkpoint");
-try (Database database = new Database(engine, directory.resolve("database"))) {
-try (WriteBuffer buffer = database.openWriteBuffer()) {
-for (int index = 0; index < ROW_COUNT; index++) { buffer.put(Family.BODIES, createBytes(index, 12), createBytes(index, valueBytes)); }
-buffer.commit();
-}
-database.writeCheckpoint(checkpoint);
-Path file = checkpoint.toFile().listFiles((_, name) -> name.endsWith(suffix))[0].toPath();
-byte[] content = Files.readAllBytes(file);
-content[content.length / 3] ^= 1;
-Files.write(file, content);
-if (fromCheckpoint) { database.clear(); }
+    /** A value of 4,000 bytes is a blob of its own. A table block holds about 160 values of 100 bytes. */
+    @ParameterizedTest
+    @CsvSource({".blob, 4000, 1, false", ".blob, 4000, 1, true", ".sst, 100, 170, false", ".sst, 100, 170, true"})
+    void losesOnlyTheDamagedBlobOrBlock(String suffix, int valueBytes, int maxLostRows, boolean fromCheckpoint)
+            throws IOException {
+        Path checkpoint = directory.resolve("checkpoint");
+        try (Database database = new Database(engine, directory.resolve("database"))) {
+            try (WriteBuffer buffer = database.openWriteBuffer()) {
+                for (int index = 0; index < ROW_COUNT; index++) {
+                    buffer.put(Family.BODIES, createBytes(index, 12), createBytes(index, valueBytes));
+                }
+                buffer.commit();
+            }
+            database.writeCheckpoint(checkpoint);
+            Path file = checkpoint
+                    .toFile()
+                    .listFiles((_, name) -> name.endsWith(suffix))[0]
+                    .toPath();
+            byte[] content = Files.readAllBytes(file);
+            content[content.length / 3] ^= 1;
+            Files.write(file, content);
+            if (fromCheckpoint) {
+                database.clear();
+            }
 
-database.salvage(fromCheckpoint ? checkpoint : null);
+            database.salvage(fromCheckpoint ? checkpoint : null);
 
-int lostRows = 0;
-try (Snapshot snapshot = database.openSnapshot()) {
-for (int index = 0; index < ROW_COUNT; index++) {
-byte[] value = snapshot.get(Family.BODIES, createBytes(index, 12));
-if (value == null) { lostRows++; } else { assertThat(value).isEqualTo(createBytes(index, valueBytes)); }
-}
-}
-assertThat(lostRows).isBetween(1, maxLostRows);
-}
-}
+            int lostRows = 0;
+            try (Snapshot snapshot = database.openSnapshot()) {
+                for (int index = 0; index < ROW_COUNT; index++) {
+                    byte[] value = snapshot.get(Family.BODIES, createBytes(index, 12));
+                    if (value == null) {
+                        lostRows++;
+                    } else {
+                        assertThat(value).isEqualTo(createBytes(index, valueBytes));
+                    }
+                }
+            }
+            assertThat(lostRows).isBetween(1, maxLostRows);
+        }
+    }
 
-@ParameterizedTest
-@CsvSource({"While pread offset 30 len 4096: 9.blob: Input/output error, CORRUPT", "While open a file for random read: 9.sst: Structure needs cleaning, CORRUPT",
-"While open a file for random read: 9.sst: Too many open files, IO", "While appending to file: 9.sst: No space left on device, IO"})
-void readErrorIsDamageButLackOfResourcesIsNot(String message, StorageException.Kind expected) {
-Status status = new Status(Status.Code.IOError, Status.SubCode.None, message);
-assertThat(StorageException.of(new RocksDBException(status)).getKind()).isEqualTo(expected);
-}
+    @ParameterizedTest
+    @CsvSource({
+        "While pread offset 30 len 4096: 9.blob: Input/output error, CORRUPT",
+        "While open a file for random read: 9.sst: Structure needs cleaning, CORRUPT",
+        "While open a file for random read: 9.sst: Too many open files, IO",
+        "While appending to file: 9.sst: No space left on device, IO"
+    })
+    void readErrorIsDamageButLackOfResourcesIsNot(String message, StorageException.Kind expected) {
+        Status status = new Status(Status.Code.IOError, Status.SubCode.None, message);
+        assertThat(StorageException.of(new RocksDBException(status)).getKind()).isEqualTo(expected);
+    }
 
-private static byte[] createBytes(int seed, int length) {
-byte[] bytes = new byte[length];
-new Random(seed).nextBytes(bytes);
-return bytes;
-}
+    private static byte[] createBytes(int seed, int length) {
+        byte[] bytes = new byte[length];
+        new Random(seed).nextBytes(bytes);
+        return bytes;
+    }
 }
