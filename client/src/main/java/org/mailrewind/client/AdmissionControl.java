@@ -21,7 +21,7 @@ final class AdmissionControl {
     private static final int REQUEST_CHARGE_BYTES = 8 * 1024;
     private static final int USAGE_BUCKET_COUNT = 1 << 16;
 
-    private record WindowKey(NodeAddress node, Transfer.Direction direction) {}
+    private record WindowKey(Object resource, Transfer.Direction direction) {}
 
     private final LongSupplier nanoClock;
     private final long startNanos;
@@ -34,11 +34,11 @@ final class AdmissionControl {
         this.startNanos = nanoClock.getAsLong();
     }
 
-    /** Runs {@code sender} when it is the transfer's turn, or returns false if that would take too long. */
-    boolean trySubmit(NodeAddress node, Transfer transfer, RequestWindow.Sender sender) {
+    /** Runs {@code sender} when it is the transfer's turn at {@code resource}, or returns false if that would take too long. */
+    boolean trySubmit(Object resource, Transfer transfer, RequestWindow.Sender sender) {
         boolean light = chargeUsage(transfer.mailbox(), REQUEST_CHARGE_BYTES + transfer.requestBytes());
         return windows.computeIfAbsent(
-                        new WindowKey(node, transfer.direction()), _ -> new RequestWindow(nanoClock, this::chargeUsage))
+                        new WindowKey(resource, transfer.direction()), _ -> new RequestWindow(nanoClock, this::chargeUsage))
                 .trySubmit(transfer, light, sender);
     }
 

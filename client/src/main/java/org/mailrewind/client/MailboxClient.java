@@ -22,6 +22,14 @@ public interface MailboxClient {
      */
     CompletableFuture<MailboxResponse> call(MailboxRequest request);
 
+    /**
+     * Like {@link #call}, for a read whose response counts as in flight until {@code responseConsumed} completes. Reads
+     * then arrive no faster than the process can pass them on.
+     */
+    default CompletableFuture<MailboxResponse> callPaced(MailboxRequest request, CompletableFuture<?> responseConsumed) {
+        return call(request);
+    }
+
     /** Returns the cluster's level as this node knows it. A later call executes at this level or a higher one. */
     default FeatureLevel getFeatureLevel() {
         return FeatureLevel.LATEST;

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.MailboxId;
 
 /**
- * Bounds the bytes in flight to one storage node in one direction. Transfers that do not fit wait: light and heavy
- * mailboxes get alternate turns, and so do the mailboxes within each class. Thread-safe; senders run outside the lock.
+ * Bounds the bytes in flight through one storage node or event loop, in one direction. Transfers that do not fit wait: light and heavy
+ * mailboxes get alternate turns, and so do the mailboxes within each class. Among heavy transfers, continuations get
+ * most turns, which keeps few commands half done. Thread-safe; senders run outside the lock.
  */
 final class RequestWindow {
     static final int WINDOW_BYTES = 4 << 20;
@@ -21,6 +22,7 @@ final class RequestWindow {
     /** A first step is refused if its expected wait is longer. A burst is not, until the backlog has lasted this long. */
     static final Duration MAX_WAIT = Duration.ofMillis(500);
 
+    private static final int MAX_CONTINUATIONS_PER_FIRST_STEP = 8;
     private static final int AVERAGED_RESPONSE_COUNT = 16;
 
     @FunctionalInterface
@@ -38,6 +40,9 @@ final class RequestWindow {
     private final ObjIntConsumer<MailboxId> responseSizeListener;
     private final FairQueue<Submission> lightQueue = new FairQueue<>();
     private final FairQueue<Submission> heavyQueue = new FairQueue<>();
+    private final FairQueue<Submission> continuationQueue = new FairQueue<>();
+    private int continuationsSinceFirstStep;
+    private double meanContinuationsPerFirstStep;
     private boolean lightIsNext;
     private boolean draining;
     private long backlogStartNanos;
@@ -62,7 +67,7 @@ final class RequestWindow {
             if (transfer.step() != Transfer.Step.ANNOUNCEMENT) {
                 if (hasBacklog() || bytesInFlight >= WINDOW_BYTES) {
                     backlogStartNanos = hasBacklog() ? backlogStartNanos : nanoClock.getAsLong();
-                    (light ? lightQueue : heavyQueue).add(transfer.mailbox(), submission);
+                    selectQueue(transfer, light).add(transfer.mailbox(), submission);
                     return true;
                 }
                 slot = occupySlot(submission);
@@ -76,8 +81,19 @@ final class RequestWindow {
         return true;
     }
 
+    private FairQueue<Submission> selectQueue(Transfer transfer, boolean light) {
+        if (light) {
+            return lightQueue;
+        }
+        return transfer.step() == Transfer.Step.CONTINUATION ? continuationQueue : heavyQueue;
+    }
+
     private boolean hasBacklog() {
-        return !lightQueue.isEmpty() || !heavyQueue.isEmpty();
+        return !lightQueue.isEmpty() || hasHeavyBacklog();
+    }
+
+    private boolean hasHeavyBacklog() {
+        return !heavyQueue.isEmpty() || !continuationQueue.isEmpty();
     }
 
     /** By Little's law, {@code requestsInFlight} requests complete in each {@code meanLatencyNanos}. */
@@ -85,8 +101,10 @@ final class RequestWindow {
         if (!hasBacklog() || nanoClock.getAsLong() - backlogStartNanos < MAX_WAIT.toNanos()) {
             return false;
         }
-        long aheadCount = (light ? lightQueue : heavyQueue).countItemsAhead(mailbox);
-        aheadCount += Math.min(aheadCount, (light ? heavyQueue : lightQueue).size());
+        double aheadCount = light
+                ? lightQueue.countItemsAhead(mailbox)
+                : heavyQueue.countItemsAhead(mailbox) * (1 + meanContinuationsPerFirstStep) + continuationQueue.countItemsAhead(mailbox);
+        aheadCount += Math.min(aheadCount, light ? heavyQueue.size() + continuationQueue.size() : lightQueue.size());
         return aheadCount * meanLatencyNanos > MAX_WAIT.toNanos() * Math.max(1, requestsInFlight);
     }
 
@@ -135,8 +153,19 @@ final class RequestWindow {
         if (!draining) {
             return null;
         }
-        boolean takesLight = heavyQueue.isEmpty() || (lightIsNext && !lightQueue.isEmpty());
+        boolean takesLight = !hasHeavyBacklog() || (lightIsNext && !lightQueue.isEmpty());
         lightIsNext = !takesLight;
-        return occupySlot((takesLight ? lightQueue : heavyQueue).remove());
+        return occupySlot(takesLight ? lightQueue.remove() : takeHeavy());
+    }
+
+    private Submission takeHeavy() {
+        boolean firstStepIsDue = continuationsSinceFirstStep == MAX_CONTINUATIONS_PER_FIRST_STEP;
+        if (heavyQueue.isEmpty() || (!firstStepIsDue && !continuationQueue.isEmpty())) {
+            continuationsSinceFirstStep += firstStepIsDue ? 0 : 1;
+            return continuationQueue.remove();
+        }
+        meanContinuationsPerFirstStep += (continuationsSinceFirstStep - meanContinuationsPerFirstStep) / AVERAGED_RESPONSE_COUNT;
+        continuationsSinceFirstStep = 0;
+        return heavyQueue.remove();
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.client;
 
+import java.util.concurrent.TimeUnit;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,11 @@ import org.mailrewind.rpc.RpcMethod;
 
 /** One request and the state of its attempts. The mutable fields are guarded by the {@link ShardRoute}'s lock. */
 final class ShardCall<Q extends MessageLite, R extends MessageLite> {
+    private static final int MAX_UNPACED_RESPONSE_BYTES = 128 * 1024;
+
+    /** Bounds what a slow client costs the others. */
+    private static final long MAX_CONSUMPTION_MS = 100;
+
     final CompletableFuture<R> result = new CompletableFuture<>();
     /** No attempt starts after this time. */
     final long deadlineNanos;
@@ -38,6 +44,10 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
 
     String lastError = "it has no leader";
 
+    /** See {@link MailboxClient#callPaced}. */
+    @Nullable
+    CompletableFuture<?> responseConsumed;
+
     private final RpcMethod<Q, R> method;
     private final Q request;
     private final Function<R, @Nullable Failure> failureOf;
@@ -60,6 +70,13 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
 
     CompletableFuture<R> send(RpcClient rpc, NodeAddress node, long nowNanos) {
         return rpc.call(node, method, request, Duration.ofNanos(Math.max(1, answerDeadlineNanos - nowNanos)));
+    }
+
+    /** Completes with {@code response} once it no longer counts as in flight. */
+    CompletableFuture<R> awaitConsumption(R response) {
+        return responseConsumed == null || response.getSerializedSize() <= MAX_UNPACED_RESPONSE_BYTES
+                ? CompletableFuture.completedFuture(response)
+                : responseConsumed.thenApply(_ -> response).completeOnTimeout(response, MAX_CONSUMPTION_MS, TimeUnit.MILLISECONDS);
     }
 
     @Nullable

@@ -1,5 +1,6 @@
 package org.mailrewind.client;
 
+import org.jspecify.annotations.Nullable;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.security.SecureRandom;
@@ -103,6 +104,11 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
 
     @Override
     public CompletableFuture<MailboxResponse> call(MailboxRequest request) {
+        return callPaced(request, null);
+    }
+
+    @Override
+    public CompletableFuture<MailboxResponse> callPaced(MailboxRequest request, @Nullable CompletableFuture<?> responseConsumed) {
         List<ShardRoute> knownRoutes = routes;
         if (knownRoutes.isEmpty()) {
             return failWithoutShardMap();
@@ -127,6 +133,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                 start + MAILBOX_SUSPECT_DELAY.toNanos(),
                 start + MAILBOX_TIMEOUT.toNanos());
         call.answerDeadlineNanos = start + getAnswerTimeout(request).toNanos();
+        call.responseConsumed = responseConsumed;
         call.transfer = Transfer.of(mailbox, request);
         Timer timer = write ? writeTimer : readTimer;
         call.result.whenComplete((_, _) -> timer.record(System.nanoTime() - start, TimeUnit.NANOSECONDS));

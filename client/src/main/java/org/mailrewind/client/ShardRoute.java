@@ -198,9 +198,13 @@ final class ShardRoute {
         if (call.transfer == null) {
             transmit(call, node);
         } else if (!admission.trySubmit(
-                node, call.transfer, () -> confirmAttempt(call, node) ? transmit(call, node) : null)) {
+                node, call.transfer, () -> confirmAttempt(call, node) ? transmitPaced(call, node) : null)) {
             call.result.completeExceptionally(abandon(call, node + " is overloaded"));
         }
+    }
+
+    private <R extends MessageLite> CompletableFuture<R> transmitPaced(ShardCall<?, R> call, NodeAddress node) {
+        return transmit(call, node).thenCompose(call::awaitConsumption);
     }
 
     private synchronized boolean confirmAttempt(ShardCall<?, ?> call, NodeAddress node) {

@@ -1,5 +1,6 @@
 package org.mailrewind.smtp;
 
+import org.mailrewind.model.MailboxId;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.mailrewind.client.MailboxClient;
@@ -24,6 +25,10 @@ final class RecipientResolver {
      * @param mailbox the case-folded address of the mailbox
      */
     record Recipient(String envelopeAddress, String mailbox) implements Resolution {
+        MailboxId getMailboxId() {
+            return MailboxId.of(new Address(mailbox));
+        }
+
         /** Returns the local part from its first plus sign on, or an empty string. */
         String getTag() {
             int tagStart = envelopeAddress.indexOf('+');

@@ -1,6 +1,7 @@
 package org.mailrewind.smtp;
 
 import java.util.concurrent.Semaphore;
+import org.mailrewind.client.ReceivePacer;
 import org.mailrewind.client.MailboxClient;
 
 /**
@@ -13,4 +14,5 @@ record ServerContext(
         MailboxClient client,
         SmtpOptions options,
         Semaphore spoolHeapBudget,
+        ReceivePacer receivePacer,
         SmtpMetrics metrics) {}

@@ -1,5 +1,8 @@
 package org.mailrewind.smtp;
 
+import org.mailrewind.model.MailboxId;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -17,6 +20,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.mailrewind.client.ReceivePacer;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.Protocol;
 import org.slf4j.Logger;
@@ -34,6 +38,9 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
 
     /** Reading continues below this bound while a command waits, so that a disconnect is noticed. */
     private static final int MAX_BUFFERED_INPUT_BYTES = 16 * 1024;
+
+    /** The start of each email, which is all of most emails, is received without waiting for a turn. */
+    private static final int UNPACED_BYTES = 128 * 1024;
 
     private sealed interface State {}
 
@@ -55,6 +62,9 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
     private int syntaxErrorCount;
     private boolean draining;
     private boolean inputEnded;
+    private @Nullable MailboxId pacedMailbox;
+    private long allowedBytes;
+    private boolean awaitingTurn;
 
     SmtpHandler(ServerContext server, Connection connection) {
         this.server = server;
@@ -73,6 +83,7 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        allowedBytes -= ((ByteBuf) message).readableBytes();
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
         processInput();
     }
@@ -152,6 +163,16 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
         connection.startTls(ByteBufUtil.writeUtf8(channel.alloc(), Reply.START_TLS.format()));
     }
 
+    /** Returns false if the event loop is too busy for an email to {@code mailbox}, whose turns the email will take. */
+    boolean tryAdmitEmail(MailboxId mailbox) {
+        if (!server.receivePacer().admitsEmail(channel.eventLoop(), mailbox)) {
+            return false;
+        }
+        pacedMailbox = mailbox;
+        allowedBytes = UNPACED_BYTES;
+        return true;
+    }
+
     /** Gives the input to {@code reader} until it finishes, and then runs {@code onEnd}. */
     void readContent(ContentReader reader, Runnable onEnd) {
         if (state != Phase.CLOSED) {
@@ -195,8 +216,22 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
         } else if (input.refCnt() == 1) {
             input.discardSomeReadBytes();
         }
-        channel.config().setAutoRead(input.readableBytes() < MAX_BUFFERED_INPUT_BYTES);
+        if (allowedBytes <= 0 && !awaitingTurn && pacedMailbox != null && state instanceof ReadingContent) {
+            awaitingTurn = true;
+            server.receivePacer().requestTurn(channel.eventLoop(), pacedMailbox, this::startTurn);
+        }
+        channel.config().setAutoRead(!awaitingTurn && input.readableBytes() < MAX_BUFFERED_INPUT_BYTES);
         channel.flush();
+    }
+
+    /** A turn lasts for a pass of the event loop. A slow sender keeps the rest of its allowance without holding it. */
+    private CompletableFuture<?> startTurn() {
+        awaitingTurn = false;
+        allowedBytes = ReceivePacer.TURN_BYTES;
+        channel.config().setAutoRead(true);
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        channel.eventLoop().schedule(() -> ended.complete(null), 1, TimeUnit.MILLISECONDS);
+        return ended;
     }
 
     private boolean consumeContent(ReadingContent content) {

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.mailrewind.client.ReceivePacer;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.Protocol;
@@ -17,7 +18,7 @@ public final class SmtpServer implements Protocol {
                 dialect,
                 client,
                 options,
-                new Semaphore(options.maxSpoolHeapBytes()),
+                new Semaphore(options.maxSpoolHeapBytes()), new ReceivePacer(),
                 new SmtpMetrics(dialect, registry));
     }
 

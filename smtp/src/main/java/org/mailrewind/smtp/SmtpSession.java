@@ -155,6 +155,10 @@ final class SmtpSession {
         long sizeBytes = Math.max(1, current.getDeclaredSizeBytes());
         handler.await(RecipientResolver.resolve(server, path.address(), sizeBytes), resolution -> {
             switch (resolution) {
+                case Recipient recipient when !handler.tryAdmitEmail(recipient.getMailboxId()) -> {
+                    current.recordRecipientRefusal(Reply.UNAVAILABLE);
+                    handler.send(Reply.UNAVAILABLE);
+                }
                 case Recipient recipient -> {
                     current.addRecipient(recipient);
                     handler.send(Reply.RECIPIENT_OK);

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import org.mailrewind.client.ReceivePacer;
 import org.mailrewind.client.proto.MailboxRequest.OperationCase;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.ListenerOptions;
@@ -35,7 +36,7 @@ public final class SmtpFuzzTarget {
 
     private static String runSession(SmtpDialect dialect, byte[] input, int segmentBytes) {
         FakeMailboxClient shards = new FakeMailboxClient();
-        ServerContext server = new ServerContext(dialect, shards, OPTIONS, new Semaphore(MAX_EMAIL_BYTES), METRICS);
+        ServerContext server = new ServerContext(dialect, shards, OPTIONS, new Semaphore(MAX_EMAIL_BYTES), new ReceivePacer(), METRICS);
         EmbeddedChannel channel = new EmbeddedChannel();
         Connection connection =
                 new Connection(channel, ListenerOptions.onLoopback("smtp", 0), InetAddress.getLoopbackAddress(), false);

@@ -80,6 +80,8 @@ public final class FolderSearch {
             UidSet.Builder matches = new UidSet.Builder();
             folder.fetchPages(pass.request().toBuilder(), candidates, (page, lastPage) -> {
                 session.getResources().getPages().holdPage(pass.request(), page, lastPage);
+                // The search permits pace a search, and waiting for one must not delay fetches.
+                session.getResources().getPages().markResponseConsumed();
                 if (includeNewMessages) {
                     folder.announceNewMessages();
                 }

@@ -264,9 +264,12 @@ public final class MailboxAccess {
 
     CompletableFuture<MailboxResponse> startCall(MailboxRequest.Builder request) {
         sentRequest = true;
-        return client.call(request.setAddress(login.getAddress())
+        MailboxRequest addressed = request.setAddress(login.getAddress())
                 .setLoginEpoch(login.getEpoch())
                 .setClientAddress(clientAddress)
-                .build());
+                .build();
+        return addressed.hasFetchMessages() || addressed.hasReadEmail()
+                ? client.callPaced(addressed, session.getResources().getPages().beginRequest())
+                : client.call(addressed);
     }
 }

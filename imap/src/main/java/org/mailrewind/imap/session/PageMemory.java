@@ -1,6 +1,9 @@
 package org.mailrewind.imap.session;
 
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.proto.FetchMessagesOrBuilder;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.model.MemoryBudget;
@@ -21,6 +24,7 @@ public final class PageMemory implements AutoCloseable {
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
 
     private final MemoryAccount account = new MemoryAccount(PageMemory.class);
+    private @Nullable CompletableFuture<Void> responseConsumed;
 
     /** Whether pages are so small that memory is worth taking from clients that have stopped reading. */
     public static boolean isScarce() {
@@ -57,8 +61,23 @@ public final class PageMemory implements AutoCloseable {
         account.raiseTo(readsAhead ? pageBytes * READ_AHEAD_PAGE_COUNT : pageBytes);
     }
 
+    /** Returns the second argument of {@link MailboxClient#callPaced}. A new request ends the previous response's use. */
+    CompletableFuture<Void> beginRequest() {
+        markResponseConsumed();
+        responseConsumed = new CompletableFuture<>();
+        return responseConsumed;
+    }
+
+    public void markResponseConsumed() {
+        if (responseConsumed != null) {
+            responseConsumed.complete(null);
+            responseConsumed = null;
+        }
+    }
+
     @Override
     public void close() {
+        markResponseConsumed();
         account.close();
     }
 }

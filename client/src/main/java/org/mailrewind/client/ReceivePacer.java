@@ -1,0 +1,32 @@
+package org.mailrewind.client;
+
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import org.mailrewind.model.MailboxId;
+
+import com.google.protobuf.Empty;
+
+/**
+ * Lets each event loop receive a few large emails at a time. Otherwise one pass over its sockets takes seconds, and every
+ * other connection on it waits that long for each reply. Thread-safe.
+ */
+public final class ReceivePacer {
+    /** What a connection may receive in one turn. */
+    public static final int TURN_BYTES = 1 << 20;
+
+    private final AdmissionControl admission = new AdmissionControl(System::nanoTime);
+
+    /** Returns false if an email to {@code mailbox} would wait too long for its turns. */
+    public boolean admitsEmail(Object eventLoop, MailboxId mailbox) {
+        return admission.trySubmit(
+                eventLoop, new Transfer(mailbox, Transfer.Direction.WRITE, Transfer.Step.ANNOUNCEMENT, 0), () -> null);
+    }
+
+    /** Calls {@code turn}, at once or when another turn of the event loop ends. The turn lasts until its future completes. */
+    public void requestTurn(Object eventLoop, MailboxId mailbox, Supplier<CompletableFuture<?>> turn) {
+        admission.trySubmit(
+                eventLoop,
+                new Transfer(mailbox, Transfer.Direction.WRITE, Transfer.Step.CONTINUATION, TURN_BYTES),
+                () -> turn.get().thenApply(_ -> Empty.getDefaultInstance()));
+    }
+}
