@@ -1,5 +1,7 @@
 package org.mailrewind.client;
 
+import com.google.protobuf.ByteString;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -26,8 +28,9 @@ class ShardRouteTest {
     private long nowNanos;
 
     private final RecordingRpcClient rpc = new RecordingRpcClient();
+    private final AdmissionControl admission = new AdmissionControl(() -> nowNanos);
     private final ShardRoute route =
-            new ShardRoute(0, List.of(FIRST, SECOND), rpc, new AdmissionControl(() -> nowNanos), () -> nowNanos);
+            new ShardRoute(0, List.of(FIRST, SECOND), rpc, admission, () -> nowNanos);
 
     @Test
     void resendsTheSameRequestToTheNewLeaderWhileTheOldOneIsFrozen() {
@@ -108,6 +111,28 @@ class ShardRouteTest {
         assertThat(((UnavailableException) waiting.exceptionNow()).isOutcomeUnknown())
                 .isFalse();
         assertThat(rpc.sentCalls).isEmpty();
+    }
+
+    @Test
+    void largeResponseThatIsNeverConsumedFreesItsSlot() {
+        Transfer transfer =
+                new Transfer(new MailboxId(1), Transfer.Direction.READ, Transfer.Step.FIRST, RequestWindow.WINDOW_BYTES);
+        CompletableFuture<MailboxResponse> stalled = startWrite(call -> {
+            call.transfer = transfer;
+            call.responseConsumed = new CompletableFuture<>();
+        });
+        CompletableFuture<Long> nextSendNanos = new CompletableFuture<>();
+        admission.trySubmit(FIRST, transfer, () -> {
+            nextSendNanos.complete(System.nanoTime());
+            return null;
+        });
+
+        long answerNanos = System.nanoTime();
+        rpc.takeCall(FIRST).response().complete(MailboxResponse.newBuilder().setEmailBytes(ByteString.copyFrom(new byte[1 << 20])).build());
+
+        assertThat(stalled).isCompleted();
+        assertThat(nextSendNanos).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(Duration.ofNanos(nextSendNanos.join() - answerNanos)).isGreaterThanOrEqualTo(Duration.ofMillis(100));
     }
 
     @Test
