@@ -6,7 +6,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
 import org.mailrewind.model.MailboxId;
-import org.mailrewind.rpc.NodeAddress;
 
 /**
  * Keeps the backlog of an overloaded cluster in the process that sends the requests, where it can be ordered fairly and
@@ -38,7 +37,8 @@ final class AdmissionControl {
     boolean trySubmit(Object resource, Transfer transfer, RequestWindow.Sender sender) {
         boolean light = chargeUsage(transfer.mailbox(), REQUEST_CHARGE_BYTES + transfer.requestBytes());
         return windows.computeIfAbsent(
-                        new WindowKey(resource, transfer.direction()), _ -> new RequestWindow(nanoClock, this::chargeUsage))
+                        new WindowKey(resource, transfer.direction()),
+                        _ -> new RequestWindow(nanoClock, this::chargeUsage))
                 .trySubmit(transfer, light, sender);
     }
 

@@ -26,7 +26,8 @@ public interface MailboxClient {
      * Like {@link #call}, for a read whose response counts as in flight until {@code responseConsumed} completes. Reads
      * then arrive no faster than the process can pass them on.
      */
-    default CompletableFuture<MailboxResponse> callPaced(MailboxRequest request, CompletableFuture<?> responseConsumed) {
+    default CompletableFuture<MailboxResponse> callPaced(
+            MailboxRequest request, CompletableFuture<?> responseConsumed) {
         return call(request);
     }
 

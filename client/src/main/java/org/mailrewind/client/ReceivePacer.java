@@ -1,10 +1,9 @@
 package org.mailrewind.client;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import org.mailrewind.model.MailboxId;
-
 import com.google.protobuf.Empty;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.mailrewind.model.MailboxId;
 
 /**
  * Lets each event loop receive a few large emails at a time. Otherwise one pass over its sockets takes seconds, and every

@@ -103,7 +103,8 @@ final class RequestWindow {
         }
         double aheadCount = light
                 ? lightQueue.countItemsAhead(mailbox)
-                : heavyQueue.countItemsAhead(mailbox) * (1 + meanContinuationsPerFirstStep) + continuationQueue.countItemsAhead(mailbox);
+                : heavyQueue.countItemsAhead(mailbox) * (1 + meanContinuationsPerFirstStep)
+                        + continuationQueue.countItemsAhead(mailbox);
         aheadCount += Math.min(aheadCount, light ? heavyQueue.size() + continuationQueue.size() : lightQueue.size());
         return aheadCount * meanLatencyNanos > MAX_WAIT.toNanos() * Math.max(1, requestsInFlight);
     }
@@ -164,7 +165,8 @@ final class RequestWindow {
             continuationsSinceFirstStep += firstStepIsDue ? 0 : 1;
             return continuationQueue.remove();
         }
-        meanContinuationsPerFirstStep += (continuationsSinceFirstStep - meanContinuationsPerFirstStep) / AVERAGED_RESPONSE_COUNT;
+        meanContinuationsPerFirstStep +=
+                (continuationsSinceFirstStep - meanContinuationsPerFirstStep) / AVERAGED_RESPONSE_COUNT;
         continuationsSinceFirstStep = 0;
         return heavyQueue.remove();
     }

@@ -1,9 +1,9 @@
 package org.mailrewind.client;
 
-import java.util.concurrent.TimeUnit;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.Failure;
@@ -76,7 +76,9 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
     CompletableFuture<R> awaitConsumption(R response) {
         return responseConsumed == null || response.getSerializedSize() <= MAX_UNPACED_RESPONSE_BYTES
                 ? CompletableFuture.completedFuture(response)
-                : responseConsumed.thenApply(_ -> response).completeOnTimeout(response, MAX_CONSUMPTION_MS, TimeUnit.MILLISECONDS);
+                : responseConsumed
+                        .thenApply(_ -> response)
+                        .completeOnTimeout(response, MAX_CONSUMPTION_MS, TimeUnit.MILLISECONDS);
     }
 
     @Nullable

@@ -1,6 +1,5 @@
 package org.mailrewind.client;
 
-import org.jspecify.annotations.Nullable;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.security.SecureRandom;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.MailboxRequest;
@@ -108,7 +108,8 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     }
 
     @Override
-    public CompletableFuture<MailboxResponse> callPaced(MailboxRequest request, @Nullable CompletableFuture<?> responseConsumed) {
+    public CompletableFuture<MailboxResponse> callPaced(
+            MailboxRequest request, @Nullable CompletableFuture<?> responseConsumed) {
         List<ShardRoute> knownRoutes = routes;
         if (knownRoutes.isEmpty()) {
             return failWithoutShardMap();

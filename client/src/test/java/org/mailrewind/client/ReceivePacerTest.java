@@ -1,12 +1,13 @@
 package org.mailrewind.client;
 
-import java.util.function.Supplier;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.model.MailboxId;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ReceivePacerTest {
     @Test

@@ -1,9 +1,9 @@
 package org.mailrewind.client;
 
-import com.google.protobuf.ByteString;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -29,8 +29,7 @@ class ShardRouteTest {
 
     private final RecordingRpcClient rpc = new RecordingRpcClient();
     private final AdmissionControl admission = new AdmissionControl(() -> nowNanos);
-    private final ShardRoute route =
-            new ShardRoute(0, List.of(FIRST, SECOND), rpc, admission, () -> nowNanos);
+    private final ShardRoute route = new ShardRoute(0, List.of(FIRST, SECOND), rpc, admission, () -> nowNanos);
 
     @Test
     void resendsTheSameRequestToTheNewLeaderWhileTheOldOneIsFrozen() {
@@ -115,8 +114,8 @@ class ShardRouteTest {
 
     @Test
     void largeResponseThatIsNeverConsumedFreesItsSlot() {
-        Transfer transfer =
-                new Transfer(new MailboxId(1), Transfer.Direction.READ, Transfer.Step.FIRST, RequestWindow.WINDOW_BYTES);
+        Transfer transfer = new Transfer(
+                new MailboxId(1), Transfer.Direction.READ, Transfer.Step.FIRST, RequestWindow.WINDOW_BYTES);
         CompletableFuture<MailboxResponse> stalled = startWrite(call -> {
             call.transfer = transfer;
             call.responseConsumed = new CompletableFuture<>();
@@ -128,7 +127,11 @@ class ShardRouteTest {
         });
 
         long answerNanos = System.nanoTime();
-        rpc.takeCall(FIRST).response().complete(MailboxResponse.newBuilder().setEmailBytes(ByteString.copyFrom(new byte[1 << 20])).build());
+        rpc.takeCall(FIRST)
+                .response()
+                .complete(MailboxResponse.newBuilder()
+                        .setEmailBytes(ByteString.copyFrom(new byte[1 << 20]))
+                        .build());
 
         assertThat(stalled).isCompleted();
         assertThat(nextSendNanos).succeedsWithin(Duration.ofMinutes(1));

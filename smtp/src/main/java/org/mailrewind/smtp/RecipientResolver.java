@@ -1,6 +1,5 @@
 package org.mailrewind.smtp;
 
-import org.mailrewind.model.MailboxId;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.mailrewind.client.MailboxClient;
@@ -9,6 +8,7 @@ import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
 
 /**
  * Maps a recipient to its mailbox and checks the quota. Both are decided at RCPT and not again at delivery, so that a

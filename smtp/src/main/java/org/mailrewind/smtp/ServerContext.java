@@ -1,8 +1,8 @@
 package org.mailrewind.smtp;
 
 import java.util.concurrent.Semaphore;
-import org.mailrewind.client.ReceivePacer;
 import org.mailrewind.client.MailboxClient;
+import org.mailrewind.client.ReceivePacer;
 
 /**
  * What the sessions of one listener share.

@@ -1,8 +1,5 @@
 package org.mailrewind.smtp;
 
-import org.mailrewind.model.MailboxId;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -19,8 +16,11 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.ReceivePacer;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.Protocol;
 import org.slf4j.Logger;

@@ -4,8 +4,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.mailrewind.client.ReceivePacer;
 import org.mailrewind.client.MailboxClient;
+import org.mailrewind.client.ReceivePacer;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.Protocol;
 
@@ -18,7 +18,8 @@ public final class SmtpServer implements Protocol {
                 dialect,
                 client,
                 options,
-                new Semaphore(options.maxSpoolHeapBytes()), new ReceivePacer(),
+                new Semaphore(options.maxSpoolHeapBytes()),
+                new ReceivePacer(),
                 new SmtpMetrics(dialect, registry));
     }
 

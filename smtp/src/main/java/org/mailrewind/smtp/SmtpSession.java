@@ -155,7 +155,8 @@ final class SmtpSession {
         long sizeBytes = Math.max(1, current.getDeclaredSizeBytes());
         handler.await(RecipientResolver.resolve(server, path.address(), sizeBytes), resolution -> {
             switch (resolution) {
-                case Recipient recipient when !handler.tryAdmitEmail(recipient.getMailboxId()) -> {
+                case Recipient recipient
+                when !handler.tryAdmitEmail(recipient.getMailboxId()) -> {
                     current.recordRecipientRefusal(Reply.UNAVAILABLE);
                     handler.send(Reply.UNAVAILABLE);
                 }

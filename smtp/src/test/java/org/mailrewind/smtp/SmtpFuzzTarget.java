@@ -36,7 +36,8 @@ public final class SmtpFuzzTarget {
 
     private static String runSession(SmtpDialect dialect, byte[] input, int segmentBytes) {
         FakeMailboxClient shards = new FakeMailboxClient();
-        ServerContext server = new ServerContext(dialect, shards, OPTIONS, new Semaphore(MAX_EMAIL_BYTES), new ReceivePacer(), METRICS);
+        ServerContext server = new ServerContext(
+                dialect, shards, OPTIONS, new Semaphore(MAX_EMAIL_BYTES), new ReceivePacer(), METRICS);
         EmbeddedChannel channel = new EmbeddedChannel();
         Connection connection =
                 new Connection(channel, ListenerOptions.onLoopback("smtp", 0), InetAddress.getLoopbackAddress(), false);

@@ -1,8 +1,8 @@
 package org.mailrewind.imap.session;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.proto.FetchMessagesOrBuilder;
 import org.mailrewind.client.proto.MessageInfo;
