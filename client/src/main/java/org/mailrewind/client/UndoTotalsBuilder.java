@@ -1,5 +1,8 @@
 package org.mailrewind.client;
 
+import org.mailrewind.client.proto.UnchangedTotal;
+import java.util.LinkedHashMap;
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +30,7 @@ public final class UndoTotalsBuilder {
     private final UndoTotals.Builder sums = UndoTotals.newBuilder();
     private final Map<ChangeKey, ChangeTotal.Builder> changes = new HashMap<>();
     private final Map<VerdictKey, VerdictChange.Builder> verdicts = new HashMap<>();
+    private final Map<String, Map<VerdictKey, VerdictChange.Builder>> unchangedByReason = new TreeMap<>();
     private final List<MailboxTotal> mostChanged = new ArrayList<>();
 
     public UndoTotalsBuilder add(UndoTotals totals) {
@@ -37,6 +41,7 @@ public final class UndoTotalsBuilder {
                 .setFolderChanges(sums.getFolderChanges() + totals.getFolderChanges());
         totals.getChangeTotalsList().forEach(this::addChangeTotal);
         totals.getVerdictChangesList().forEach(this::addVerdictChange);
+        totals.getUnchangedTotalsList().forEach(row -> addVerdictRow(unchangedByReason.computeIfAbsent(row.getReason(), _ -> new LinkedHashMap<>()), row.getVerdicts()));
         mostChanged.addAll(totals.getMostChangedList());
         mostChanged.sort(MOST_CHANGED_FIRST);
         while (mostChanged.size() > MAX_MAILBOX_COUNT) {
@@ -62,6 +67,10 @@ public final class UndoTotalsBuilder {
     }
 
     public void addVerdictChange(VerdictChange row) {
+        addVerdictRow(verdicts, row);
+    }
+
+    private static void addVerdictRow(Map<VerdictKey, VerdictChange.Builder> verdicts, VerdictChange row) {
         VerdictKey key = new VerdictKey(row.getOldFolder(), row.getNewFolder());
         if (verdicts.size() >= MAX_ROW_COUNT && !verdicts.containsKey(key)) {
             key = new VerdictKey(generalize(key.oldFolder()), generalize(key.newFolder()));
@@ -85,6 +94,10 @@ public final class UndoTotalsBuilder {
                         .map(VerdictChange.Builder::build)
                         .sorted(Comparator.comparingLong(VerdictChange::getCount)
                                 .reversed())
+                        .toList())
+                .addAllUnchangedTotals(unchangedByReason.entrySet().stream()
+                        .flatMap(entry -> entry.getValue().values().stream().map(row -> UnchangedTotal.newBuilder().setReason(entry.getKey()).setVerdicts(row).build()))
+                        .sorted(Comparator.comparingLong(row -> -row.getVerdicts().getCount()))
                         .toList())
                 .addAllMostChanged(mostChanged)
                 .build();

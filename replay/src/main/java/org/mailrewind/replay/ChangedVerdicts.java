@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.NoChangeReason;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -107,7 +108,7 @@ final class ChangedVerdicts {
                 linkMessage(message);
             }
         }
-        boolean isMailboxDeleted = divergence.layout.liveDeleted && divergence.layout.repairedDeleted;
+        boolean isMailboxDeleted = divergence.layout.liveDeleted || divergence.layout.repairedDeleted;
         List<UnchangedEmail> emails = new ArrayList<>();
         for (Long2ObjectMap.Entry<Entry> entry : entriesByEmailId.long2ObjectEntrySet()) {
             if (!hasAnyMessage(entry.getValue(), hasChangeRecord)) {

@@ -49,6 +49,10 @@ public final class ChangesJson {
         output.write(formatEnd(diff.getFoldersList()));
     }
 
+    public static String truncateSubject(String subject) {
+        return NoticeText.truncate(subject, MAX_SUBJECT_LENGTH_CODE_POINTS);
+    }
+
     /** Returns the bytes before the first change record. */
     static byte[] formatStart(long undo) {
         return ("{\"undo_id\":\"" + Diffs.formatUndoId(undo) + "\",\"changes\":[").getBytes(US_ASCII);
@@ -92,7 +96,7 @@ public final class ChangesJson {
         boolean hasFrom = change.getKind() != ChangeKind.CHANGE_KIND_RESTORED;
         json.writeStartObject();
         json.writeStringField("email_id", emailId.toString());
-        json.writeStringField("subject", NoticeText.truncate(subjects.apply(emailId), MAX_SUBJECT_LENGTH_CODE_POINTS));
+        json.writeStringField("subject", truncateSubject(subjects.apply(emailId)));
         json.writeStringField("change", Diffs.getName(change.getKind()));
         json.writeStringField("reason", Diffs.getName(change.getReason()));
         json.writeBooleanField("compensation", change.getCompensation());

@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.NoChangeReason;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.NoChangeReason;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;

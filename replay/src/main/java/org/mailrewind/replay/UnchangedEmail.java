@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.NoChangeReason;
 import java.util.List;
 import org.mailrewind.model.EmailId;
 

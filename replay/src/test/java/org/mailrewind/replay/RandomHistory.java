@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.proto.Deliver;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -67,6 +68,7 @@ final class RandomHistory {
             }
             checkIncrementalEqualsOnePass(repair);
             checkRewindPointIsIrrelevant(repair);
+            checkChangedVerdictsAreAccountedFor(repair);
             checkCutover(repair);
             checkRepeatChangesNothing(repair);
         }
@@ -166,6 +168,29 @@ final class RandomHistory {
                     .addAllChanges(changes.values())
                     .build();
             assertEquals(mailbox.computeDiff(repair), merged, "incremental diff");
+        }
+    }
+
+    /** Each first delivery that the repair files elsewhere has either a change record or an explanation. */
+    private void checkChangedVerdictsAreAccountedFor(Repair repair) {
+        MailboxReplay replay = mailbox.replay(repair);
+        Set<Long> accountedIds = new HashSet<>();
+        replay.computeDiff(mailbox).getChangesList().forEach(change -> accountedIds.add(change.getEmailId()));
+        for (UnchangedEmail email : replay.listUnchangedEmails()) {
+            assertTrue(accountedIds.add(email.emailId().value()), email + " has a change record");
+            assertEquals(
+                    MailboxContents.of(mailbox.state).messages().values().stream()
+                            .filter(placement -> placement.emailId().equals(email.emailId()))
+                            .map(Placement::folder).distinct().sorted().toList(),
+                    email.folders(), "the folders of " + email);
+        }
+        for (HistoryRecord record : mailbox.history) {
+            Deliver deliver = record.getVerb().getDeliver();
+            if (mailbox.rulesVersion != RulesVersion.V1 && record.getVerb().hasDeliver() && deliver.getRepeatOf() == 0
+                    && repair.filtersDelivery(record.getPosition()) && !accountedIds.contains(record.getPosition())) {
+                Verdict verdict = mailbox.filters.get(repair.undo()).apply(new EmailId(record.getPosition()));
+                assertEquals(Verbs.getFirstFolder(deliver.getVerdict()), Verbs.getFirstFolder(verdict), "the unaccounted verdict of " + record.getPosition());
+            }
         }
     }
 

@@ -13,12 +13,12 @@ import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
 
 /** One page of an operator's scan over a shard's mailboxes. A budget of work, counted in rows, ends the page. */
-final class MailboxScan {
+public final class MailboxScan {
     private static final int MAX_MAILBOX_COUNT = 2000;
     private static final int PAGE_BUDGET_ROWS = 200_000;
 
     @FunctionalInterface
-    interface Visitor {
+    public interface Visitor {
         /** Continues after {@code offset}, which is 0 at first. Returns the next offset or {@link PageToken#MAILBOX_END}. */
         long visit(StoredAccount account, StoredMailbox mailbox, long offset);
     }
@@ -26,15 +26,15 @@ final class MailboxScan {
     private final ShardReader shard;
     private long remainingRows = PAGE_BUDGET_ROWS;
 
-    MailboxScan(ShardReader shard) {
+    public MailboxScan(ShardReader shard) {
         this.shard = shard;
     }
 
-    void charge(long rowCount) {
+    public void charge(long rowCount) {
         remainingRows -= rowCount;
     }
 
-    boolean isExhausted() {
+    public boolean isExhausted() {
         return remainingRows <= 0;
     }
 
@@ -43,7 +43,7 @@ final class MailboxScan {
      *
      * @return the next page's token, or empty after the last page
      */
-    ByteString run(String address, ByteString page, Visitor visitor) {
+    public ByteString run(String address, ByteString page, Visitor visitor) {
         PageToken start = PageToken.parse(page);
         List<StoredAccount> accounts = new ArrayList<>();
         MailboxId firstId = !address.isEmpty()

@@ -10,8 +10,8 @@ import org.mailrewind.model.MailboxId;
  *
  * @param offset a position or a UID within the mailbox, or {@link #MAILBOX_END}
  */
-record PageToken(MailboxId mailbox, long offset) {
-    static final long MAILBOX_END = Long.MAX_VALUE;
+public record PageToken(MailboxId mailbox, long offset) {
+    public static final long MAILBOX_END = Long.MAX_VALUE;
 
     /** Returns null for the first page. */
     static @Nullable PageToken parse(ByteString token) {

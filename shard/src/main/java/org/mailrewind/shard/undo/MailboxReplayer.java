@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo;
 
+import org.mailrewind.replay.UnchangedEmail;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -41,7 +42,7 @@ import org.mailrewind.store.StoredMailbox;
  */
 final class MailboxReplayer {
     private static final int BASE_SIZE_BYTES = 2200;
-    private static final int TRACKED_MESSAGE_SIZE_BYTES = 160;
+    private static final int TRACKED_MESSAGE_SIZE_BYTES = 270;
     private static final int SUBJECT_OVERHEAD_BYTES = 64;
     private static final int VERBS_PER_CANCELLATION_CHECK = 1024;
 
@@ -158,6 +159,14 @@ final class MailboxReplayer {
         return replay.computeUpdate(new LiveMailboxAdapter(mailbox));
     }
 
+    List<UnchangedEmail> listUnchangedEmails() {
+        return replay.listUnchangedEmails();
+    }
+
+    long getVerbCount() {
+        return verbCount;
+    }
+
     MailboxId getId() {
         return id;
     }
@@ -185,6 +194,7 @@ final class MailboxReplayer {
                 UndoTotals.newBuilder().setVerbsReplayed(verbCount).setFolderChanges(folderChangeCount);
         verdicts.addTo(totals);
         changes.addTo(totals);
+        UnchangedEmails.addTotals(replay.listUnchangedEmails(), totals);
         if (totals.getChanges() + folderChangeCount > 0) {
             totals.setMailboxesChanged(1)
                     .addMostChanged(MailboxTotal.newBuilder()

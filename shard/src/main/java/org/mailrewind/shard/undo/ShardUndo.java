@@ -74,7 +74,7 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
     public CompletableFuture<ControlResponse> handle(ControlRequest request) {
         if (request.hasInspectUndo()) {
             CompletableFuture<ControlResponse> result =
-                    shard.readBarrier().thenApplyAsync(_ -> inspect(request.getInspectUndo()), resources.background());
+                    shard.readBarrier().thenApplyAsync(_ -> inspect(request), resources.background());
             // The second barrier fails if the replica began to rebuild its state while the request was queued.
             return result.handle((_, _) -> shard.readBarrier())
                     .thenCompose(barrier -> barrier)
@@ -223,11 +223,9 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
         }
     }
 
-    private ControlResponse inspect(InspectUndo request) {
+    private ControlResponse inspect(ControlRequest request) {
         try (ShardView view = shard.openView()) {
-            return ControlResponse.newBuilder()
-                    .setUndoMailbox(UndoInspector.inspect(view, request))
-                    .build();
+            return UndoInspector.inspect(view, request.getInspectUndo(), request.getPage());
         }
     }
 }

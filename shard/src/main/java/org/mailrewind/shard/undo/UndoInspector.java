@@ -1,5 +1,7 @@
 package org.mailrewind.shard.undo;
 
+import org.mailrewind.client.proto.ControlResponse;
+import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -59,43 +61,33 @@ final class UndoInspector {
         this.live = new LiveMailboxAdapter(mailbox);
     }
 
-    static UndoMailboxView inspect(ShardView view, InspectUndo request) {
+    static ControlResponse inspect(ShardView view, InspectUndo request, ByteString page) {
+        if (request.getAddress().isEmpty()) {
+            return UnchangedEmails.listPage(view, request, page);
+        }
         StoredMailbox mailbox = view.findMailbox(MailboxId.of(new Address(request.getAddress())));
         if (mailbox == null) {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX, "mailbox " + request.getAddress() + " does not exist");
         }
-        return new UndoInspector(view, request, mailbox).describe();
+        return ControlResponse.newBuilder().setUndoMailbox(new UndoInspector(view, request, mailbox).describe()).build();
     }
 
     private UndoMailboxView describe() {
-        UndoState state = UndoRows.readState(view);
-        ResolvedRepair committed = UndoRows.findCommitted(view, request.getUndo());
-        boolean isOpen = committed == null
-                && state.getRepair().getUndo() == request.getUndo()
-                && state.getStep() != UndoStep.UNDO_STEP_ABORT;
-        ResolvedRepair repair = committed != null ? committed : state.getRepair();
-        if ((committed == null && !isOpen) || repair.getRewindPosition() < view.getHorizonPosition()) {
-            throw new RefusedException(
-                    FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
-                    "undo " + Diffs.formatUndoId(request.getUndo())
-                            + " was aborted, or its history has been reclaimed");
+        InspectedUndo undo = InspectedUndo.read(view, request.getUndo());
+        ResolvedRepair repair = undo.repair();
+        long cutoverPosition = undo.findCutoverPosition(mailbox);
+        HistoryRecord cutover = cutoverPosition == 0 ? null : mailbox.getHistory().find(cutoverPosition);
+        MailboxDiff diff = cutover == null ? MailboxDiff.getDefaultInstance() : cutover.getVerb().getCutover().getDiff();
+        UndoMailboxView.Builder result = UndoMailboxView.newBuilder();
+        if (cutover == null ? undo.willCutOver(request.getAddress()) : repair.getRepair().hasFilterSource()) {
+            MailboxReplayer replayer = undo.replayMailbox(request.getAddress(), mailbox);
+            if (cutover == null) {
+                diff = replayer.computeDiff(mailbox);
+            }
+            replayer.listUnchangedEmails().forEach(email -> result.addUnchanged(UnchangedEmails.describeEmail(email, request.getAddress(), mailbox)));
         }
-
-        HistoryRecord cutover = findCutover(repair);
-        MailboxDiff diff = MailboxDiff.getDefaultInstance();
-        if (cutover != null) {
-            diff = cutover.getVerb().getCutover().getDiff();
-        } else if (isOpen
-                && UndoScopes.contains(repair.getScope(), request.getAddress())
-                && !state.getSkippedAddressesList().contains(request.getAddress())) {
-            MailboxReplayer replayer =
-                    new MailboxReplayer(ShardPlan.create(view, state), new Address(request.getAddress()), mailbox);
-            replayer.catchUp(mailbox, () -> false);
-            diff = replayer.computeDiff(mailbox);
-        }
-
-        UndoMailboxView.Builder result = UndoMailboxView.newBuilder().setChangesJson(formatChanges(diff));
+        result.setChangesJson(formatChanges(diff));
         if (request.getIncludeTimelines()) {
             // Once the mailbox is cut over, its live timeline is the one that the cutover ended.
             long livePosition = cutover != null ? cutover.getPosition() - 1 : mailbox.getVersion();
@@ -111,15 +103,6 @@ final class UndoInspector {
             result.addAllRepaired(listFolders(timeline, sample, changed));
         }
         return result.build();
-    }
-
-    private @Nullable HistoryRecord findCutover(ResolvedRepair repair) {
-        for (HistoryRecord entry : mailbox.getHistory().listLayoutEntries(repair.getRewindPosition())) {
-            if (entry.getVerb().getCutover().getUndo() == repair.getUndo()) {
-                return mailbox.getHistory().find(entry.getPosition());
-            }
-        }
-        return null;
     }
 
     private List<HistoryRecord> readRecordsAfter(long position) {

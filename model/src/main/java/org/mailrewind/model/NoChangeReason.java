@@ -1,10 +1,10 @@
-package org.mailrewind.replay;
+package org.mailrewind.model;
 
 import java.util.Locale;
 
 /** Why a changed verdict causes no change. If an email's messages have different reasons, the first here applies. */
 public enum NoChangeReason {
-    /** The mailbox is deleted on both timelines. */
+    /** The mailbox is deleted, and neither timeline shows the email. */
     MAILBOX_DELETED,
 
     /** Rule 3 keeps the message out of Junk or Trash, because the user flagged or answered it. */
