@@ -1,5 +1,8 @@
 package org.mailrewind.systemtests.undo;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.systemtests.undo.Scripts.DISCARD;
 import static org.mailrewind.systemtests.undo.Scripts.INBOX;
@@ -300,6 +303,30 @@ class UndoRulesIT extends UserFixture {
     }
 
     @Test
+    void reportListsChangedVerdictsThatCauseNoChangeBeforeAndAfterTheCommit() throws Exception {
+        rewindPoint = operator.setFilter(INBOX);
+        for (String subject : List.of("untouched", "flagged", "read", "filed")) {
+            CLUSTER.deliver(address, subject);
+        }
+        user.runCommands("SELECT INBOX", "MOVE 4 Work", "FETCH 3 BODY[]", "MOVE 3 Trash", "STORE 2 +FLAGS \\Flagged");
+        CLUSTER.run("undo", "rewind", "--to", rewindPoint, "--mailbox", address);
+        CLUSTER.run("undo", "repair", "--filter", CLUSTER.writeFile(JUNK));
+
+        for (String step : List.of("replay", "commit")) {
+            CLUSTER.run("undo", step);
+            assertThat(CLUSTER.run("undo", "report").required("unchanged_totals"))
+                    .map(row -> joinFields(row, "reason", "old_folder", "new_folder", "count"))
+                    .containsExactlyInAnyOrder("flagged INBOX Junk 1", "deleted-after-reading INBOX Junk 1", "moved-by-user INBOX Junk 1");
+            assertThat(CLUSTER.run("undo", "report", "--mailbox", address).required("unchanged"))
+                    .map(row -> joinFields(row, "subject", "reason", "folders/0"))
+                    .containsExactly("flagged flagged INBOX", "read deleted-after-reading Trash", "filed moved-by-user Work");
+            assertThat(CLUSTER.run("undo", "report", "--unchanged", "--reason", "flagged").required("unchanged"))
+                    .map(row -> joinFields(row, "mailbox", "subject"))
+                    .containsExactly(address + " flagged");
+        }
+    }
+
+    @Test
     void pipelinedWritesOfAStaleClientFollowTheirMessages() throws Exception {
         rewindPoint = operator.setFilter(JUNK);
         for (String subject : List.of("flagged", "filed", "deleted", "trashed")) {
@@ -365,6 +392,10 @@ class UndoRulesIT extends UserFixture {
 
         assertThat(notice.text()).contains("Grüße", "<b>").doesNotContain("\nMessages removed");
         assertThat(notice.json().at("/changes/0/subject").asText()).startsWith("Grüße");
+    }
+
+    private static String joinFields(JsonNode row, String... paths) {
+        return Stream.of(paths).map(path -> row.requiredAt("/" + path).asText()).collect(Collectors.joining(" "));
     }
 
     private void deliverWithFilter(String script) throws Exception {
