@@ -448,10 +448,21 @@ paths:
       responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
   /api/v1/undo/report:
     get:
-      summary: What the cutover will change, or changed. With `mailbox`, the response is that mailbox's `changes.json`.
+      summary: What the cutover will change, or changed. With `mailbox`, the response is that mailbox's `changes.json` and its `unchanged` emails.
       parameters: [{$ref: "#/components/parameters/UndoId"}, {name: mailbox, in: query, schema: {type: string}}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Report"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/undo/unchanged:
+    get:
+      summary: The emails whose changed verdict causes no change, one page at a time. Any page may be empty.
+      parameters: [{$ref: "#/components/parameters/UndoId"}, {name: reason, in: query, schema: {$ref: "#/components/schemas/NoChangeReason"}}, {$ref: "#/components/parameters/Page"}]
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {properties: {unchanged: {$ref: "#/components/schemas/UnchangedEmails"}, next_page: {type: [string, "null"]}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/undo/inspect:
     get:
@@ -468,6 +479,7 @@ paths:
                   undo_id: {type: string}
                   changes: {type: array}
                   folders: {type: array}
+                  unchanged: {$ref: "#/components/schemas/UnchangedEmails"}
                   snapshot: {$ref: "#/components/schemas/Timeline"}
                   live: {$ref: "#/components/schemas/Timeline"}
                   repaired: {$ref: "#/components/schemas/Timeline"}
@@ -716,7 +728,22 @@ components:
               compensations: {type: integer}
         verdict_changes: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}
         filter_after_commit: {$ref: "#/components/schemas/FilterAfterCommit"}
+        unchanged_totals:
+          type: array
+          items: {allOf: [{$ref: "#/components/schemas/VerdictChange"}, {properties: {reason: {$ref: "#/components/schemas/NoChangeReason"}}}]}
         most_changed: {type: array, items: {properties: {address: {type: string}, changes: {type: integer}, compensations: {type: integer}}}}
+    NoChangeReason: {enum: [mailbox-deleted, flagged, moved-by-user, kept-seen, earlier-undo, deleted-after-reading, deleted, same-result]}
+    UnchangedEmails:
+      type: array
+      items:
+        properties:
+          mailbox: {type: string}
+          email_id: {type: string}
+          subject: {type: string}
+          old_folder: {type: [string, "null"], description: Null for discard}
+          new_folder: {type: [string, "null"]}
+          reason: {$ref: "#/components/schemas/NoChangeReason"}
+          folders: {type: array, items: {type: string}, description: "Where the email is now or, after the commit, was at the cutover"}
     Timeline:
       type: array
       items:

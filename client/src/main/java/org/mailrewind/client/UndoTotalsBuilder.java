@@ -1,15 +1,15 @@
 package org.mailrewind.client;
 
-import org.mailrewind.client.proto.UnchangedTotal;
-import java.util.LinkedHashMap;
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.mailrewind.client.proto.ChangeTotal;
 import org.mailrewind.client.proto.MailboxTotal;
+import org.mailrewind.client.proto.UnchangedTotal;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.client.proto.VerdictChange;
 
@@ -41,7 +41,10 @@ public final class UndoTotalsBuilder {
                 .setFolderChanges(sums.getFolderChanges() + totals.getFolderChanges());
         totals.getChangeTotalsList().forEach(this::addChangeTotal);
         totals.getVerdictChangesList().forEach(this::addVerdictChange);
-        totals.getUnchangedTotalsList().forEach(row -> addVerdictRow(unchangedByReason.computeIfAbsent(row.getReason(), _ -> new LinkedHashMap<>()), row.getVerdicts()));
+        totals.getUnchangedTotalsList()
+                .forEach(row -> addVerdictRow(
+                        unchangedByReason.computeIfAbsent(row.getReason(), _ -> new LinkedHashMap<>()),
+                        row.getVerdicts()));
         mostChanged.addAll(totals.getMostChangedList());
         mostChanged.sort(MOST_CHANGED_FIRST);
         while (mostChanged.size() > MAX_MAILBOX_COUNT) {
@@ -96,8 +99,13 @@ public final class UndoTotalsBuilder {
                                 .reversed())
                         .toList())
                 .addAllUnchangedTotals(unchangedByReason.entrySet().stream()
-                        .flatMap(entry -> entry.getValue().values().stream().map(row -> UnchangedTotal.newBuilder().setReason(entry.getKey()).setVerdicts(row).build()))
-                        .sorted(Comparator.comparingLong(row -> -row.getVerdicts().getCount()))
+                        .flatMap(entry -> entry.getValue().values().stream()
+                                .map(row -> UnchangedTotal.newBuilder()
+                                        .setReason(entry.getKey())
+                                        .setVerdicts(row)
+                                        .build()))
+                        .sorted(Comparator.comparingLong(
+                                row -> -row.getVerdicts().getCount()))
                         .toList())
                 .addAllMostChanged(mostChanged)
                 .build();

@@ -25,7 +25,7 @@ public enum NoChangeReason {
     /** The message was removed or moved to Trash unopened, and no rule protects it. */
     DELETED,
 
-    /** Both verdicts lead to the same folders, as when a missing target stands for INBOX. */
+    /** Other verbs erase the difference, as when the user renames the old folder to the new one. */
     SAME_RESULT;
 
     /** Returns the name that operators see, such as {@code moved-by-user}. */

@@ -2,7 +2,6 @@ package org.mailrewind.model;
 
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Verb;
-import org.mailrewind.model.proto.Verdict;
 
 /** Classifies verbs. */
 public final class Verbs {
@@ -11,17 +10,6 @@ public final class Verbs {
     /** Returns the id of the email that the delivery at {@code position} files. */
     public static EmailId getEmailId(long position, Deliver deliver) {
         return new EmailId(deliver.getRepeatOf() == 0 ? position : deliver.getRepeatOf());
-    }
-
-    /** Returns the folder by which reports count a verdict: that of its first target, or empty for discard. */
-    public static String getFirstFolder(Verdict verdict) {
-        if (verdict.getTargetsCount() == 0) {
-            return "";
-        }
-        // Callers keep the result per delivery, so a permanent name is shared.
-        String folder = verdict.getTargets(0).getFolder();
-        int index = FolderNames.PERMANENT.indexOf(folder);
-        return index < 0 ? folder : FolderNames.PERMANENT.get(index);
     }
 
     /** Returns whether a mail client issues the verb, which makes the messages that it names or creates seen. */

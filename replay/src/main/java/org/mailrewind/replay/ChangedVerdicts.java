@@ -1,6 +1,5 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.NoChangeReason;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -13,10 +12,9 @@ import java.util.function.Predicate;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MessageId;
-import org.mailrewind.model.Verbs;
+import org.mailrewind.model.NoChangeReason;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.Verb;
-import org.mailrewind.model.proto.Verdict;
 
 /** Follows the emails whose verdict the open repair changes, to explain those that end without a change record. */
 final class ChangedVerdicts {
@@ -29,9 +27,9 @@ final class ChangedVerdicts {
         /** A client has appended the email to another folder, which is how some clients move mail. */
         private boolean isAppendSource;
 
-        private Entry(Verdict oldVerdict, Verdict newVerdict) {
-            oldFolder = Verbs.getFirstFolder(oldVerdict);
-            newFolder = Verbs.getFirstFolder(newVerdict);
+        private Entry(List<String> liveFolders, List<String> repairedFolders) {
+            oldFolder = liveFolders.isEmpty() ? "" : liveFolders.getFirst();
+            newFolder = repairedFolders.isEmpty() ? "" : repairedFolders.getFirst();
         }
 
         private void addMessage(TrackedMessage message) {
@@ -44,9 +42,9 @@ final class ChangedVerdicts {
 
     private final Long2ObjectMap<Entry> entriesByEmailId = new Long2ObjectOpenHashMap<>(0);
 
-    /** Adds the delivery that both timelines have just applied, unless its two verdicts are equivalent. */
-    void addDelivery(EmailId emailId, Verdict oldVerdict, Verdict newVerdict, Divergence divergence) {
-        Entry entry = new Entry(oldVerdict, newVerdict);
+    /** Adds the delivery that both timelines have just applied, unless it had the same result on both. */
+    void addDelivery(EmailId emailId, List<String> liveFolders, Divergence divergence) {
+        Entry entry = new Entry(liveFolders, divergence.getDeliveredFolders());
         if (entry.oldFolder.equals(entry.newFolder)
                 && !entriesByEmailId.containsKey(emailId.value())
                 && divergence.getTouchedMessages().stream()

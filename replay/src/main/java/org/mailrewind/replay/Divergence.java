@@ -1,6 +1,5 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.NoChangeReason;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.MailboxState;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.NoChangeReason;
 import org.mailrewind.model.ReplayMarks;
 import org.mailrewind.model.RuleListener;
 import org.mailrewind.model.proto.ChangeReason;
@@ -35,6 +35,7 @@ final class Divergence implements MailboxState, RuleListener {
 
     private final Long2ObjectMap<TrackedMessage> messages = new Long2ObjectOpenHashMap<>(4);
     private final List<TrackedMessage> touchedMessages = new ArrayList<>();
+    private List<String> deliveredFolders = List.of();
     private long lastUndo;
     private boolean countsReasons;
     private boolean isDeletingFolder;
@@ -227,6 +228,16 @@ final class Divergence implements MailboxState, RuleListener {
     @Override
     public void setLastUndo(long undo) {
         lastUndo = undo;
+    }
+
+    /** Returns the folders of the last delivery that took effect on the repaired timeline. */
+    List<String> getDeliveredFolders() {
+        return deliveredFolders;
+    }
+
+    @Override
+    public void onDelivered(List<String> folders) {
+        deliveredFolders = folders;
     }
 
     @Override

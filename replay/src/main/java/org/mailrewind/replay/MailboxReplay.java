@@ -169,25 +169,25 @@ public final class MailboxReplay {
         }
         Verdict verdict = deliver.getVerdict();
         Repair filtering = repairs.findFiltering(outline.getPosition());
+        boolean isFilteredNow = false;
         if (filtering != null && (!isRepeat || discards.isRepairedDiscarded(emailId.value()))) {
             verdict = filter.evaluate(filtering.undo(), emailId, deliver, folderExists);
+            isFilteredNow = filtering.undo() == open.undo();
         }
-        boolean isRecordedVerdict = verdict.equals(deliver.getVerdict());
-        if (!isRecordedVerdict || !fastPath.matchesLiveOutcome(outline, deliver)) {
-            boolean isChangedNow = !isRecordedVerdict && filtering != null && filtering.undo() == open.undo();
-            applyDelivery(outline.parseRecord(), emailId, verdict, isChangedNow);
+        if (!verdict.equals(deliver.getVerdict()) || !fastPath.matchesLiveOutcome(outline, deliver)) {
+            applyDelivery(outline.parseRecord(), emailId, verdict, isFilteredNow);
         }
     }
 
-    private void applyDelivery(HistoryRecord record, EmailId emailId, Verdict verdict, boolean isChangedNow) {
+    private void applyDelivery(HistoryRecord record, EmailId emailId, Verdict verdict, boolean isFilteredNow) {
         Deliver deliver = record.getVerb().getDeliver();
         List<MessageImages> images = loadBeforeImages(record);
         applier.applyDelivery(record, verdict, repairs.getRulesVersion(record.getPosition()));
         divergence.discards.setLiveDiscarded(
                 emailId.value(), !deliver.getDuplicate() && deliver.getFoldersCount() == 0);
         advanceLiveTimeline(record, images);
-        if (isChangedNow && tracksChangedVerdicts) {
-            divergence.changedVerdicts.addDelivery(emailId, deliver.getVerdict(), verdict, divergence);
+        if (isFilteredNow && tracksChangedVerdicts) {
+            divergence.changedVerdicts.addDelivery(emailId, deliver.getFoldersList(), divergence);
         } else if (deliver.getRepeatOf() != 0) {
             divergence.getTouchedMessages().forEach(divergence.changedVerdicts::linkMessage);
         }

@@ -1,10 +1,10 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.NoChangeReason;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.InteractionFlags;
+import org.mailrewind.model.NoChangeReason;
 import org.mailrewind.model.proto.ChangeReason;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FlagSet;

@@ -30,7 +30,12 @@ class UnchangedEmailsTest extends ReplayScenario {
             mailbox.log(verb, source);
             deleteMessage(source);
         }
-        assertThat(describeUnchanged("INBOX")).containsExactly("deleted-after-reading [Trash]", "moved-by-user [Work]", "moved-by-user [Work]", "moved-by-user []");
+        assertThat(describeUnchanged("INBOX"))
+                .containsExactly(
+                        "deleted-after-reading [Trash]",
+                        "moved-by-user [Work]",
+                        "moved-by-user [Work]",
+                        "moved-by-user []");
     }
 
     @Test
@@ -49,7 +54,9 @@ class UnchangedEmailsTest extends ReplayScenario {
         assertThat(describeUnchanged()).containsExactly("kept-seen [Junk]");
         repairFilter("INBOX");
         mailbox.deliver("INBOX");
-        assertThat(describeUnchanged("Missing")).containsExactly("earlier-undo [INBOX]", "same-result [INBOX]");
+        assertThat(describeUnchanged("Missing")).containsExactly("earlier-undo [INBOX]");
+        mailbox.log(TestVerbs.deleteFolder("Work", false));
+        assertThat(describeUnchanged("Work")).containsExactly("earlier-undo [INBOX]", "same-result [INBOX]");
         mailbox.log(deleteMailbox());
         assertThat(describeUnchanged("INBOX :create")).containsExactly("mailbox-deleted []");
     }

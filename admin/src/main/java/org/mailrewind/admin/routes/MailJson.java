@@ -111,7 +111,7 @@ final class MailJson {
                 .set("flags", Json.toArray(Flags.toNames(target.getFlags())));
     }
 
-    private static String formatEmailId(long value) {
+    static String formatEmailId(long value) {
         return new EmailId(value).toString();
     }
 }

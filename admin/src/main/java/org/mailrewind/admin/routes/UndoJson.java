@@ -8,6 +8,7 @@ import org.mailrewind.admin.http.Json;
 import org.mailrewind.client.proto.ChangeTotal;
 import org.mailrewind.client.proto.MailboxTotal;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoMailboxView;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.FilterForecast;
@@ -94,6 +95,7 @@ final class UndoJson {
                 .put("folder_changes", totals.getFolderChanges());
         json.set("filter_after_commit", describeFilterForecast(undo));
         json.set("totals", Json.toArray(totals.getChangeTotalsList(), UndoJson::describeChangeTotal));
+        json.set("unchanged_totals", Json.toArray(totals.getUnchangedTotalsList(), UnchangedVerdicts::describeTotal));
         json.set("verdict_changes", Json.toArray(totals.getVerdictChangesList(), MailJson::describeVerdictChange));
         return json.set("most_changed", Json.toArray(totals.getMostChangedList(), UndoJson::describeMailboxTotal));
     }
@@ -116,6 +118,11 @@ final class UndoJson {
                                 ? "At commit, " + script + " becomes the active filter and replaces version "
                                         + forecast.getActiveVersion() + "."
                                 : "Filter version " + forecast.getActiveVersion() + " stays active.");
+    }
+
+    static ObjectNode describeMailbox(UndoMailboxView view) {
+        return Json.parseObject(view.getChangesJsonBytes())
+                .set("unchanged", Json.toArray(view.getUnchangedList(), UnchangedVerdicts::describeEmail));
     }
 
     private void addProgress(ObjectNode json, Undo undo) {

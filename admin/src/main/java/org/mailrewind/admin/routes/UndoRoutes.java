@@ -55,6 +55,8 @@ public record UndoRoutes(Backend backend) {
         router.addQuery("/undos", _ -> listUndos());
         router.addQuery("/undo", request -> describeUndo(getUndoId(request), Backend.getWaitMs(request)));
         router.addQuery("/undo/report", this::getReport);
+        router.addQuery(
+                "/undo/unchanged", request -> UnchangedVerdicts.listPage(backend, request, getReplayedUndo(request)));
         router.addQuery("/undo/inspect", this::inspectMailbox);
         router.addAction("POST", "/undo/rewind", this::rewind);
         router.addAction("POST", "/undo/run", this::run);
@@ -244,21 +246,26 @@ public record UndoRoutes(Backend backend) {
         return States.findLatestUndo(state).map(json::describeStatus).orElseGet(json::describeAbsence);
     }
 
-    private JsonNode getReport(Request request) throws InterruptedException {
+    private Undo getReplayedUndo(Request request) throws InterruptedException {
         Undo undo = getUndo(request);
         if (undo.getState() == UndoState.UNDO_STATE_REWOUND) {
             throw new ApiException(
                     ApiException.Code.CONFLICT,
                     "undo " + Names.formatUndo(undo.getId()) + " has no report yet; run `undo replay` first");
         }
+        return undo;
+    }
+
+    private JsonNode getReport(Request request) throws InterruptedException {
+        Undo undo = getReplayedUndo(request);
         return request.findParameter("mailbox").isPresent()
-                ? Json.parseObject(fetchMailboxView(request, undo, false).getChangesJsonBytes())
+                ? UndoJson.describeMailbox(fetchMailboxView(request, undo, false))
                 : UndoJson.describeReport(undo);
     }
 
     private JsonNode inspectMailbox(Request request) throws InterruptedException {
         UndoMailboxView view = fetchMailboxView(request, getUndo(request), true);
-        ObjectNode json = Json.parseObject(view.getChangesJsonBytes())
+        ObjectNode json = UndoJson.describeMailbox(view)
                 .put("mailbox", MailboxRoutes.resolveAddress(backend, request.getParameter("mailbox")));
         json.set("snapshot", Json.toArray(view.getSnapshotList(), MailJson::describeTimelineFolder));
         json.set("live", Json.toArray(view.getLiveList(), MailJson::describeTimelineFolder));

@@ -169,8 +169,38 @@ final class UndoCommands extends BaseCommand {
             @Option(names = "--mailbox", paramLabel = "ADDRESS", description = "List the changes of one mailbox.")
                     @Nullable
                     String mailbox,
+            @Option(
+                            names = "--unchanged",
+                            description = "List the emails of all mailboxes whose changed verdict causes no change.")
+                    boolean unchanged,
+            @Option(
+                            names = "--reason",
+                            paramLabel = "REASON",
+                            description = "With --unchanged, list only this reason, such as `flagged`.")
+                    @Nullable
+                    String reason,
             @Option(names = "--id", paramLabel = "ID", description = UNABORTED_ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
+        if (unchanged && mailbox != null) {
+            throw createUsageError("--unchanged cannot be combined with --mailbox, whose report includes those emails");
+        }
+        if (!unchanged && reason != null) {
+            throw createUsageError("--reason requires --unchanged");
+        }
+        if (unchanged) {
+            Resource listing = Resource.of("undo", "unchanged").with("id", id).with("reason", reason);
+            printPages(
+                    listing,
+                    "unchanged",
+                    "mailbox",
+                    "email_id",
+                    "reason",
+                    "old_folder",
+                    "new_folder",
+                    "folders",
+                    "subject");
+            return;
+        }
         printResult(
                 getClient().get(Resource.of("undo", "report").with("id", id).with("mailbox", mailbox)),
                 mailbox == null ? UndoText::formatReport : UndoText::formatMailboxReport);

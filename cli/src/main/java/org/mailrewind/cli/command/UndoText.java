@@ -16,6 +16,8 @@ import org.mailrewind.cli.output.ProgressBar;
 
 /** The text forms of an undo's status, progress and report. */
 final class UndoText {
+    private static final String UNCHANGED_TITLE = "Changed verdicts that cause no change";
+
     private UndoText() {}
 
     static String formatStatus(JsonNode undo) {
@@ -105,6 +107,13 @@ final class UndoText {
                         "compensations")
                 + formatVerdictChanges(report)
                 + formatSection(
+                        UNCHANGED_TITLE + " (`undo report --unchanged` lists them)",
+                        report.path("unchanged_totals"),
+                        "reason",
+                        "old_folder",
+                        "new_folder",
+                        "count")
+                + formatSection(
                         "Most changed mailboxes", report.path("most_changed"), "address", "changes", "compensations")
                 + (report.hasNonNull("filter_after_commit")
                         ? "\n" + report.at("/filter_after_commit/summary").asText() + "\n"
@@ -112,8 +121,17 @@ final class UndoText {
     }
 
     static String formatMailboxReport(JsonNode report) {
+        String unchanged = formatSection(
+                UNCHANGED_TITLE,
+                report.path("unchanged"),
+                "email_id",
+                "reason",
+                "old_folder",
+                "new_folder",
+                "folders",
+                "subject");
         if (report.path("changes").isEmpty() && report.path("folders").isEmpty()) {
-            return "Undo " + formatValue(report.path("undo_id")) + " changes nothing in this mailbox.\n";
+            return "Undo " + formatValue(report.path("undo_id")) + " changes nothing in this mailbox.\n" + unchanged;
         }
         return formatFields(report, "undo_id")
                 + formatSection(
@@ -128,7 +146,8 @@ final class UndoText {
                         "to_flags",
                         "compensation",
                         "subject")
-                + formatSection("Folders", report.path("folders"), "name", "change");
+                + formatSection("Folders", report.path("folders"), "name", "change")
+                + unchanged;
     }
 
     static String formatInspection(JsonNode inspection) {

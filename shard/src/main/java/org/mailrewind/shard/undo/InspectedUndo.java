@@ -18,10 +18,12 @@ record InspectedUndo(UndoState state, ResolvedRepair repair, boolean isOpen, Sha
     static InspectedUndo read(ShardView view, long undo) {
         UndoState state = UndoRows.readState(view);
         ResolvedRepair committed = UndoRows.findCommitted(view, undo);
-        boolean isOpen = committed == null && state.getRepair().getUndo() == undo && state.getStep() != UndoStep.UNDO_STEP_ABORT;
+        boolean isOpen =
+                committed == null && state.getRepair().getUndo() == undo && state.getStep() != UndoStep.UNDO_STEP_ABORT;
         ResolvedRepair repair = committed != null ? committed : state.getRepair();
         if ((committed == null && !isOpen) || repair.getRewindPosition() < view.getHorizonPosition()) {
-            throw new RefusedException(FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
                     "undo " + Diffs.formatUndoId(undo) + " was aborted, or its history has been reclaimed");
         }
         return new InspectedUndo(state, repair, isOpen, ShardPlan.createForRepair(view, repair));
@@ -39,7 +41,9 @@ record InspectedUndo(UndoState state, ResolvedRepair repair, boolean isOpen, Sha
 
     /** Returns whether the undo will cut over a mailbox that it has not reached yet. */
     boolean willCutOver(String address) {
-        return isOpen && UndoScopes.contains(repair.getScope(), address) && !state.getSkippedAddressesList().contains(address);
+        return isOpen
+                && UndoScopes.contains(repair.getScope(), address)
+                && !state.getSkippedAddressesList().contains(address);
     }
 
     /** Replays the mailbox up to its Cutover for this undo, or to its end. */

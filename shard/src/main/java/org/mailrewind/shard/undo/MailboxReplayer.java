@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.replay.UnchangedEmail;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -28,6 +27,7 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DiffUpdate;
 import org.mailrewind.replay.MailboxReplay;
 import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.UnchangedEmail;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.store.EmailReader;
 import org.mailrewind.store.EmailTable;

@@ -52,7 +52,11 @@ final class ShardPlan {
 
     /** Returns the plan of an open undo, or the one that a committed undo had. */
     static ShardPlan createForRepair(ShardReader reader, ResolvedRepair repair) {
-        return new ShardPlan(UndoRows.listCommitted(reader).stream().filter(earlier -> earlier.getUndo() < repair.getUndo()).toList(), repair);
+        return new ShardPlan(
+                UndoRows.listCommitted(reader).stream()
+                        .filter(earlier -> earlier.getUndo() < repair.getUndo())
+                        .toList(),
+                repair);
     }
 
     ReplayPlan getReplayPlan() {

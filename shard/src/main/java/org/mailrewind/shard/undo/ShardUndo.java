@@ -7,7 +7,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
-import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;

@@ -9,8 +9,8 @@ import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.UnchangedDelivery;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.client.proto.VerdictChange;
-import org.mailrewind.replay.ChangesJson;
 import org.mailrewind.model.NoChangeReason;
+import org.mailrewind.replay.ChangesJson;
 import org.mailrewind.replay.UnchangedEmail;
 import org.mailrewind.shard.query.MailboxScan;
 import org.mailrewind.shard.query.PageToken;
@@ -31,10 +31,14 @@ final class UnchangedEmails {
 
     static void addTotals(List<UnchangedEmail> emails, UndoTotals.Builder totals) {
         Map<TotalKey, Long> counts = new LinkedHashMap<>();
-        emails.forEach(email -> counts.merge(new TotalKey(email.reason(), email.oldFolder(), email.newFolder()), 1L, Long::sum));
+        emails.forEach(email ->
+                counts.merge(new TotalKey(email.reason(), email.oldFolder(), email.newFolder()), 1L, Long::sum));
         counts.forEach((key, count) -> totals.addUnchangedTotalsBuilder()
                 .setReason(key.reason().getName())
-                .setVerdicts(VerdictChange.newBuilder().setOldFolder(key.oldFolder()).setNewFolder(key.newFolder()).setCount(count)));
+                .setVerdicts(VerdictChange.newBuilder()
+                        .setOldFolder(key.oldFolder())
+                        .setNewFolder(key.newFolder())
+                        .setCount(count)));
     }
 
     /** Lists one page of the shard's emails, by mailbox and email id. */
@@ -50,7 +54,8 @@ final class UnchangedEmails {
             }
             MailboxReplayer replayer = undo.replayMailbox(account.address(), mailbox);
             for (UnchangedEmail email : replayer.listUnchangedEmails()) {
-                if (email.emailId().value() > lastEmailId && (reason.isEmpty() || reason.equals(email.reason().getName()))) {
+                if (email.emailId().value() > lastEmailId
+                        && (reason.isEmpty() || reason.equals(email.reason().getName()))) {
                     response.getUndoMailboxBuilder().addUnchanged(describeEmail(email, account.address(), mailbox));
                     scan.charge(LISTED_EMAIL_COST);
                     if (scan.isExhausted()) {

@@ -1,9 +1,8 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.client.proto.ControlResponse;
-import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,15 +14,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
-import org.mailrewind.client.UndoScopes;
+import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.TimelineFolder;
 import org.mailrewind.client.proto.TimelineMessage;
 import org.mailrewind.client.proto.UndoMailboxView;
-import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.DiffApplier;
 import org.mailrewind.model.EmailId;
@@ -34,12 +31,10 @@ import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.replay.ChangesJson;
-import org.mailrewind.replay.Diffs;
 import org.mailrewind.replay.LiveMailboxView;
 import org.mailrewind.replay.MailboxTimelines;
 import org.mailrewind.replay.SampledMailbox;
 import org.mailrewind.shard.proto.ResolvedRepair;
-import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
@@ -70,22 +65,31 @@ final class UndoInspector {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX, "mailbox " + request.getAddress() + " does not exist");
         }
-        return ControlResponse.newBuilder().setUndoMailbox(new UndoInspector(view, request, mailbox).describe()).build();
+        return ControlResponse.newBuilder()
+                .setUndoMailbox(new UndoInspector(view, request, mailbox).describe())
+                .build();
     }
 
     private UndoMailboxView describe() {
         InspectedUndo undo = InspectedUndo.read(view, request.getUndo());
         ResolvedRepair repair = undo.repair();
         long cutoverPosition = undo.findCutoverPosition(mailbox);
-        HistoryRecord cutover = cutoverPosition == 0 ? null : mailbox.getHistory().find(cutoverPosition);
-        MailboxDiff diff = cutover == null ? MailboxDiff.getDefaultInstance() : cutover.getVerb().getCutover().getDiff();
+        HistoryRecord cutover =
+                cutoverPosition == 0 ? null : mailbox.getHistory().find(cutoverPosition);
+        MailboxDiff diff = cutover == null
+                ? MailboxDiff.getDefaultInstance()
+                : cutover.getVerb().getCutover().getDiff();
         UndoMailboxView.Builder result = UndoMailboxView.newBuilder();
-        if (cutover == null ? undo.willCutOver(request.getAddress()) : repair.getRepair().hasFilterSource()) {
+        if (cutover == null
+                ? undo.willCutOver(request.getAddress())
+                : repair.getRepair().hasFilterSource()) {
             MailboxReplayer replayer = undo.replayMailbox(request.getAddress(), mailbox);
             if (cutover == null) {
                 diff = replayer.computeDiff(mailbox);
             }
-            replayer.listUnchangedEmails().forEach(email -> result.addUnchanged(UnchangedEmails.describeEmail(email, request.getAddress(), mailbox)));
+            replayer.listUnchangedEmails()
+                    .forEach(email ->
+                            result.addUnchanged(UnchangedEmails.describeEmail(email, request.getAddress(), mailbox)));
         }
         result.setChangesJson(formatChanges(diff));
         if (request.getIncludeTimelines()) {

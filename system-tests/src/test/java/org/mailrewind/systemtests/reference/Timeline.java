@@ -335,7 +335,7 @@ final class Timeline {
 
     /** Rule 4: gives {@code key} the return folder that results from moving {@code source} to {@code destination}. */
     private void setReturnFolder(MessageKey key, Named source, String destination) {
-        boolean setsNone = source.forwardingVersion() != 0 && isEnabled(Rule.FORWARDED_MOVE_SETS_NO_RETURN_FOLDER);
+        boolean setsNone = source.forwardingVersion() == 2 && isEnabled(Rule.FORWARDED_MOVE_SETS_NO_RETURN_FOLDER);
         String folder = returnFolders.getOrDefault(
                 source.key(), setsNone ? null : getPlacement(source).folder());
         if (folder != null

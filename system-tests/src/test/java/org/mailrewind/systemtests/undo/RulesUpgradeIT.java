@@ -23,9 +23,22 @@ class RulesUpgradeIT {
     private record History(String subject, int emailCount, String commands, List<String> expected) {}
 
     private static final List<History> HISTORIES = List.of(
-            new History("mail", 10, "CREATE \"Deleted Items\";SELECT Junk;MOVE 1:* \"Deleted Items\";SELECT \"Deleted Items\";" + DELETE_ALL, Collections.nCopies(10, "INBOX mail")),
-            new History("mail", 1, "SELECT Junk;FETCH 1 BODY.PEEK[];SELECT Junk;STORE 1 +FLAGS \\Seen;" + DELETE_ALL, List.of("INBOX mail")),
-            new History("mail", 2, "SELECT Junk;STORE 1:* +FLAGS \\Seen;MOVE 1:* Trash", List.of("INBOX mail", "INBOX mail")),
+            new History(
+                    "mail",
+                    10,
+                    "CREATE \"Deleted Items\";SELECT Junk;MOVE 1:* \"Deleted Items\";SELECT \"Deleted Items\";"
+                            + DELETE_ALL,
+                    Collections.nCopies(10, "INBOX mail")),
+            new History(
+                    "mail",
+                    1,
+                    "SELECT Junk;FETCH 1 BODY.PEEK[];SELECT Junk;STORE 1 +FLAGS \\Seen;" + DELETE_ALL,
+                    List.of("INBOX mail")),
+            new History(
+                    "mail",
+                    2,
+                    "SELECT Junk;STORE 1:* +FLAGS \\Seen;MOVE 1:* Trash",
+                    List.of("INBOX mail", "INBOX mail")),
             new History("twice", 1, "SELECT INBOX;" + DELETE_ALL, List.of("Archive twice")),
             new History("twice", 1, "SELECT Archive;FETCH 1 ENVELOPE", List.of("INBOX twice")));
 
@@ -58,12 +71,15 @@ class RulesUpgradeIT {
         cluster.run("undo", "verify", "--id", "u2");
         cluster.run("undo", "rewind", "--to", incident);
         cluster.run("undo", "replay");
-        assertThat(cluster.run("undo", "commit").required("mailboxes_changed").asInt()).isZero();
+        assertThat(cluster.run("undo", "commit").required("mailboxes_changed").asInt())
+                .isZero();
 
         operator.runUndo(Map.of("to", incident, "until", secondIncident, "mailboxes", repairedAfter, "filter", INBOX));
         for (int index = 0; index < HISTORIES.size(); index++) {
             try (ImapUser user = new ImapUser(cluster, repairedAfter.get(index))) {
-                assertThat(user.describeMessages()).as(HISTORIES.get(index).commands()).isEqualTo(HISTORIES.get(index).expected());
+                assertThat(user.describeMessages())
+                        .as(HISTORIES.get(index).commands())
+                        .isEqualTo(HISTORIES.get(index).expected());
             }
         }
         cluster.run("undo", "verify");
@@ -93,7 +109,13 @@ class RulesUpgradeIT {
             sessions.add(new ImapUser(cluster, address));
             sessions.getLast().listMessages("INBOX");
         }
-        operator.runUndo(Map.of("to", incident, "mailboxes", addresses, "filter", createScript("if header :is \"subject\" \"spam\" { fileinto \"Junk\"; }")));
+        operator.runUndo(Map.of(
+                "to",
+                incident,
+                "mailboxes",
+                addresses,
+                "filter",
+                createScript("if header :is \"subject\" \"spam\" { fileinto \"Junk\"; }")));
         for (int index = 0; index < sessions.size(); index++) {
             try (ImapUser session = sessions.get(index)) {
                 runCommands(session, STALE_WRITES.get(index));

@@ -1,8 +1,5 @@
 package org.mailrewind.systemtests.undo;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.systemtests.undo.Scripts.DISCARD;
 import static org.mailrewind.systemtests.undo.Scripts.INBOX;
@@ -10,12 +7,15 @@ import static org.mailrewind.systemtests.undo.Scripts.JUNK;
 import static org.mailrewind.systemtests.undo.Scripts.WORK;
 import static org.mailrewind.systemtests.undo.Scripts.createScript;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -316,11 +316,14 @@ class UndoRulesIT extends UserFixture {
             CLUSTER.run("undo", step);
             assertThat(CLUSTER.run("undo", "report").required("unchanged_totals"))
                     .map(row -> joinFields(row, "reason", "old_folder", "new_folder", "count"))
-                    .containsExactlyInAnyOrder("flagged INBOX Junk 1", "deleted-after-reading INBOX Junk 1", "moved-by-user INBOX Junk 1");
+                    .containsExactlyInAnyOrder(
+                            "flagged INBOX Junk 1", "deleted-after-reading INBOX Junk 1", "moved-by-user INBOX Junk 1");
             assertThat(CLUSTER.run("undo", "report", "--mailbox", address).required("unchanged"))
                     .map(row -> joinFields(row, "subject", "reason", "folders/0"))
-                    .containsExactly("flagged flagged INBOX", "read deleted-after-reading Trash", "filed moved-by-user Work");
-            assertThat(CLUSTER.run("undo", "report", "--unchanged", "--reason", "flagged").required("unchanged"))
+                    .containsExactly(
+                            "flagged flagged INBOX", "read deleted-after-reading Trash", "filed moved-by-user Work");
+            assertThat(CLUSTER.run("undo", "report", "--unchanged", "--reason", "flagged")
+                            .required("unchanged"))
                     .map(row -> joinFields(row, "mailbox", "subject"))
                     .containsExactly(address + " flagged");
         }
