@@ -1,5 +1,6 @@
 package org.mailrewind.cli.migration;
 
+import org.assertj.core.groups.Tuple;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,8 +59,7 @@ class SourceReadersTest {
 
         List<SourceFolder> folders = MaildirReader.readFolders(directory);
         assertThat(folders)
-                .extracting(
-                        SourceFolder::name, SourceFolder::uidValidity, SourceFolder::uidNext, SourceFolder::subscribed)
+                .extracting(SourceReadersTest::describeFolder)
                 .containsExactly(tuple("INBOX", 77L, 11L, false), tuple("Entwürfe/Old", 0L, 0L, true));
         assertThat(folders.getFirst().messages())
                 .extracting(Message::uid, Message::flags, SourceReadersTest::readText)
@@ -157,8 +157,7 @@ class SourceReadersTest {
 
         List<SourceFolder> folders = MaildirReader.readFolders(directory);
         assertThat(folders)
-                .extracting(
-                        SourceFolder::name, SourceFolder::uidValidity, SourceFolder::uidNext, SourceFolder::subscribed)
+                .extracting(SourceReadersTest::describeFolder)
                 .containsExactly(tuple("INBOX", 77L, 12L, false), tuple("Work/Old", 0L, 0L, true));
         assertThat(folders.getFirst().messages())
                 .extracting(Message::uid, Message::flags)
@@ -234,6 +233,10 @@ class SourceReadersTest {
         assertThatThrownBy(() -> MboxReader.readFolder(file, "INBOX")).hasMessageContaining("not an mbox");
         assertThatThrownBy(() -> readMbox(MBOX.replace('\n', '\r'))).hasMessageContaining("CR alone");
         assertThatThrownBy(() -> MaildirReader.readFolders(directory)).hasMessageContaining("not a Maildir");
+    }
+
+    private static Tuple describeFolder(SourceFolder folder) {
+        return tuple(folder.name(), folder.uidValidity(), folder.uidNext(), folder.subscribed());
     }
 
     private List<Message> readMbox(String content) throws IOException {
