@@ -184,6 +184,12 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         head.nextFolderId += head.folderCount;
         head.permanentUidValidity = head.allocateUidValidity(counters.timeMs);
         buffer.put(STATE, Keys.of(account.id(), Keys.HEAD), head.encode());
+        if (getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            // Many clients show only subscribed folders, which would hide the mail in Junk.
+            LiveMailbox mailbox = new LiveMailbox(this, account.id(), head);
+            FolderNames.PERMANENT.forEach(name -> mailbox.folders.setSubscribed(name, true));
+            mailbox.flush();
+        }
         putAccount(account);
         counters.mailboxCount++;
     }

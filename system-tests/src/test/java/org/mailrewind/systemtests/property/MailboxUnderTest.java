@@ -15,6 +15,7 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardView;
@@ -48,7 +49,8 @@ final class MailboxUnderTest {
         this.shard = shard;
         this.address = address;
         id = MailboxId.of(new Address(address));
-        model = new ReferenceMailbox(this::takeStamp, disabledRules);
+        model = new ReferenceMailbox(
+                this::takeStamp, disabledRules, shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2));
         model.setRulesVersion(shard.getFeatureLevel().getNumber());
         compareAfter(() -> {});
     }

@@ -32,6 +32,7 @@ public final class ReferenceMailbox {
 
     private final Function<Verb, Entry.Stamp> stampSource;
     private final Set<Rule> disabledRules;
+    private final boolean startsSubscribed;
     private final List<Entry> history = new ArrayList<>();
     private final List<AppliedRepair> committedRepairs = new ArrayList<>();
     private final Set<MessageKey> metadataShown = new HashSet<>();
@@ -47,11 +48,16 @@ public final class ReferenceMailbox {
     /** What the store holds while the mailbox is deleted, which no cutover changes. */
     private Set<MessageKey> hiddenMessages = Set.of();
 
-    /** @param stampSource gives the position and time of each new verb; positions ascend */
-    public ReferenceMailbox(Function<Verb, Entry.Stamp> stampSource, Set<Rule> disabledRules) {
+    /**
+     * @param stampSource gives the position and time of each new verb; positions ascend
+     * @param startsSubscribed false for a mailbox that release 0.1.0 created
+     */
+    public ReferenceMailbox(
+            Function<Verb, Entry.Stamp> stampSource, Set<Rule> disabledRules, boolean startsSubscribed) {
+        this.startsSubscribed = startsSubscribed;
         this.stampSource = stampSource;
         this.disabledRules = disabledRules;
-        live = new Timeline(disabledRules);
+        live = new Timeline(disabledRules, startsSubscribed);
     }
 
     public Contents getContents() {
@@ -239,7 +245,7 @@ public final class ReferenceMailbox {
         candidates.add(new AppliedRepair(newRepair, Long.MAX_VALUE));
         List<AppliedRepair> repairs = listRepairsInForce(candidates);
         boolean enforcesQuota = overQuota && disabledRules.contains(Rule.RULE_11_LIMITS);
-        Timeline timeline = new Timeline(disabledRules);
+        Timeline timeline = new Timeline(disabledRules, startsSubscribed);
         for (Entry entry : history) {
             if (isCancelled(entry, repairs) || (enforcesQuota && entry.verb() instanceof Verb.Copy)) {
                 continue;

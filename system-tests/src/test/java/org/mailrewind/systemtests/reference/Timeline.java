@@ -52,8 +52,11 @@ final class Timeline {
 
     private final Set<Rule> disabledRules;
 
-    Timeline(Set<Rule> disabledRules) {
+    Timeline(Set<Rule> disabledRules, boolean startsSubscribed) {
         this.disabledRules = disabledRules;
+        if (startsSubscribed) {
+            subscriptions.addAll(folders);
+        }
     }
 
     Contents getContents() {

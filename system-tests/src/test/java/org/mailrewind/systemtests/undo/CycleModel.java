@@ -39,7 +39,7 @@ final class CycleModel {
 
     CycleModel(CycleUser user) {
         this.user = user;
-        model = new ReferenceMailbox(_ -> new Entry.Stamp(position, timeMs), Set.of());
+        model = new ReferenceMailbox(_ -> new Entry.Stamp(position, timeMs), Set.of(), true);
     }
 
     /** Returns the position of the last verb that the model has. */
