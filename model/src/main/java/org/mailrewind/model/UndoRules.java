@@ -1,6 +1,7 @@
 package org.mailrewind.model;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.FlagSet;
@@ -20,8 +21,13 @@ public class UndoRules {
 
     /** Rule 1: a missing target folder means INBOX, unless any target names it with {@code :create}. */
     public String resolveTarget(Target target, Verdict verdict, MailboxState state) {
+        return resolveFolder(target, verdict, state::hasFolder);
+    }
+
+    /** Like {@link #resolveTarget}, for a prediction that changes no mailbox. */
+    public static String resolveFolder(Target target, Verdict verdict, Predicate<String> folderExists) {
         String folder = FolderNames.normalize(target.getFolder());
-        if (state.hasFolder(folder)) {
+        if (folderExists.test(folder)) {
             return folder;
         }
         for (Target other : verdict.getTargetsList()) {

@@ -218,6 +218,23 @@ class ShardHostTest {
     }
 
     @Test
+    void filterTestCountsAMissingFolderAsInbox() {
+        activateFilter(1, "require \"fileinto\"; fileinto \"Typo\";");
+        call(deliver("a"));
+
+        assertThat(predictMoves("fileinto \"Missing\";")).containsExactly("INBOX -> INBOX");
+        assertThat(predictMoves("fileinto \"inbox\";")).containsExactly("INBOX -> INBOX");
+        assertThat(predictMoves("fileinto :create \"Missing\";")).containsExactly("INBOX -> Missing");
+    }
+
+    private List<String> predictMoves(String action) {
+        TestFilter.Builder test = TestFilter.newBuilder().setSource("require [\"fileinto\", \"mailbox\"]; " + action);
+        return control(ControlRequest.newBuilder().setTestFilter(test)).getVerdictChangesList().stream()
+                .map(change -> change.getOldFolder() + " -> " + change.getNewFolder())
+                .toList();
+    }
+
+    @Test
     void purgeRemovesOldMailOfEveryMailboxInPages() {
         deliverMany(1200);
         for (int i = 0; i < 5; i++) {

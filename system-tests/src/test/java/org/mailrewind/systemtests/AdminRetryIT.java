@@ -70,7 +70,7 @@ class AdminRetryIT {
     void refusedRequestsStayRefusedAndAreNotAudited() throws Exception {
         String user = CLUSTER.createMailbox();
         String run = "{\"to\": \"1s\"}";
-        String create = "{\"mailboxes\": [{\"address\": \"taken@example.com\", \"password\": \"secret\"}]}";
+        String create = "{\"mailboxes\": [{\"address\": \"taken@example.com\", \"password\": \"{PLAIN}secret\"}]}";
         send("storage1", "alias", "PUT", "aliases/taken@example.com", "{\"mailbox\": \"" + user + "\"}");
         send("storage1", "rewind", "POST", "undo/rewind", run);
         sendExpecting(409, "storage1", "refused", "POST", "undo/run", run);

@@ -90,9 +90,9 @@ public final class EmailCommands {
 
     /** A missing target stands for INBOX. The first feature level counts the delivery under the target nevertheless. */
     private String getCountedFolder(Deliver recorded) {
-        return shard.getFeatureLevel() == FeatureLevel.RELEASE_0_1 || recorded.getFoldersCount() == 0
+        return shard.getFeatureLevel() == FeatureLevel.RELEASE_0_1
                 ? FilterEvaluator.getFirstFolder(recorded.getVerdict())
-                : recorded.getFolders(0);
+                : FilterEvaluator.getFirstFiledFolder(recorded);
     }
 
     /** The sender is about to get its 250, after which the same bytes may be a new email. */

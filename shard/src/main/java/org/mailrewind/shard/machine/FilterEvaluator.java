@@ -10,6 +10,8 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.mime.EmailSource;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.UndoRules;
+import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verdict;
@@ -93,5 +95,17 @@ public final class FilterEvaluator {
     /** Returns the verdict's first folder, or the empty string for discard. */
     public static String getFirstFolder(Verdict verdict) {
         return verdict.getTargetsCount() == 0 ? "" : verdict.getTargets(0).getFolder();
+    }
+
+    /** Returns the folder into which the verdict's first target files, or the empty string for discard. */
+    public static String predictFirstFolder(Verdict verdict, Predicate<String> folderExists) {
+        return verdict.getTargetsCount() == 0
+                ? ""
+                : UndoRules.resolveFolder(verdict.getTargets(0), verdict, folderExists);
+    }
+
+    /** Returns the first folder into which a recorded delivery filed, or the empty string for discard. */
+    public static String getFirstFiledFolder(Deliver recorded) {
+        return recorded.getFoldersCount() == 0 ? getFirstFolder(recorded.getVerdict()) : recorded.getFolders(0);
     }
 }

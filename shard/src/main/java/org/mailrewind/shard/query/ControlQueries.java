@@ -2,10 +2,13 @@ package org.mailrewind.shard.query;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
@@ -23,6 +26,7 @@ import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.Points;
@@ -148,6 +152,11 @@ public final class ControlQueries {
             if (position >= until || !UndoScopes.contains(request.getScope(), account.address())) {
                 return PageToken.MAILBOX_END;
             }
+            Set<String> createdFolders = new HashSet<>();
+            Predicate<String> folderExists = name -> {
+                String folder = FolderNames.normalize(name);
+                return createdFolders.contains(folder) || mailbox.getFolders().find(folder) != null;
+            };
             EmailReader bodies = mailbox.getEmails().createReader();
             try (HeaderCursor headers = mailbox.getEmails().openHeaders(position)) {
                 return scan.visitHistory(mailbox, position, record -> {
@@ -161,11 +170,14 @@ public final class ControlQueries {
                                 deliver.getSizeBytes(),
                                 header,
                                 bodies.openEmail(id, header),
-                                name -> mailbox.getFolders().find(FolderNames.normalize(name)) != null);
+                                folderExists);
                         scan.charge(10 + (script.readsBody() ? deliver.getSizeBytes() / 512 : 0));
                         VerdictKey key = new VerdictKey(
-                                FilterEvaluator.getFirstFolder(deliver.getVerdict()),
-                                FilterEvaluator.getFirstFolder(verdict));
+                                FilterEvaluator.getFirstFiledFolder(deliver),
+                                FilterEvaluator.predictFirstFolder(verdict, folderExists));
+                        verdict.getTargetsList().stream()
+                                .filter(Target::getCreate)
+                                .forEach(target -> createdFolders.add(FolderNames.normalize(target.getFolder())));
                         counts.merge(key, 1L, Long::sum);
                     }
                 });
