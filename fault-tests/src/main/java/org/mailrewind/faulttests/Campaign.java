@@ -98,7 +98,7 @@ final class Campaign {
                     phaseDuration,
                     random,
                     report);
-            UndoRequestFactory requests = new UndoRequestFactory(admin, mailboxSet, workload, incidents);
+            UndoRequestFactory requests = new UndoRequestFactory(admin, mailboxSet, incidents);
             workload.start(admin);
             workload.waitUntilServing();
             Waits.sleep(WARMUP);

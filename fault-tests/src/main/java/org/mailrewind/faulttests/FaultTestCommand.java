@@ -81,6 +81,16 @@ public final class FaultTestCommand {
         });
     }
 
+    @Command(
+            name = "control",
+            description = "Interrupt and delay operators' commands, and run them with a wrong clock, on a new cluster.")
+    int runControlScenarios() throws IOException {
+        return reportRun(() -> {
+            Sandbox sandbox = new Sandbox(launcher, launcher, outputDirectory, 3);
+            new ControlScenarios(sandbox, new AdminClient(launcher, sandbox.getClientFile()), report).runAll();
+        });
+    }
+
     @Command(name = "campaign", description = "Run random faults on a new cluster. It needs four idle cores.")
     int runCampaign(
             @Option(

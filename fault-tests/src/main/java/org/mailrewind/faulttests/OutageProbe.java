@@ -7,7 +7,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -31,19 +30,13 @@ final class OutageProbe {
     private static final long MIN_OUTAGE_MILLIS = 200;
 
     private final List<Frontend> frontends;
-    private final Map<Integer, String> addressesByShard = new TreeMap<>();
+    private final Map<Integer, String> addressesByShard;
     private final Map<Integer, Long> lastAcceptedNanos = new ConcurrentHashMap<>();
     private final String domain = "probe" + UUID.randomUUID().toString().substring(0, 8) + ".example";
 
     OutageProbe(AdminClient admin) {
         frontends = admin.listFrontends();
-        int shardCount = admin.get("/cluster").required("shard_count").asInt();
-        for (int index = 0; addressesByShard.size() < shardCount; index++) {
-            String address = "user" + index + "@" + domain;
-            admin.createMailboxes(List.of(address));
-            addressesByShard.putIfAbsent(
-                    admin.get("/mailboxes/" + address).required("shard").asInt(), address);
-        }
+        addressesByShard = admin.createMailboxPerShard(domain);
     }
 
     /** Prints one CSV row for each outage of each shard. */

@@ -19,7 +19,6 @@ import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Repair;
 import org.mailrewind.faulttests.workload.Incidents;
 import org.mailrewind.faulttests.workload.MailboxSet;
-import org.mailrewind.faulttests.workload.Workload;
 
 /** Chooses the rewind point, scope and repair of each undo of one round. */
 final class UndoRequestFactory {
@@ -30,13 +29,11 @@ final class UndoRequestFactory {
 
     private final AdminClient admin;
     private final MailboxSet mailboxes;
-    private final Workload workload;
     private final Incidents incidents;
 
-    UndoRequestFactory(AdminClient admin, MailboxSet mailboxes, Workload workload, Incidents incidents) {
+    UndoRequestFactory(AdminClient admin, MailboxSet mailboxes, Incidents incidents) {
         this.admin = admin;
         this.mailboxes = mailboxes;
-        this.workload = workload;
         this.incidents = incidents;
     }
 
@@ -63,7 +60,7 @@ final class UndoRequestFactory {
                 repair.put("cancel_clients", incidents.listClientsToCancel());
             }
             case SCOPED -> unaffectedAddresses.addAll(addScope(rewind));
-            case SINCE_TIME -> waitForClocks();
+            case SINCE_TIME -> {}
             case BOUNDED -> until = addSnapshot(repair, "until");
             case REVERT ->
                 repair = Map.of(
@@ -84,25 +81,14 @@ final class UndoRequestFactory {
 
     /** Puts the present time into {@code body}, and returns the period in which a shard may place it. */
     private Interval addTime(Map<String, Object> body, String key) {
-        // A shard's time stays in the future after a clock fault, until its next write corrects it.
-        waitForClocks();
-        workload.waitUntilServing();
+
         // A leader's clock may be ahead by the skew, and the point is moved back by the skew as well.
         Duration earlyMargin = MAX_CLOCK_SKEW.multipliedBy(2);
         Waits.sleep(earlyMargin);
         long startNanos = System.nanoTime() - earlyMargin.toNanos();
         body.put(key, Instant.now().truncatedTo(ChronoUnit.MILLIS).toString());
         Waits.sleep(MAX_CLOCK_SKEW);
-        Interval period = Interval.endNow(startNanos);
-        // After this, no clock fault can make a shard log a time before the point.
-        workload.waitUntilServing();
-        return period;
-    }
-
-    private void waitForClocks() {
-        Waits.waitUntil(
-                "synchronized clocks",
-                () -> !admin.get("/cluster").required("problems").toString().contains("clock"));
+        return Interval.endNow(startNanos);
     }
 
     /** Puts a new snapshot into {@code body}, and returns the period in which it was taken. */

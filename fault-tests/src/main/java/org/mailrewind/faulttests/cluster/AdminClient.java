@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,7 +20,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.check.Waits;
@@ -88,6 +91,30 @@ public final class AdminClient {
         return sendUntilAnswered("PUT", path, JSON.valueToTree(body).toString());
     }
 
+    /** Starts one attempt of a request on {@code node}, and completes with the response's body whatever its status. */
+    public CompletableFuture<JsonNode> startAttempt(
+            Node node, String idempotencyKey, String method, String path, Map<String, ?> body) {
+        String url = urls.stream()
+                .filter(candidate -> node.getHost().equals(URI.create(candidate).getHost()))
+                .findFirst()
+                .orElseThrow();
+        HttpRequest request = buildApiRequest(
+                        url,
+                        idempotencyKey,
+                        method,
+                        path,
+                        JSON.valueToTree(body).toString())
+                .timeout(Waits.TIMEOUT)
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).thenApply(response -> {
+            try {
+                return JSON.readTree(response.body());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
     public String runCommand(String... arguments) throws IOException {
         return Programs.runProgram(buildCommand(arguments).toArray());
     }
@@ -118,6 +145,19 @@ public final class AdminClient {
                 .map(address -> Map.of("address", address, "password", password))
                 .toList();
         post("/mailboxes", Map.of("mailboxes", mailboxes));
+    }
+
+    /** Creates mailboxes in {@code domain} until each shard has one, and returns one address per shard. */
+    public Map<Integer, String> createMailboxPerShard(String domain) {
+        Map<Integer, String> addressesByShard = new TreeMap<>();
+        int shardCount = get("/cluster").required("shard_count").asInt();
+        for (int index = 0; addressesByShard.size() < shardCount; index++) {
+            String address = "user" + index + "@" + domain;
+            createMailboxes(List.of(address));
+            addressesByShard.putIfAbsent(
+                    get("/mailboxes/" + address).required("shard").asInt(), address);
+        }
+        return addressesByShard;
     }
 
     public List<Frontend> listFrontends() {
@@ -155,16 +195,8 @@ public final class AdminClient {
         List<JsonNode> answers = new ArrayList<>();
         Waits.waitUntil("an answer to " + path, () -> {
             int index = urlIndex;
-            HttpRequest.Builder request = buildRequest(urls.get(index) + "/api/v1" + path)
-                    .timeout(REQUEST_TIMEOUT)
-                    .method(
-                            method,
-                            body == null
-                                    ? HttpRequest.BodyPublishers.noBody()
-                                    : HttpRequest.BodyPublishers.ofString(body));
-            if (!method.equals("GET")) {
-                request.header("Idempotency-Key", idempotencyKey).header("Content-Type", "application/json");
-            }
+            HttpRequest.Builder request = buildApiRequest(urls.get(index), idempotencyKey, method, path, body)
+                    .timeout(REQUEST_TIMEOUT);
             try {
                 return answers.add(JSON.readTree(sendRequest(request.build())));
             } catch (IOException e) {
@@ -173,6 +205,17 @@ public final class AdminClient {
             }
         });
         return answers.getFirst();
+    }
+
+    private HttpRequest.Builder buildApiRequest(
+            String url, String idempotencyKey, String method, String path, @Nullable String body) {
+        HttpRequest.Builder request = buildRequest(url + "/api/v1" + path)
+                .method(
+                        method,
+                        body == null ? HttpRequest.BodyPublishers.noBody() : HttpRequest.BodyPublishers.ofString(body));
+        return method.equals("GET")
+                ? request
+                : request.header("Idempotency-Key", idempotencyKey).header("Content-Type", "application/json");
     }
 
     private HttpRequest.Builder buildRequest(String url) {
