@@ -1,5 +1,7 @@
 package org.mailrewind.faulttests.cluster;
 
+import org.mailrewind.faulttests.check.ViolationException;
+import org.mailrewind.faulttests.check.Promise;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -177,6 +179,9 @@ public final class AdminClient {
     /** Throws an {@link IOException} with the cluster's problems unless it is healthy. */
     public boolean requireHealthy() throws IOException {
         JsonNode status = get("/cluster");
+        if (status.path("warnings").toString().contains("checksum mismatch")) {
+            throw new ViolationException(Promise.REPLICAS_AGREE, status.path("warnings").toString());
+        }
         if (!status.required("healthy").asBoolean()
                 || status.required("moving_shards").asInt() > 0) {
             throw new IOException("not healthy: " + status);
