@@ -33,6 +33,9 @@ import org.mailrewind.store.UidRedirect;
 /**
  * Tells a user of the messages that rule 6 kept although a forwarded verb deleted them. A short notice is filed with
  * the verb. A long one would stall the shard, so the verb leaves a pending task and the leader writes it.
+ *
+ * <p>Every replica renders a short notice, so its bytes are part of the verb's effect and may change only with the
+ * feature level.
  */
 public final class FollowUps {
     private static final int MAX_IMMEDIATE_RECORD_COUNT = 200;
