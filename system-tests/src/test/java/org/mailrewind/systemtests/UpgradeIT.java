@@ -114,8 +114,13 @@ class UpgradeIT {
     private static int restartStorageNodesUnderTraffic(TestCluster cluster, List<String> addresses) throws Exception {
         int roundCount = 0;
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-            Future<JsonNode> restart =
-                    executor.submit(() -> cluster.run("cluster", "restart", "storage1", "storage2", "storage3"));
+            Future<JsonNode> restart = executor.submit(() -> {
+                assertThat(cluster.run("cluster", "restart", "storage3")
+                                .required("warnings")
+                                .toString())
+                        .contains("storage1 (0.1.0), storage2 (0.1.0), frontend1 (0.1.0)");
+                return cluster.run("cluster", "restart", "storage1", "storage2");
+            });
             for (; !restart.isDone(); roundCount++) {
                 for (String address : addresses) {
                     cluster.deliver(address, "invoice " + roundCount);

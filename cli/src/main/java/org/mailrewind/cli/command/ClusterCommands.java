@@ -61,7 +61,7 @@ final class ClusterCommands extends BaseCommand {
     @Command(name = "status", description = "Show the nodes and the health of the shards. Works while nodes are down.")
     void showStatus() throws IOException, InterruptedException {
         printResult(
-                isLocal() ? openLocalCluster().getStatus() : getClient().get(Resource.of("cluster")),
+                isLocal() ? openLocalCluster().getStatus() : getClient().getClusterStatus(),
                 ClusterCommands::formatStatus);
     }
 

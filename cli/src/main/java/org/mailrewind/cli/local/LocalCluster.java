@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.ApiException;
 import org.mailrewind.cli.api.Json;
-import org.mailrewind.cli.api.Resource;
 import org.mailrewind.server.config.ClientConfiguration;
 import org.mailrewind.server.config.ClusterSettings.StorageNodeEntry;
 import org.mailrewind.server.config.ConfigurationReader;
@@ -202,7 +201,7 @@ public final class LocalCluster {
 
     private ObjectNode fetchStatus() throws InterruptedException {
         try {
-            return client.get(Resource.of("cluster"));
+            return client.getClusterStatus();
         } catch (IOException e) {
             ObjectNode status = Json.createObject().put("healthy", false).put("serving", false);
             status.putArray("warnings");

@@ -1,7 +1,5 @@
 package org.mailrewind.faulttests.cluster;
 
-import org.mailrewind.faulttests.check.ViolationException;
-import org.mailrewind.faulttests.check.Promise;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -27,6 +25,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.faulttests.check.Promise;
+import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
 import org.mailrewind.faulttests.workload.Frontend;
 import org.mailrewind.faulttests.workload.Workload;
@@ -180,7 +180,8 @@ public final class AdminClient {
     public boolean requireHealthy() throws IOException {
         JsonNode status = get("/cluster");
         if (status.path("warnings").toString().contains("checksum mismatch")) {
-            throw new ViolationException(Promise.REPLICAS_AGREE, status.path("warnings").toString());
+            throw new ViolationException(
+                    Promise.REPLICAS_AGREE, status.path("warnings").toString());
         }
         if (!status.required("healthy").asBoolean()
                 || status.required("moving_shards").asInt() > 0) {
