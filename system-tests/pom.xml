@@ -43,6 +43,20 @@
       <version>4.38.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-rpc</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-raft</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <properties>
     <!-- Each class runs its own cluster of five JVMs: one class at a time for every five cores, and at least one. -->

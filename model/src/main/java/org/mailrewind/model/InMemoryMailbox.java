@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** A mailbox in the heap, for tests and tools. It checks the preconditions of {@link MailboxState}. */
+/** A mailbox in the heap, such as a past timeline. It checks the preconditions of {@link MailboxState}. */
 public final class InMemoryMailbox implements MailboxState {
     private final Map<MessageId, Message> messages = new HashMap<>();
     private final Map<String, Set<MessageId>> folders = new TreeMap<>();
