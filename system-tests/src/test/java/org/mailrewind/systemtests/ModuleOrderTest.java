@@ -1,44 +1,46 @@
 package org.mailrewind.systemtests;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.linesOf;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Imports point down the module order only. */
+/** Checks the dependencies between modules against the table in docs/architecture.md. */
 class ModuleOrderTest {
-    /** From the top. A module may use only modules that follow it. */
-    private static final List<String> MODULES = List.of(
-            "cli",
-            "bench",
-            "server",
-            "admin",
-            "imap",
-            "smtp",
-            "coordinator",
-            "shard",
-            "security",
-            "client",
-            "store",
-            "raft",
-            "rpc",
-            "replay",
-            "sieve",
-            "mime",
-            "model");
+    /** The modules of each table row, from the top. */
+    private static final List<List<String>> LAYERS = readLayers();
+
+    private static final List<String> MODULES = LAYERS.stream().flatMap(List::stream).toList();
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("org.mailrewind");
 
     @Test
-    void noModuleUsesAHigherModule() {
-        for (int index = 1; index < MODULES.size(); index++) {
-            forbidDependencies(List.of(MODULES.get(index)), MODULES.subList(0, index));
+    void modulesUseOnlyLowerLayers() {
+        for (List<String> layer : LAYERS) {
+            List<String> sameOrHigher = MODULES.subList(0, MODULES.indexOf(layer.getLast()) + 1);
+            for (String module : layer) {
+                forbidDependencies(
+                        List.of(module), sameOrHigher.stream().filter(other -> !other.equals(module)).toList());
+            }
         }
+    }
+
+    @Test
+    void theTableListsEveryProductModule() {
+        assertThat(CLASSES.getPackage("org.mailrewind").getSubpackages())
+                .extracting(JavaPackage::getRelativeName)
+                .filteredOn(name -> !name.equals("faulttests"))
+                .containsExactlyInAnyOrderElementsOf(MODULES);
     }
 
     @Test
@@ -68,6 +70,16 @@ class ModuleOrderTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "io.netty..", "org.rocksdb..")
                 .check(CLASSES);
+    }
+
+    private static List<List<String>> readLayers() {
+        return linesOf(Path.of("../docs/architecture.md"), UTF_8).stream()
+                .dropWhile(line -> !line.startsWith("| Module |"))
+                .skip(2)
+                .takeWhile(line -> line.startsWith("|"))
+                .map(row -> row.substring(1, row.indexOf('|', 1)).replace("`", "").strip())
+                .map(cell -> List.of(cell.split(", ")))
+                .toList();
     }
 
     private static void forbidDependencies(List<String> sources, List<String> targets) {
