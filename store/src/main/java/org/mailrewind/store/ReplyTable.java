@@ -58,11 +58,6 @@ public final class ReplyTable {
     /** Stores a reply, and drops those below {@code completedBelow}. */
     public void putReply(long clientId, long sequence, byte[] reply, long completedBelow, long timeMs) {
         rows.put(META, getReplyKey(clientId, sequence), reply);
-        if (completedBelow == 0 && !clients.containsKey(clientId)) {
-            Encoder expiryKey = Keys.start(Keys.REPLY_EXPIRY).putOrdered(timeMs);
-            rows.put(META, expiryKey.putOrdered(clientId).putOrdered(sequence).build(), Keys.EMPTY_VALUE);
-            return;
-        }
         Client client = getClient(clientId);
         client.replies.put(sequence, reply);
         client.completedBelow = Math.max(client.completedBelow, completedBelow);
@@ -71,6 +66,18 @@ public final class ReplyTable {
         byte[] value =
                 new Encoder().putVarint(client.completedBelow).putVarint(timeMs).build();
         rows.put(META, Keys.of(Keys.CLIENT, clientId), value);
+    }
+
+    /** Stores the reply to an admin request as a row that expires by {@code timeMs}, without using the heap. */
+    public void putAdminReply(long clientId, long sequence, byte[] reply, long timeMs) {
+        if (clients.containsKey(clientId)) {
+            // findReply reads only the heap for a mirrored clientId.
+            putReply(clientId, sequence, reply, 0, timeMs);
+            return;
+        }
+        rows.put(META, getReplyKey(clientId, sequence), reply);
+        Encoder expiryKey = Keys.start(Keys.REPLY_EXPIRY).putOrdered(timeMs);
+        rows.put(META, expiryKey.putOrdered(clientId).putOrdered(sequence).build(), Keys.EMPTY_VALUE);
     }
 
     /** Forgets the clients whose last write preceded {@code timeMs}. */

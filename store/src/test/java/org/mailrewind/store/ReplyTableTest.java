@@ -41,7 +41,7 @@ class ReplyTableTest {
 
     @Test
     void adminReplyHasNoCopyInTheHeap() {
-        replies.putReply(CLIENT_ID, 1, REPLY, 0, 100);
+        replies.putAdminReply(CLIENT_ID, 1, REPLY, 100);
         ReplyTable reopened = new ReplyTable(shard);
         assertThat(reopened.findReply(CLIENT_ID, 1)).isEqualTo(REPLY);
 
@@ -54,7 +54,7 @@ class ReplyTableTest {
     @Test
     void adminRepliesExpireInBoundedStepsAndLeaveNoRows() {
         int replyCount = ReplyTable.MAX_EXPIRED_REPLY_COUNT + 20;
-        LongStream.rangeClosed(1, replyCount).forEach(timeMs -> replies.putReply(-timeMs, 1, REPLY, 0, timeMs));
+        LongStream.rangeClosed(1, replyCount).forEach(timeMs -> replies.putAdminReply(-timeMs, 1, REPLY, timeMs));
 
         replies.expireClients(11);
         assertThat(replies.findReply(-10, 1)).isNull();

@@ -109,14 +109,18 @@ final class CommandApplier {
         }
         Object result = write.get();
         if (result instanceof MessageLite response) {
-            replies.putReply(
-                    id.getClient(),
-                    id.getSequence(),
-                    response.toByteArray(),
-                    id.getCompletedBelow(),
-                    shard.getTimeMs());
+            storeReply(id, response.toByteArray());
         }
         return result;
+    }
+
+    private void storeReply(RequestId id, byte[] reply) {
+        // The log format marks an admin request by leaving completed_below unset.
+        if (id.getCompletedBelow() == 0) {
+            replies.putAdminReply(id.getClient(), id.getSequence(), reply, shard.getTimeMs());
+        } else {
+            replies.putReply(id.getClient(), id.getSequence(), reply, id.getCompletedBelow(), shard.getTimeMs());
+        }
     }
 
     private Object applyControlRequest(ControlRequest request) {
