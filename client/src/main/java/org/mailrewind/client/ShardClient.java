@@ -148,18 +148,10 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         if (knownRoutes.isEmpty()) {
             return failWithoutShardMap();
         }
-        long start = System.nanoTime();
-        var call = new ShardCall<>(
-                ShardMethods.CONTROL,
-                request.toBuilder()
-                        .setFeatureLevel(Math.max(request.getFeatureLevel(), featureLevel.getFieldValue()))
-                        .build(),
-                response -> response.hasFailure() ? response.getFailure() : null,
-                0,
-                start + CONTROL_SUSPECT_DELAY.toNanos(),
-                start + timeout.toNanos());
-        knownRoutes.get(request.getShard()).start(call);
-        return call.result;
+        ControlRequest routed = request.toBuilder()
+                .setFeatureLevel(Math.max(request.getFeatureLevel(), featureLevel.getFieldValue()))
+                .build();
+        return knownRoutes.get(request.getShard()).startControlCall(routed, CONTROL_SUSPECT_DELAY, timeout);
     }
 
     /** Stops retries and deadlines. Close it after the sessions that use it. */

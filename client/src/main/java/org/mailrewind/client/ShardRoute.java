@@ -93,14 +93,20 @@ final class ShardRoute {
 
     /** Completes once a quorum has confirmed {@link #getPresumedLeader}, and fails like a mailbox request. */
     CompletableFuture<ControlResponse> confirmLeader() {
+        return startControlCall(createConfirmRequest(), ShardClient.MAILBOX_SUSPECT_DELAY, ShardClient.MAILBOX_TIMEOUT);
+    }
+
+    /** Sends {@code request} to the leader, and probes the other replicas after {@code suspectDelay} without an answer. */
+    CompletableFuture<ControlResponse> startControlCall(
+            ControlRequest request, Duration suspectDelay, Duration timeout) {
         long now = nanoClock.getAsLong();
         var call = new ShardCall<>(
                 ShardMethods.CONTROL,
-                createConfirmRequest(),
+                request,
                 response -> response.hasFailure() ? response.getFailure() : null,
                 0,
-                now + ShardClient.MAILBOX_SUSPECT_DELAY.toNanos(),
-                now + ShardClient.MAILBOX_TIMEOUT.toNanos());
+                now + suspectDelay.toNanos(),
+                now + timeout.toNanos());
         start(call);
         return call.result;
     }

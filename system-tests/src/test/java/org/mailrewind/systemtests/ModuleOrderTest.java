@@ -18,7 +18,8 @@ class ModuleOrderTest {
     /** The modules of each table row, from the top. */
     private static final List<List<String>> LAYERS = readLayers();
 
-    private static final List<String> MODULES = LAYERS.stream().flatMap(List::stream).toList();
+    private static final List<String> MODULES =
+            LAYERS.stream().flatMap(List::stream).toList();
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -30,7 +31,10 @@ class ModuleOrderTest {
             List<String> sameOrHigher = MODULES.subList(0, MODULES.indexOf(layer.getLast()) + 1);
             for (String module : layer) {
                 forbidDependencies(
-                        List.of(module), sameOrHigher.stream().filter(other -> !other.equals(module)).toList());
+                        List.of(module),
+                        sameOrHigher.stream()
+                                .filter(other -> !other.equals(module))
+                                .toList());
             }
         }
     }
@@ -77,7 +81,8 @@ class ModuleOrderTest {
                 .dropWhile(line -> !line.startsWith("| Module |"))
                 .skip(2)
                 .takeWhile(line -> line.startsWith("|"))
-                .map(row -> row.substring(1, row.indexOf('|', 1)).replace("`", "").strip())
+                .map(row ->
+                        row.substring(1, row.indexOf('|', 1)).replace("`", "").strip())
                 .map(cell -> List.of(cell.split(", ")))
                 .toList();
     }
