@@ -1,5 +1,7 @@
 package org.mailrewind.shard;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import org.mailrewind.client.RefusedException;
@@ -14,6 +16,9 @@ import org.slf4j.LoggerFactory;
 /** Classifies the exceptions of request handling, in one place. */
 final class Failures {
     private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
+
+    private static final long IO_ERROR_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final AtomicLong NEXT_IO_ERROR_LOG_NANOS = new AtomicLong(System.nanoTime());
 
     private Failures() {}
 
@@ -42,6 +47,7 @@ final class Failures {
                 // The replica is stopping or being rebuilt, possibly after the write had applied. Another one can
                 // answer.
                 case StorageException _, RejectedExecutionException _ -> {
+                    logIfIoError(cause);
                     return create(
                             FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, "the replica is out of service: " + message);
                 }
@@ -50,6 +56,18 @@ final class Failures {
         }
         LOG.error("A request failed unexpectedly", failure);
         return create(FailureCode.FAILURE_CODE_INTERNAL, String.valueOf(failure));
+    }
+
+    /** A lack of file descriptors fails every request, and each is retried, so the rate is limited. */
+    private static void logIfIoError(Throwable cause) {
+        long nowNanos = System.nanoTime();
+        long dueNanos = NEXT_IO_ERROR_LOG_NANOS.get();
+        if (cause instanceof StorageException storage
+                && storage.getKind() == StorageException.Kind.IO
+                && nowNanos - dueNanos >= 0
+                && NEXT_IO_ERROR_LOG_NANOS.compareAndSet(dueNanos, nowNanos + IO_ERROR_LOG_INTERVAL_NANOS)) {
+            LOG.error("Requests are failing with an I/O error: {}", cause.getMessage());
+        }
     }
 
     static Optional<StorageException> findCorruption(Throwable failure) {
