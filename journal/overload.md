@@ -46,3 +46,7 @@ loop read from every connection.
 
 Refusing by event-loop lag was considered and not built: 64 closed-loop connections already cause such lag, and should wait
 rather than be refused.
+
+One run with 8 KB deliveries, at a load average above 130, completed 328% of its measured capacity: 64 connections had not
+saturated the cluster. The benchmark now uses up to 512 for small emails. Nothing was refused in that run, and the light
+user's p99 was 569 ms, so the goals are not shown for small emails.

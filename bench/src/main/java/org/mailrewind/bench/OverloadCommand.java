@@ -62,9 +62,7 @@ final class OverloadCommand extends ServerCommand {
         checkUsage(
                 loadFactor > 0 && mailboxCount > 0 && bodyBytes > 0 && seconds > 0,
                 "--load, --mailboxes, --body-bytes and --seconds must be positive");
-        checkUsage(
-                connectionCount >= OverloadBenchmark.CAPACITY_CONNECTION_COUNT,
-                "--connections must be at least " + OverloadBenchmark.CAPACITY_CONNECTION_COUNT);
+        checkUsage(connectionCount > 0, "--connections must be positive");
         checkUsage(seed >= 0, "--seed cannot be negative");
         return new Incident(seed, 0, mailboxCount + 1, bodyBytes, false);
     }

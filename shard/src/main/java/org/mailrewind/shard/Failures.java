@@ -1,9 +1,9 @@
 package org.mailrewind.shard;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.TimeUnit;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.Failure;
 import org.mailrewind.client.proto.FailureCode;

@@ -22,9 +22,10 @@ import org.mailrewind.bench.session.SmtpConnection;
  * mailbox is the light user's. Every fetched email is compared with the delivered one.
  */
 public final class OverloadBenchmark {
-    /** Enough to saturate a small cluster, and too few to be refused. */
-    public static final int CAPACITY_CONNECTION_COUNT = 64;
+    /** Capacity is measured with enough in flight to saturate a small cluster, and too little to be refused. */
+    private static final int CAPACITY_BYTES_IN_FLIGHT = 64_000_000;
 
+    private static final int MAX_CAPACITY_CONNECTION_COUNT = 512;
     private static final int LIGHT_CONNECTION_COUNT = 20;
     private static final int LIGHT_REQUESTS_PER_SECOND = 40;
     private static final int LIGHT_EMAIL_BYTES = 4096;
@@ -75,6 +76,10 @@ public final class OverloadBenchmark {
     /** Each of the two measurements lasts {@code duration}, after a warm-up of half of that. */
     public Result measure(Workload workload, double loadFactor, int connectionCount, Duration duration)
             throws IOException {
+        int busyCount = Math.clamp(
+                CAPACITY_BYTES_IN_FLIGHT / incident.meanBodyBytes(),
+                1,
+                Math.min(connectionCount, MAX_CAPACITY_CONNECTION_COUNT));
         Duration warmup = duration.dividedBy(2);
         try (RequestPool heavy = new RequestPool(
                         connectionCount,
@@ -82,7 +87,7 @@ public final class OverloadBenchmark {
                                 ? connectReader(index % lightMailbox)
                                 : connectSender(index % lightMailbox));
                 RequestPool light = new RequestPool(LIGHT_CONNECTION_COUNT, this::connectLightUser)) {
-            LoadOutcome capacity = heavy.runClosedLoop(CAPACITY_CONNECTION_COUNT, warmup, duration);
+            LoadOutcome capacity = heavy.runClosedLoop(busyCount, warmup, duration);
             double heavyRate = loadFactor * Math.max(1, capacity.successesPerSecond());
             LoadOutcome[] outcomes = new LoadOutcome[2];
             Workers.runAll(
