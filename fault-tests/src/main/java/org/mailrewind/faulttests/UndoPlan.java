@@ -107,13 +107,19 @@ record UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boole
                         Ending.COMMIT),
                 new UndoPlan(
                         Map.of(
+                                Phase.IDLE,
+                                new Fault(FaultKind.HUNG_DISK, FaultTarget.SHARD_LEADER),
                                 Phase.REWOUND,
                                 new Fault(FaultKind.SPLIT, FaultTarget.COORDINATOR_LEADER),
                                 Phase.REPLAYING,
                                 new Fault(FaultKind.FULL_DISK, FaultTarget.SHARD_LEADER)),
                         Ending.ABORT),
                 new UndoPlan(
-                        Map.of(Phase.REPLAYING, new Fault(FaultKind.EMPTY_DISK, FaultTarget.COORDINATOR_LEADER)),
+                        Map.of(
+                                Phase.IDLE,
+                                new Fault(FaultKind.READ_ERRORS, FaultTarget.SHARD_LEADER),
+                                Phase.REPLAYING,
+                                new Fault(FaultKind.EMPTY_DISK, FaultTarget.COORDINATOR_LEADER)),
                         Ending.KILLED_COMMAND),
                 new UndoPlan(
                         Map.of(
