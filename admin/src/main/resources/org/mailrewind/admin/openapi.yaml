@@ -552,7 +552,7 @@ components:
               replicas: {type: integer}
               leaders: {type: integer}
               leader_shards: {type: array, items: {type: integer}}
-              clock_offset_ms: {type: integer, description: Relative to the node that answers}
+              clock_offset_ms: {type: integer, description: Relative to the cluster's time}
               client_latency: {properties: {requests: {type: integer}, p50_ms: {type: number}, p99_ms: {type: number}, max_ms: {type: number}}}
     Mailbox:
       properties:

@@ -70,7 +70,7 @@ final class ClusterDiagnosis {
                         + (survey.holdsReplicas(node) ? "" : ", or run `cluster remove-node " + name + "`"));
             } else if (Math.abs(survey.getClockOffsetMs(node)) > MAX_CLOCK_OFFSET_MS) {
                 problems.add("the clock of " + name + " differs by " + survey.getClockOffsetMs(node)
-                        + " ms, which widens time points; check NTP");
+                        + " ms from the cluster's time; check NTP");
             }
         }
     }

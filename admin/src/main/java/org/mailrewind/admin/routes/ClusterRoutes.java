@@ -39,7 +39,7 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
     }
 
     private ClusterSurvey takeSurvey() {
-        return ClusterSurvey.take(agent.getRpcClient(), backend.getTopology());
+        return ClusterSurvey.take(agent.getRpcClient(), backend.getTopology(), backend::getTimeMs);
     }
 
     private JsonNode addNode(Request request) throws InterruptedException {

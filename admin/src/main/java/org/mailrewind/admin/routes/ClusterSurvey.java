@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,9 +54,12 @@ final class ClusterSurvey {
         this.topology = topology;
     }
 
-    /** Asks every storage node in parallel. Blocks for two seconds at most. */
-    static ClusterSurvey take(RpcClient rpc, Topology topology) {
-        long sentMs = System.currentTimeMillis();
+    /**
+     * Asks every storage node in parallel, and compares its system clock with {@code clock}, in epoch milliseconds.
+     * Blocks for two seconds at most.
+     */
+    static ClusterSurvey take(RpcClient rpc, Topology topology, LongSupplier clock) {
+        long sentMs = clock.getAsLong();
         Map<Node, CompletableFuture<Probe>> probes = new LinkedHashMap<>();
         for (Node node : Topologies.listStorageNodes(topology)) {
             probes.put(
@@ -65,8 +69,7 @@ final class ClusterSurvey {
                                     NodeMethods.GET_STATUS,
                                     StatusRequest.getDefaultInstance(),
                                     PROBE_TIMEOUT)
-                            .handle((response, _) ->
-                                    new Probe(Optional.ofNullable(response), System.currentTimeMillis())));
+                            .handle((response, _) -> new Probe(Optional.ofNullable(response), clock.getAsLong())));
         }
         ClusterSurvey survey = new ClusterSurvey(topology);
         probes.forEach((node, probe) -> probe.join()

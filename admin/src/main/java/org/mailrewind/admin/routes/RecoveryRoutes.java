@@ -47,7 +47,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
     }
 
     private ClusterSurvey takeSurvey() {
-        return ClusterSurvey.take(rpc, backend.getTopology());
+        return ClusterSurvey.take(rpc, backend.getTopology(), backend::getTimeMs);
     }
 
     private static List<Integer> listLeaderlessGroups(ClusterSurvey survey) {

@@ -110,7 +110,7 @@ class ClusterDiagnosisTest {
             });
         }
         try (RpcClient rpc = network.newClient(NodeAddress.parse("host:1"))) {
-            return new ClusterDiagnosis(ClusterSurvey.take(rpc, topology.build()));
+            return new ClusterDiagnosis(ClusterSurvey.take(rpc, topology.build(), System::currentTimeMillis));
         }
     }
 
