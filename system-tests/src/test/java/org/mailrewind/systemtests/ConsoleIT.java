@@ -255,8 +255,7 @@ class ConsoleIT {
     void untouchedScriptIsNeitherStaleNorPartOfALaterCancellation() throws Exception {
         String address = CLUSTER.takeUnusedMailbox();
         String point = CLUSTER.setFilter("discard;");
-        signIn("admin.token");
-        browser.replaceValue("to", point, Keys.ENTER);
+        openRepair(point);
         assertThat(browser.getValue("filter")).isEqualTo("discard;");
 
         CLUSTER.setFilter(REPAIRED_FILTER);
@@ -318,8 +317,7 @@ class ConsoleIT {
     @Test
     void draftSurvivesOtherOperatorsAndDifferencesAreShown() throws Exception {
         String point = CLUSTER.setFilter("keep;");
-        signIn("admin.token");
-        browser.replaceValue("to", point, Keys.ENTER);
+        openRepair(point);
         browser.replaceValue("filter", "keep; # first");
 
         openReplayedUndo();
@@ -361,8 +359,7 @@ class ConsoleIT {
         CLUSTER.deliver(CLUSTER.takeUnusedMailbox(), "out of scope");
         String end = CLUSTER.createSnapshot();
         CLUSTER.deliver(address, "out of range");
-        signIn("admin.token");
-        browser.replaceValue("to", point, Keys.ENTER);
+        openRepair(point);
         browser.replaceValue("filter", "keep;");
         browser.clickElement("button", "Run test");
         browser.waitForText("[aria-label='Filter test']", "3 of 3 deliveries");
@@ -387,12 +384,30 @@ class ConsoleIT {
     }
 
     @Test
+    void listsMessagesThatStayDespiteANewVerdict() throws Exception {
+        String address = CLUSTER.takeUnusedMailbox();
+        String point = CLUSTER.setFilter("keep;");
+        CLUSTER.deliver(address, "flagged spam");
+        try (MailClient client = CLUSTER.login(address)) {
+            client.addFlag("INBOX", "flagged spam", Flags.Flag.FLAGGED);
+        }
+        openRepair(point);
+        browser.replaceValue("filter", REPAIRED_FILTER);
+        browser.clickElement("button", "Replay and preview");
+
+        browser.waitForText("td", "The user flagged or answered it");
+        browser.clickElement("button", "List all with this reason");
+        browser.waitForText("[aria-label='New verdicts that change nothing'] td", address);
+        browser.replaceValue("mailbox", address, Keys.ENTER);
+        browser.waitForText("[aria-label='Mailbox before and after'] td", "flagged spam");
+    }
+
+    @Test
     void repairWithASinceReplacedScriptNeedsAChoice() throws Exception {
         String point = CLUSTER.setFilter("discard;");
         CLUSTER.setFilter("keep; # fixed");
         String replacement = CLUSTER.setFilter("keep; # later");
-        signIn("admin.token");
-        browser.replaceValue("to", point, Keys.ENTER);
+        openRepair(point);
         browser.replaceValue("filter", "keep; # fixed");
         browser.clickElement("button", "Replay and preview");
         browser.waitForText("button", "Override later filters");
@@ -506,6 +521,11 @@ class ConsoleIT {
     private void signIn(String tokenFile) throws IOException {
         browser.openConsole(CLUSTER, "storage1");
         browser.signIn(CLUSTER, tokenFile);
+    }
+
+    private void openRepair(String point) throws IOException {
+        signIn("admin.token");
+        browser.replaceValue("to", point, Keys.ENTER);
     }
 
     private void showView(String title) {

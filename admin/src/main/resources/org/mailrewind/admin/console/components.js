@@ -120,6 +120,17 @@ export function renderFolder(folder, absentText = "discarded") {
   return folder === null ? span("absent", absentText) : span({ class: "folder", title: folder }, folder);
 }
 
+/**
+ * @param {string[]} folders
+ * @param {string} absentText
+ */
+export function renderFolders(folders, absentText) {
+  return span(
+    "row",
+    (folders.length > 0 ? folders : [null]).map((folder) => renderFolder(folder, absentText)),
+  );
+}
+
 /** @param {string} subject */
 export function renderSubject(subject) {
   return subject === "" ? span("absent", "no subject") : span("user-text", subject);

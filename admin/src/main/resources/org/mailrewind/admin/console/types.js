@@ -67,6 +67,10 @@
 
 /** @typedef {{old_folder: string | null, new_folder: string | null, count: number}} VerdictChange */
 
+/** @typedef {{reason: string, old_folder: string | null, new_folder: string | null}} UnchangedVerdict */
+
+/** @typedef {UnchangedVerdict & {mailbox: string, subject: string, folders: string[]}} UnchangedEmail */
+
 /** @typedef {{deliveries: number, changed: number, verdict_changes: VerdictChange[]}} FilterTest */
 
 /** @typedef {{change: string, from_folder: string | null, to_folder: string | null, reason: string}} Change */
@@ -74,7 +78,7 @@
 /**
  * @typedef {{verbs_replayed: number, mailboxes_changed: number, changes_total: number, compensations: number,
  *   folder_changes: number, totals: (Change & {count: number, compensations: number})[],
- *   verdict_changes: VerdictChange[],
+ *   verdict_changes: VerdictChange[], unchanged_totals: (UnchangedVerdict & {count: number})[],
  *   most_changed: {address: string, changes: number, compensations: number}[]}} Report
  */
 
@@ -85,7 +89,8 @@
 
 /**
  * @typedef {{mailbox: string, changes: (Change & {email_id: string, subject: string, compensation: boolean})[],
- *   folders: {name: string, change: string}[], live: TimelineFolder[], repaired: TimelineFolder[]}} Inspection
+ *   folders: {name: string, change: string}[], live: TimelineFolder[], repaired: TimelineFolder[],
+ *   unchanged: UnchangedEmail[]}} Inspection
  */
 
 /**

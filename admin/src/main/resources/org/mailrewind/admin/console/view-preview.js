@@ -1,6 +1,6 @@
 // Step 3: what the commit will change, or changed.
 
-/** @import { Report, Undo, ViewContext } from "./types.js" */
+/** @import { Inspection, Report, Undo, ViewContext } from "./types.js" */
 import { getJson } from "./api.js";
 import {
   createLoader,
@@ -20,6 +20,7 @@ import { renderRevisionNotices } from "./draft-notices.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { getReportedUndo, watchState } from "./monitor.js";
 import { CHANGE_COLUMNS, renderInspection } from "./preview-mailbox.js";
+import { renderUnchangedEmails, renderUnchangedTotals } from "./preview-unchanged.js";
 import { getControlsKey, getProblemsKey, renderControls, renderProblems } from "./undo-actions.js";
 import { renderNoUndo, renderProgress, renderRepairSummary } from "./undo-status.js";
 import { renderVerdictChanges } from "./verdicts.js";
@@ -41,7 +42,15 @@ function renderMailboxes(undo, report, parameters) {
   /** @param {string} mailbox */
   function inspectMailbox(mailbox) {
     addressInput.value = mailbox;
-    void inspection.load(async () => renderInspection(await getJson("/undo/inspect", { id: undo.id, mailbox })));
+    void inspection.load(async () => {
+      /** @type {Inspection} */
+      const result = await getJson("/undo/inspect", { id: undo.id, mailbox });
+      return div(
+        "stack",
+        renderInspection(result),
+        result.unchanged.length > 0 && renderUnchangedEmails(result.unchanged),
+      );
+    });
   }
   /** @param {string} mailbox */
   function selectMailbox(mailbox) {
@@ -110,6 +119,7 @@ async function renderReport(undo, parameters) {
             ),
       ),
     ),
+    report.unchanged_totals.length > 0 && renderUnchangedTotals(undo.id, report.unchanged_totals),
     renderMailboxes(undo, report, parameters),
   ];
 }

@@ -7,7 +7,7 @@ import {
   renderCard,
   renderEmptyState,
   renderField,
-  renderFolder,
+  renderFolders,
   renderForm,
   renderNotice,
   renderPageHeader,
@@ -24,17 +24,6 @@ const CRITERIA = [
   { name: "since", title: "Since", placeholder: "6h, or a time" },
   { name: "until", title: "Until", placeholder: "Now" },
 ];
-
-/**
- * @param {string[]} folders
- * @param {string} absentText
- */
-function renderFolders(folders, absentText) {
-  return span(
-    "row",
-    (folders.length > 0 ? folders : [null]).map((folder) => renderFolder(folder, absentText)),
-  );
-}
 
 /** @param {Trace} trace */
 function renderTrace(trace) {
