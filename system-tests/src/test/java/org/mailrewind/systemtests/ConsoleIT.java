@@ -243,6 +243,8 @@ class ConsoleIT {
         browser.openConsole(CLUSTER, "storage1");
         browser.replaceValue("token", "not-the-admin-token", Keys.ENTER);
         browser.waitForText("[role='alert']", "not valid");
+        browser.submitToken(CLUSTER, "monitoring.token");
+        browser.waitForText("[role='alert']", "is metrics-only");
 
         assertThat(browser.listTexts("nav")).isEmpty();
         assertThatThrownBy(() -> browser.getDriver().executeScript("document.body.innerHTML = '<b>markup</b>'"))
