@@ -61,7 +61,7 @@ final class RequestWindow {
         Submission submission = new Submission(transfer, sender);
         Slot slot = null;
         synchronized (this) {
-            if (transfer.step() != Transfer.Step.CONTINUATION && isWaitTooLong(transfer.mailbox(), light)) {
+            if (transfer.step() != Transfer.Step.CONTINUATION && isWaitTooLong(transfer, light)) {
                 return false;
             }
             if (transfer.step() != Transfer.Step.ANNOUNCEMENT) {
@@ -97,16 +97,19 @@ final class RequestWindow {
     }
 
     /** By Little's law, {@code requestsInFlight} requests complete in each {@code meanLatencyNanos}. */
-    private boolean isWaitTooLong(MailboxId mailbox, boolean light) {
+    private boolean isWaitTooLong(Transfer transfer, boolean light) {
         if (!hasBacklog() || nanoClock.getAsLong() - backlogStartNanos < MAX_WAIT.toNanos()) {
             return false;
         }
+        MailboxId mailbox = transfer.mailbox();
+        // A received email may wait longer, so that most refusals come at RCPT, before the data.
+        long maxWaitNanos = MAX_WAIT.toNanos() * (transfer.requestBytes() > 0 ? 3 : 1);
         double aheadCount = light
                 ? lightQueue.countItemsAhead(mailbox)
                 : heavyQueue.countItemsAhead(mailbox) * (1 + meanContinuationsPerFirstStep)
                         + continuationQueue.countItemsAhead(mailbox);
         aheadCount += Math.min(aheadCount, light ? heavyQueue.size() + continuationQueue.size() : lightQueue.size());
-        return aheadCount * meanLatencyNanos > MAX_WAIT.toNanos() * Math.max(1, requestsInFlight);
+        return aheadCount * meanLatencyNanos > maxWaitNanos * Math.max(1, requestsInFlight);
     }
 
     private Slot occupySlot(Submission submission) {

@@ -38,7 +38,7 @@ class AdmissionControlTest {
 
     @Test
     void standingBacklogRefusesOnlyTheFirstStepsOfItsOwner() {
-        for (int index = 0; index < 200; index++) {
+        for (int index = 0; index < 300; index++) {
             assertThat(submit(1, Transfer.Step.FIRST, LARGE_BYTES)).isTrue();
         }
         IntStream.range(0, 60).forEach(_ -> answerAfter(10));
@@ -49,6 +49,15 @@ class AdmissionControlTest {
         assertThat(submit(1, Transfer.Step.CONTINUATION, LARGE_BYTES)).isTrue();
         assertThat(submit(2, Transfer.Step.FIRST, LARGE_BYTES)).isTrue();
         assertThat(submit(2, Transfer.Step.FIRST, LARGE_BYTES)).isTrue();
+    }
+
+    @Test
+    void recipientIsRefusedBeforeAReceivedEmailIs() {
+        IntStream.range(0, 160).forEach(_ -> submit(1, Transfer.Step.FIRST, LARGE_BYTES));
+        IntStream.range(0, 60).forEach(_ -> answerAfter(10));
+
+        assertThat(submit(1, Transfer.Step.ANNOUNCEMENT, 0)).isFalse();
+        assertThat(submit(1, Transfer.Step.FIRST, LARGE_BYTES)).isTrue();
     }
 
     @Test
