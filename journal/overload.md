@@ -50,3 +50,13 @@ rather than be refused.
 One run with 8 KB deliveries, at a load average above 130, completed 328% of its measured capacity: 64 connections had not
 saturated the cluster. The benchmark now uses up to 512 for small emails. Nothing was refused in that run, and the light
 user's p99 was 569 ms, so the goals are not shown for small emails.
+
+Runs with all 32 cores per process, where eight event loops receive much faster than the storage nodes write:
+
+| Design | Load average | Workload | Successes, of capacity | Refusal p99 | Light user's p99 |
+| --- | --- | --- | --- | --- | --- |
+| As above | 213 | Reads | 95% | 75 ms | 185 ms |
+| As above | 213 | Deliveries | 98% | 918 ms | 856 ms |
+| A received email may wait three times as long as `RCPT` allows | 79 | Deliveries | 113% | 311 ms | 346 ms |
+
+Deliveries miss both latency goals there. The load differs, so the last row does not isolate its change.
