@@ -25,10 +25,17 @@ every access of the applier and fails on an undeclared one. Its first run found 
 surplus message reads its observed folder, even if the verb then moves it away. That is safe, because a surplus message is
 always tracked.
 
+`ReplayBenchmark 10` on a busy machine, three alternating runs, last three rounds of each, in ns per verb: release 0.1.0
+took 284 to 430 (median 408), and version 2 with the accounting of verdicts 380 to 468 (median 437).
+
 ## The checkers
 
 The first two disagreements between the store and the reference model were both the model's: it left return folders out of
-"displaced", and `DeleteFolder` out of the verbs that decide an opening. The product and the model of the new rules have one
+"displaced", and `DeleteFolder` out of the verbs that decide an opening. So was a third, after 115,000 histories: it took
+an old forwarded verb for version 1 although rule 5 had already returned its message to the observed folder, where nothing
+in the record shows the forwarding.
+
+The product and the model of the new rules have one
 author, so a misreading of the design could be in both; the examples, whose results came with the design, guard against that.
 
 The fault suite used to delete misfiled mail after a move because no undo could then bring it back. Now one can. Dropping

@@ -25,7 +25,7 @@ public enum NoChangeReason {
     /** The message was removed or moved to Trash unopened, and no rule protects it. */
     DELETED,
 
-    /** Other verbs erase the difference, as when the user renames the old folder to the new one. */
+    /** Both verdicts lead to the same folders, as when a missing target stands for INBOX. */
     SAME_RESULT;
 
     /** Returns the name that operators see, such as {@code moved-by-user}. */

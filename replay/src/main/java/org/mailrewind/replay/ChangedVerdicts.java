@@ -13,8 +13,11 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.NoChangeReason;
+import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.proto.Verdict;
 
 /** Follows the emails whose verdict the open repair changes, to explain those that end without a change record. */
 final class ChangedVerdicts {
@@ -42,10 +45,11 @@ final class ChangedVerdicts {
 
     private final Long2ObjectMap<Entry> entriesByEmailId = new Long2ObjectOpenHashMap<>(0);
 
-    /** Adds the delivery that both timelines have just applied, unless it had the same result on both. */
-    void addDelivery(EmailId emailId, List<String> liveFolders, Divergence divergence) {
-        Entry entry = new Entry(liveFolders, divergence.getDeliveredFolders());
+    /** Adds the delivery that both timelines have just applied, unless its first target and its result are unchanged. */
+    void addDelivery(EmailId emailId, Deliver deliver, Verdict newVerdict, Divergence divergence) {
+        Entry entry = new Entry(deliver.getFoldersList(), divergence.getDeliveredFolders());
         if (entry.oldFolder.equals(entry.newFolder)
+                && getFirstTarget(deliver.getVerdict()).equals(getFirstTarget(newVerdict))
                 && !entriesByEmailId.containsKey(emailId.value())
                 && divergence.getTouchedMessages().stream()
                         .allMatch(message -> message.isRedundant(divergence.getLastUndo()))) {
@@ -96,7 +100,7 @@ final class ChangedVerdicts {
         }
     }
 
-    List<UnchangedEmail> listUnchanged(Divergence divergence, Predicate<TrackedMessage> hasChangeRecord) {
+    List<UnchangedEmail> listUnchanged(Divergence divergence, DiffBuilder diffBuilder) {
         if (entriesByEmailId.isEmpty()) {
             return List.of();
         }
@@ -107,9 +111,14 @@ final class ChangedVerdicts {
             }
         }
         boolean isMailboxDeleted = divergence.layout.liveDeleted || divergence.layout.repairedDeleted;
+        Predicate<TrackedMessage> hasChangeRecord = message -> diffBuilder.classify(message) != null;
+        // The new verdict may give such a message a keyword like $Junk, which must not hide it from the operator.
+        Predicate<TrackedMessage> staysByFlagging = message -> message.noChangeReason == NoChangeReason.FLAGGED
+                && !isMailboxDeleted
+                && (!hasChangeRecord.test(message) || diffBuilder.classify(message) == ChangeKind.CHANGE_KIND_FLAGS);
         List<UnchangedEmail> emails = new ArrayList<>();
         for (Long2ObjectMap.Entry<Entry> entry : entriesByEmailId.long2ObjectEntrySet()) {
-            if (!hasAnyMessage(entry.getValue(), hasChangeRecord)) {
+            if (!hasAnyMessage(entry.getValue(), hasChangeRecord) || hasAnyMessage(entry.getValue(), staysByFlagging)) {
                 emails.add(describeEmail(new EmailId(entry.getLongKey()), entry.getValue(), isMailboxDeleted));
             }
         }
@@ -149,5 +158,9 @@ final class ChangedVerdicts {
 
     private static NoChangeReason classifyDestination(String destination) {
         return destination.equals(FolderNames.TRASH) ? NoChangeReason.DELETED : NoChangeReason.MOVED_BY_USER;
+    }
+
+    private static String getFirstTarget(Verdict verdict) {
+        return verdict.getTargetsCount() == 0 ? "" : verdict.getTargets(0).getFolder();
     }
 }

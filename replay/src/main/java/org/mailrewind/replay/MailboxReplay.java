@@ -152,11 +152,13 @@ public final class MailboxReplay {
 
     /**
      * Returns the deliveries whose verdict the open repair changes although no message of their email has a change
-     * record, in ascending order of email id. An undo under rules version 1 has none. If the mailbox is already cut
+     * record, or one stays in its folder by rule 3, in ascending order of email id.
+     *
+     * <p>An undo under rules version 1 has none. If the mailbox is already cut
      * over, replay stops at that Cutover, and only this method has a meaningful result.
      */
     public List<UnchangedEmail> listUnchangedEmails() {
-        return divergence.changedVerdicts.listUnchanged(divergence, message -> diffBuilder.classify(message) != null);
+        return divergence.changedVerdicts.listUnchanged(divergence, diffBuilder);
     }
 
     private void replayDelivery(RecordOutline outline) {
@@ -187,7 +189,7 @@ public final class MailboxReplay {
                 emailId.value(), !deliver.getDuplicate() && deliver.getFoldersCount() == 0);
         advanceLiveTimeline(record, images);
         if (isFilteredNow && tracksChangedVerdicts) {
-            divergence.changedVerdicts.addDelivery(emailId, deliver.getFoldersList(), divergence);
+            divergence.changedVerdicts.addDelivery(emailId, deliver, verdict, divergence);
         } else if (deliver.getRepeatOf() != 0) {
             divergence.getTouchedMessages().forEach(divergence.changedVerdicts::linkMessage);
         }

@@ -19,6 +19,7 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.InMemoryMailbox;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.NoChangeReason;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.Verbs;
@@ -177,7 +178,9 @@ final class RandomHistory {
         Set<Long> accountedIds = new HashSet<>();
         replay.computeDiff(mailbox).getChangesList().forEach(change -> accountedIds.add(change.getEmailId()));
         for (UnchangedEmail email : replay.listUnchangedEmails()) {
-            assertTrue(accountedIds.add(email.emailId().value()), email + " has a change record");
+            assertTrue(
+                    accountedIds.add(email.emailId().value()) || email.reason() == NoChangeReason.FLAGGED,
+                    email + " has a change record");
             assertEquals(
                     MailboxContents.of(mailbox.state).messages().values().stream()
                             .filter(placement -> placement.emailId().equals(email.emailId()))

@@ -46,6 +46,7 @@ class UnchangedEmailsTest extends ReplayScenario {
         mailbox.log(copyTo("Work"), flagged);
         deleteMessage(deleted);
         assertThat(describeUnchanged("Junk")).containsExactly("flagged [INBOX, Work]", "deleted []");
+        assertThat(describeUnchanged("Junk $Junk")).containsExactly("flagged [INBOX, Work]", "deleted []");
     }
 
     @Test
@@ -54,7 +55,7 @@ class UnchangedEmailsTest extends ReplayScenario {
         assertThat(describeUnchanged()).containsExactly("kept-seen [Junk]");
         repairFilter("INBOX");
         mailbox.deliver("INBOX");
-        assertThat(describeUnchanged("Missing")).containsExactly("earlier-undo [INBOX]");
+        assertThat(describeUnchanged("Missing")).containsExactly("earlier-undo [INBOX]", "same-result [INBOX]");
         mailbox.log(TestVerbs.deleteFolder("Work", false));
         assertThat(describeUnchanged("Work")).containsExactly("earlier-undo [INBOX]", "same-result [INBOX]");
         mailbox.log(deleteMailbox());

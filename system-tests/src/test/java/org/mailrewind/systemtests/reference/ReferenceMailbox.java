@@ -125,12 +125,14 @@ public final class ReferenceMailbox {
 
     /** Refers to a live message, as found by a client in {@code observedFolder}. */
     public Named nameMessage(MessageKey key, String observedFolder, boolean forwarded) {
+        boolean isRecognized =
+                rulesVersion == 2 || !live.messages.get(key).folder().equals(observedFolder);
         return new Named(
                 key,
                 live.messages.get(key).emailId(),
                 observedFolder,
                 bodyShown.contains(key),
-                forwarded ? rulesVersion : 0);
+                forwarded && isRecognized ? rulesVersion : 0);
     }
 
     public Named nameMessage(MessageKey key) {
