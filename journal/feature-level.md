@@ -39,6 +39,12 @@ Generated code per message type would avoid the reflection; it was not tried.
 Halting makes any request with an unknown field a way to stop all three replicas, because the log embeds requests. The
 leader therefore runs the same check before it proposes.
 
+## Fault tests
+
+The first campaign from release 0.1.0 upgraded during a replay, and reported violations of seven checks. That undo rightly
+used version 1 of the rules, while the checkers model version 2: they expected moved and deleted mail to return, and took
+its absence as proof of the next cutover. `fault-tests/run upgrade` therefore finishes the upgrade before its first replay.
+
 ## Proving that level 1 is unchanged
 
 Level checks are spread over many commands, and a review would miss one. A copy of a2d0826 was patched to write out each

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -48,13 +47,6 @@ public final class FaultTestCommand {
             description = "The rarely used mailboxes that each round adds to its busiest shard. Default: 600.")
     private int backgroundMailboxCount = 600;
 
-    @Option(
-            names = "--upgrade-from",
-            paramLabel = "LAUNCHER",
-            scope = CommandLine.ScopeType.INHERIT,
-            description = "The bin/mailrewind of the release that the nodes run until the first ROLLING_UPGRADE.")
-    private @Nullable Path initialLauncher;
-
     @Option(names = "--help", usageHelp = true, scope = CommandLine.ScopeType.INHERIT, description = "Show this help.")
     boolean helpRequested;
 
@@ -89,6 +81,17 @@ public final class FaultTestCommand {
             Sandbox sandbox = new Sandbox(launcher, launcher, outputDirectory, 3);
             new ControlScenarios(sandbox, new AdminClient(launcher, sandbox.getClientFile()), report).runAll();
         });
+    }
+
+    @Command(
+            name = "upgrade",
+            description = "Upgrade a new cluster of an earlier release under load, and undo its history.")
+    int runUpgrade(
+            @Option(names = "--from", required = true, description = "The earlier release's bin/mailrewind.")
+                    Path previousLauncher)
+            throws IOException {
+        return reportRun(() -> createSandboxCampaign(previousLauncher, 3, Checker.SAFETY)
+                .runRound(UndoPlan.listUpgradeSuite(), backgroundMailboxCount));
     }
 
     @Command(name = "campaign", description = "Run random faults on a new cluster. It needs four idle cores.")
@@ -157,8 +160,12 @@ public final class FaultTestCommand {
     }
 
     private Campaign createSandboxCampaign(int storageNodeCount, List<Checker> checkers) throws IOException {
-        Sandbox sandbox = new Sandbox(
-                Objects.requireNonNullElse(initialLauncher, launcher), launcher, outputDirectory, storageNodeCount);
+        return createSandboxCampaign(launcher, storageNodeCount, checkers);
+    }
+
+    private Campaign createSandboxCampaign(Path initialLauncher, int storageNodeCount, List<Checker> checkers)
+            throws IOException {
+        Sandbox sandbox = new Sandbox(initialLauncher, launcher, outputDirectory, storageNodeCount);
         AdminClient admin = new AdminClient(launcher, sandbox.getClientFile());
         Random random = new Random(seed);
         FaultInjector injector = new FaultInjector(sandbox, admin, new Random(random.nextLong()));

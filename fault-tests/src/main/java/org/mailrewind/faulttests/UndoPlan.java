@@ -128,6 +128,15 @@ record UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boole
                         Ending.COMMIT));
     }
 
+    /** The upgrade precedes the first replay, because the checkers model only the latest version of the undo rules. */
+    static List<UndoPlan> listUpgradeSuite() {
+        return List.of(
+                planOneFault(
+                        Repair.Kind.FULL, false, Phase.REWOUND, FaultKind.ROLLING_UPGRADE, FaultTarget.SHARD_LEADER),
+                planOneFault(Repair.Kind.REVERT, false, Phase.COMMITTING, FaultKind.KILL, FaultTarget.SHARD_LEADER),
+                FAULT_FREE);
+    }
+
     /** The fixed suite's second round: each other kind of repair, with one fault. */
     static List<UndoPlan> listRepairSuite() {
         return List.of(

@@ -220,6 +220,9 @@ public final class FaultInjector {
             sandbox.startUpgraded(node);
             waitUntilHealthy();
         }
+        Waits.waitUntil(
+                "the rise of the feature level",
+                () -> !admin.get("/cluster").required("warnings").toString().contains("upgrade is in progress"));
     }
 
     private static void crashNodes(List<Node> nodes, boolean powerLoss, Runnable hold) throws IOException {
