@@ -24,7 +24,8 @@ import org.mailrewind.systemtests.fixture.TestCluster;
 
 /** Faults that stop shards, and the operator's commands that restart them. */
 class RecoveryIT {
-    private static final int EMAIL_COUNT = 10;
+    /** Together more than the 8 MiB of log that a leader keeps for a follower that is down. */
+    private static final int EMAIL_COUNT = 50;
 
     @AutoClose
     private TestCluster cluster;
