@@ -221,10 +221,11 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         }
         // Only a write tells a client that has left from one that has shut down its output and still reads.
         if (inputEnded
-                && nowNanos - probeIntervalStartNanos > PROBE_INTERVAL_NANOS
-                && !session.getWriter().isInsideResponse()) {
+                && nowNanos - probeIntervalStartNanos > PROBE_INTERVAL_NANOS) {
             probeIntervalStartNanos = nowNanos;
-            session.getWriter().writeStatus("*", "OK", "Still working");
+            if (!session.getWriter().isInsideResponse()) {
+                session.getWriter().writeStatus("*", "OK", "Still working");
+            }
             session.getWriter().flush();
         }
         Thread.yield();

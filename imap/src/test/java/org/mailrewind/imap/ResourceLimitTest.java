@@ -1,5 +1,6 @@
 package org.mailrewind.imap;
 
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,22 +46,26 @@ class ResourceLimitTest {
     /** The search would scan 400 GB, and its session counts until it ends. */
     @Test
     void searchEndsOnceItsClientHasLeft() throws Exception {
-        try (Listener listener = bindWithOneSessionPerMailbox();
-                TestClient next = new TestClient(listener.getLocalAddress())) {
-            try (TestClient leaving = new TestClient(listener.getLocalAddress())) {
-                leaving.run(login);
-                leaving.append("INBOX", ("\r\n" + "some text\r\n".repeat(30_000)).getBytes(UTF_8));
-                leaving.run("SELECT INBOX");
-                for (int doubling = 0; doubling < 9; doubling++) {
-                    leaving.run("COPY 1:* INBOX");
-                }
-                leaving.sendLine("t SEARCH" + " NOT BODY absent".repeat(2400));
-                leaving.shutDownOutput();
-                assertThat(leaving.readLine()).isEqualTo("* OK Still working");
+        try (TestClient client = SERVER.logIn(address)) {
+            client.append("INBOX", ("\r\n" + "some text\r\n".repeat(30_000)).getBytes(UTF_8));
+            client.run("SELECT INBOX");
+            for (int doubling = 0; doubling < 9; doubling++) {
+                client.run("COPY 1:* INBOX");
             }
-
-            waitUntilLoginSucceeds(next);
         }
+        checkAbandonedCommandEnds("SEARCH" + " NOT BODY absent".repeat(2400));
+    }
+
+    /** Each pattern takes about 500,000 steps per name, so the command would take 10^11. */
+    @Test
+    void listEndsOnceItsClientHasLeft() throws Exception {
+        try (TestClient client = SERVER.logIn(address)) {
+            for (int index = 0; index < 200; index++) {
+                client.run("SUBSCRIBE " + "a".repeat(1000) + index);
+            }
+        }
+        String pattern = "*a".repeat(400) + "b";
+        checkAbandonedCommandEnds("LIST (SUBSCRIBED) \"\" (" + String.join(" ", Collections.nCopies(1000, pattern)) + ")");
     }
 
     @ParameterizedTest
@@ -89,6 +94,21 @@ class ResourceLimitTest {
             assertThat(client.fetchLiteral("FETCH 1 " + item + ".PEEK[1]<1.2>"))
                     .asString(UTF_8)
                     .isEqualTo("ex");
+        }
+    }
+
+    private void checkAbandonedCommandEnds(String command) throws Exception {
+        try (Listener listener = bindWithOneSessionPerMailbox();
+                TestClient next = new TestClient(listener.getLocalAddress())) {
+            try (TestClient leaving = new TestClient(listener.getLocalAddress())) {
+                leaving.run(login);
+                leaving.run("SELECT INBOX");
+                leaving.sendLine("t " + command);
+                leaving.shutDownOutput();
+                assertThat(leaving.readLine()).isEqualTo("* OK Still working");
+            }
+
+            waitUntilLoginSucceeds(next);
         }
     }
 

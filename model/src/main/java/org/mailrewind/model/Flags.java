@@ -29,6 +29,8 @@ public final class Flags {
     /** Bounds the keywords that clients can put on one message. Replay ignores it. */
     public static final int MAX_KEYWORD_COUNT = 256;
 
+    private static final int KEYWORD_OVERHEAD_BYTES = 48;
+
     public static final FlagSet NONE = FlagSet.getDefaultInstance();
 
     private static final String ATOM_SPECIALS = "(){%*\"\\]";
@@ -40,6 +42,15 @@ public final class Flags {
             .toArray(FlagSet[]::new);
 
     private Flags() {}
+
+    /** Returns roughly the heap that the keywords of {@code flags} take. */
+    public static int estimateKeywordBytes(FlagSet flags) {
+        int sizeBytes = 0;
+        for (int index = 0; index < flags.getKeywordsCount(); index++) {
+            sizeBytes += KEYWORD_OVERHEAD_BYTES + flags.getKeywords(index).length();
+        }
+        return sizeBytes;
+    }
 
     public static FlagSet of(int systemBits) {
         return systemBits >= 0 && systemBits < SYSTEM_SETS.length

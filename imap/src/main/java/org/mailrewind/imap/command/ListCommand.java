@@ -1,14 +1,12 @@
 package org.mailrewind.imap.command;
 
+import org.mailrewind.imap.session.MemoryAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.TreeSet;
 import org.mailrewind.client.proto.FolderList;
 import org.mailrewind.client.proto.FolderStatus;
 import org.mailrewind.client.proto.ListFolders;
@@ -23,6 +21,7 @@ import org.mailrewind.model.FolderNames;
 /** LIST with its extensions (RFC 5258, RFC 5819, RFC 6154), and LSUB. */
 final class ListCommand implements Command {
     private static final int MAX_PATTERN_COUNT = 1000;
+    private static final long NAME_OVERHEAD_BYTES = 256;
     private static final Set<String> SELECTION_OPTIONS =
             Set.of("SUBSCRIBED", "REMOTE", "RECURSIVEMATCH", "SPECIAL-USE");
 
@@ -67,28 +66,31 @@ final class ListCommand implements Command {
             session.getWriter().writeLine("* LIST (\\Noselect) \"/\" \"\"");
             return "Done";
         }
-        FolderTree tree = new FolderTree(session.getMailbox()
+        FolderList list = session.getMailbox()
                 .read(MailboxRequest.newBuilder().setListFolders(ListFolders.getDefaultInstance()))
-                .getFolderList());
-        boolean recursive = selection.contains("RECURSIVEMATCH");
-        NavigableSet<String> listed = new TreeSet<>();
-        Set<String> parentsOfSelected = new HashSet<>();
-        for (String name : selection.contains("SUBSCRIBED") ? tree.subscriptions : tree.names) {
-            if (selection.contains("SPECIAL-USE") && !isSpecialUse(name)) {
-                continue;
-            }
-            List<String> ancestors = recursive ? FolderNames.listAncestors(name) : List.of();
-            parentsOfSelected.addAll(ancestors);
-            if (matchesPattern(name)) {
-                listed.add(name);
-            } else {
-                ancestors.stream().filter(this::matchesPattern).forEach(listed::add);
-            }
-        }
-        for (String name : listed) {
-            writeEntry(session, tree, name, parentsOfSelected.contains(name));
+                .getFolderList();
+        try (MemoryAccount memory = session.getResources().openAccount()) {
+            memory.addBytes(2L * list.getSerializedSize()
+                    + NAME_OVERHEAD_BYTES * (list.getFoldersCount() + list.getSubscriptionsCount()));
+            writeEntries(session, new FolderTree(list));
         }
         return "Done";
+    }
+
+    private void writeEntries(Session session, FolderTree tree) {
+        boolean selectsSubscribed = selection.contains("SUBSCRIBED");
+        boolean recursive = selection.contains("RECURSIVEMATCH");
+        NameHierarchy names = selectsSubscribed ? tree.subscriptions : tree.names;
+        NameHierarchy selected = selection.contains("SPECIAL-USE") ? names.filter(ListCommand::isSpecialUse) : names;
+        // RECURSIVEMATCH lists an ancestor only for a descendant that is not listed itself.
+        NameHierarchy unlisted = selected.filter(name -> recursive && !matchesPattern(session, name));
+        selected.visitWithAncestors(name -> {
+            session.getTransport().yieldIfDue();
+            if ((!selectsSubscribed || selected.contains(name) || unlisted.hasDescendant(name))
+                    && matchesPattern(session, name)) {
+                writeEntry(session, tree, name, recursive && selected.hasDescendant(name));
+            }
+        });
     }
 
     private void writeEntry(Session session, FolderTree tree, String name, boolean hasSelectedChild) {
@@ -100,7 +102,7 @@ final class ListCommand implements Command {
                     !lsub && (extended || session.isEnabled(Extension.IMAP4REV2)) ? "\\NonExistent" : "\\Noselect");
         }
         if (!lsub) {
-            attributes.add(tree.parents.contains(name) ? "\\HasChildren" : "\\HasNoChildren");
+            attributes.add(tree.names.hasDescendant(name) ? "\\HasChildren" : "\\HasNoChildren");
         }
         if (subscribed && returnsSubscribed) {
             attributes.add("\\Subscribed");
@@ -124,8 +126,11 @@ final class ListCommand implements Command {
         return FolderNames.isPermanent(name) && !name.equals(FolderNames.INBOX);
     }
 
-    private boolean matchesPattern(String name) {
-        return patterns.stream().anyMatch(pattern -> pattern.matches(name));
+    private boolean matchesPattern(Session session, String name) {
+        return patterns.stream().anyMatch(pattern -> {
+            session.getTransport().yieldIfDue();
+            return pattern.matches(name);
+        });
     }
 
     private void parseSelectionOptions(CommandReader reader) {
@@ -165,21 +170,16 @@ final class ListCommand implements Command {
         }
     }
 
-    /** A mailbox's folders, and the names that exist only as their ancestors. */
+    /** A mailbox's folders and subscriptions. */
     private static final class FolderTree {
         final Map<String, FolderStatus> folders = new HashMap<>();
-        final Set<String> parents = new HashSet<>();
-        final Set<String> names = new HashSet<>();
-        final Set<String> subscriptions;
+        final NameHierarchy names;
+        final NameHierarchy subscriptions;
 
         FolderTree(FolderList list) {
-            for (FolderStatus folder : list.getFoldersList()) {
-                folders.put(folder.getName(), folder);
-                parents.addAll(FolderNames.listAncestors(folder.getName()));
-            }
-            names.addAll(folders.keySet());
-            names.addAll(parents);
-            subscriptions = Set.copyOf(list.getSubscriptionsList());
+            list.getFoldersList().forEach(folder -> folders.put(folder.getName(), folder));
+            names = new NameHierarchy(folders.keySet());
+            subscriptions = new NameHierarchy(list.getSubscriptionsList());
         }
     }
 }

@@ -114,6 +114,7 @@ record SectionItem(
             streamRange(writer, email);
             return;
         }
+        email.yieldIfDue();
         ByteBuffer cached = findCached(email);
         if (cached != null) {
             writeValue(writer, cached);

@@ -60,6 +60,7 @@ public final class FolderSearch {
     }
 
     private void addKey(SearchKey key) {
+        session.getTransport().yieldIfDue();
         switch (key) {
             case SearchKey.And and -> and.operands().forEach(this::addKey);
             case SearchKey.InSet inSet ->

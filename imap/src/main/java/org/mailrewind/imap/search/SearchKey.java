@@ -64,16 +64,21 @@ public sealed interface SearchKey {
 
     /** Returns the key's test, with sets resolved against {@code view} as it is now. */
     default Predicate<EmailReader> bind(FolderView view) {
+        return bind(view, view.resolveForRead(SequenceSet.SAVED_RESULT, true));
+    }
+
+    /** All keys share {@code savedUids}, the value of {@code $}, whose size grows with the folder's. */
+    private Predicate<EmailReader> bind(FolderView view, UidSet savedUids) {
         return switch (this) {
             case And and -> {
                 List<Predicate<EmailReader>> tests =
-                        and.operands().stream().map(key -> key.bind(view)).toList();
+                        and.operands().stream().map(key -> key.bind(view, savedUids)).toList();
                 yield tests.size() == 1
                         ? tests.getFirst()
                         : email -> tests.stream().allMatch(test -> test.test(email));
             }
-            case Or or -> or.left().bind(view).or(or.right().bind(view));
-            case Not not -> not.operand().bind(view).negate();
+            case Or or -> or.left().bind(view, savedUids).or(or.right().bind(view, savedUids));
+            case Not not -> not.operand().bind(view, savedUids).negate();
             case Condition condition -> condition.predicate();
             case FieldCondition condition ->
                 email -> {
@@ -83,8 +88,11 @@ public sealed interface SearchKey {
             case HasFlag key -> email -> Flags.hasAny(email.getMessage().getFlags(), key.flag());
             case Recent _ -> email -> view.isRecent(SelectedFolder.getUid(email.getMessage()));
             case InSet inSet -> {
-                UidSet uids = view.resolveForRead(inSet.set(), inSet.byUid());
-                yield email -> uids.contains(SelectedFolder.getUid(email.getMessage()));
+                UidSet uids = view.resolveForRead(inSet.set().withoutSavedResult(), inSet.byUid());
+                yield email -> {
+                    long uid = SelectedFolder.getUid(email.getMessage());
+                    return uids.contains(uid) || (inSet.set().hasSavedResult() && savedUids.contains(uid));
+                };
             }
         };
     }

@@ -1,5 +1,6 @@
 package org.mailrewind.imap.session;
 
+import org.mailrewind.model.Flags;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ final class PendingChanges {
     /** The flags of further changed messages are read again when they are reported. */
     private static final int MAX_CACHED_MESSAGES = 4096;
 
+    private static final int MAX_CACHED_KEYWORD_BYTES = 1 << 20;
+
     private final FolderView view;
     private final UidBitmap addedUids = new UidBitmap();
     private final UidBitmap expungedUids = new UidBitmap();
@@ -22,6 +25,7 @@ final class PendingChanges {
     private final UidBitmap uidsChangedDuringRequest = new UidBitmap();
 
     private Map<Long, MessageInfo> changedMessages = new HashMap<>();
+    private int cachedKeywordBytes;
     private FolderStatus status;
     private FolderSync cursor;
     private boolean complete = true;
@@ -126,7 +130,12 @@ final class PendingChanges {
                 ? !changedUids.contains(uid) && changedMessages.size() < MAX_CACHED_MESSAGES
                 : cached.getModseq() <= message.getModseq();
         if (cacheable) {
+            removeCached(uid);
+        }
+        int keywordBytes = Flags.estimateKeywordBytes(message.getFlags());
+        if (cacheable && cachedKeywordBytes + keywordBytes <= MAX_CACHED_KEYWORD_BYTES) {
             changedMessages.put(uid, message);
+            cachedKeywordBytes += keywordBytes;
         } else {
             uidsChangedDuringRequest.add(uid);
         }
@@ -145,7 +154,7 @@ final class PendingChanges {
         MessageInfo cached = findChanged(uid);
         if (cached == null ? !uidsChangedDuringRequest.contains(uid) : cached.getModseq() <= message.getModseq()) {
             changedUids.remove(uid);
-            changedMessages.remove(uid);
+            removeCached(uid);
         }
     }
 
@@ -164,6 +173,14 @@ final class PendingChanges {
     /** Releases the cache's table, which an idle session would otherwise keep at its peak size. */
     void releaseCache() {
         changedMessages = new HashMap<>();
+        cachedKeywordBytes = 0;
+    }
+
+    private void removeCached(long uid) {
+        MessageInfo removed = changedMessages.remove(uid);
+        if (removed != null) {
+            cachedKeywordBytes -= Flags.estimateKeywordBytes(removed.getFlags());
+        }
     }
 
     private void addVanished(UidSet vanished) {

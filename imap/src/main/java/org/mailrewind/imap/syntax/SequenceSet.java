@@ -15,6 +15,9 @@ import org.mailrewind.client.UidSet;
  * @param hasSavedResult whether {@code $} occurs (RFC 5182)
  */
 public record SequenceSet(UidSet singles, UidSet ranges, UidSet starBounds, boolean hasStar, boolean hasSavedResult) {
+    /** The set {@code $}. */
+    public static final SequenceSet SAVED_RESULT = new SequenceSet(UidSet.EMPTY, UidSet.EMPTY, UidSet.EMPTY, false, true);
+
     private static final long STAR = 0;
 
     public static SequenceSet parse(CommandReader reader) {
@@ -40,6 +43,10 @@ public record SequenceSet(UidSet singles, UidSet ranges, UidSet starBounds, bool
             hasStar |= low == STAR;
         } while (reader.accept(','));
         return new SequenceSet(merge(singles), merge(ranges), merge(starBounds), hasStar, hasSavedResult);
+    }
+
+    public SequenceSet withoutSavedResult() {
+        return new SequenceSet(singles, ranges, starBounds, hasStar, false);
     }
 
     /** Returns the numbers in the set, other than the saved result, given the value of {@code *} (zero if none). */

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.query;
 
+import org.mailrewind.model.Flags;
 import com.google.protobuf.ByteString;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -34,18 +35,12 @@ public final class MailboxQueries {
     static final int MAX_CONTENT_BYTES = 1 << 20;
 
     private static final int INFO_OVERHEAD_BYTES = 128;
-    private static final int KEYWORD_OVERHEAD_BYTES = 48;
 
     private MailboxQueries() {}
 
     /** Returns roughly the heap that the message takes in a response, without its content. */
     static int estimateInfoBytes(StoredMessage message) {
-        int sizeBytes = INFO_OVERHEAD_BYTES;
-        for (int index = 0; index < message.flags().getKeywordsCount(); index++) {
-            sizeBytes +=
-                    KEYWORD_OVERHEAD_BYTES + message.flags().getKeywords(index).length();
-        }
-        return sizeBytes;
+        return INFO_OVERHEAD_BYTES + Flags.estimateKeywordBytes(message.flags());
     }
 
     public static MailboxResponse answer(ShardReader shard, MailboxId id, MailboxRequest request) {
