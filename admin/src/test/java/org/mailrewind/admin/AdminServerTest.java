@@ -1,5 +1,8 @@
 package org.mailrewind.admin;
 
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.ReadEmail;
+import org.mailrewind.model.MemoryBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +71,10 @@ class AdminServerTest {
             List.of("GET /healthz", "GET /readyz", "GET /api/v1/openapi.yaml");
     private static final Deque<AutoCloseable> RESOURCES = new ArrayDeque<>();
 
+    private static final EmailId LARGE_EMAIL_ID = new EmailId(2);
+    private static final int LARGE_EMAIL_BYTES = 48 << 20;
+    private static final String LARGE_EMAIL_REQUEST = "GET /api/v1/mailboxes/bob@example.com/emails/" + LARGE_EMAIL_ID;
+
     private static AdminServer server;
     private static InetSocketAddress address;
     private static HttpClient client;
@@ -80,7 +87,7 @@ class AdminServerTest {
         RpcServer rpcServer = network.newServer(node);
         RpcClient rpc = network.newClient(node);
         rpcServer.register(ShardMethods.CONTROL, _ -> completedFuture(ControlResponse.getDefaultInstance()));
-        rpcServer.register(ShardMethods.MAILBOX, _ -> completedFuture(MailboxResponse.getDefaultInstance()));
+        rpcServer.register(ShardMethods.MAILBOX, request -> completedFuture(answerMailboxRequest(request)));
         RaftNode raft =
                 register(JRaftNode.open(RaftSettings.defaults(directory.resolve("raft")), rpcServer, rpc, registry));
         ShardClient shards = register(new ShardClient(rpc, registry));
@@ -176,6 +183,19 @@ class AdminServerTest {
     }
 
     @Test
+    void exportedEmailIsReservedUntilItsClientHasReadIt() throws Exception {
+        assertThat(send(LARGE_EMAIL_REQUEST, ADMIN, "").body().length()).isEqualTo(LARGE_EMAIL_BYTES);
+        waitUntilMemoryIsReleased();
+        try (Socket stalled = new Socket(address.getAddress(), address.getPort())) {
+            stalled.getOutputStream()
+                    .write((LARGE_EMAIL_REQUEST + " HTTP/1.1\r\nAuthorization: Bearer " + ADMIN + "\r\n\r\n").getBytes(UTF_8));
+            assertThat(stalled.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+            assertThat(MemoryBudget.PROCESS.getReservedBytes()).isGreaterThanOrEqualTo(LARGE_EMAIL_BYTES);
+        }
+        waitUntilMemoryIsReleased();
+    }
+
+    @Test
     void repeatedKeyActsOnceAndIsAudited() throws Exception {
         HttpRequest request = createRequest("POST /api/v1/snapshots", ADMIN, "{\"name\": \"once\"}")
                 .header("Idempotency-Key", "key")
@@ -252,6 +272,20 @@ class AdminServerTest {
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                     .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 401", "HTTP/1.1 404");
         }
+    }
+
+    private static MailboxResponse answerMailboxRequest(MailboxRequest request) {
+        ReadEmail read = request.getReadEmail();
+        return read.getEmailId() == LARGE_EMAIL_ID.value() && read.getOffset() < LARGE_EMAIL_BYTES
+                ? MailboxResponse.newBuilder().setEmailBytes(ByteString.copyFrom(new byte[read.getLength()])).build()
+                : MailboxResponse.getDefaultInstance();
+    }
+
+    private static void waitUntilMemoryIsReleased() throws InterruptedException {
+        for (int attempt = 0; attempt < 600 && MemoryBudget.PROCESS.getReservedBytes() > 0; attempt++) {
+            Thread.sleep(100);
+        }
+        assertThat(MemoryBudget.PROCESS.getReservedBytes()).isZero();
     }
 
     private static <T extends AutoCloseable> T register(T resource) {

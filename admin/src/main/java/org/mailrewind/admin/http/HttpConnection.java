@@ -1,5 +1,6 @@
 package org.mailrewind.admin.http;
 
+import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -23,7 +24,6 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.Protocol;
@@ -45,7 +45,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
     private final Router router;
     private final String clientAddress;
-    /** Covers the current request's body, from its first byte to the response. */
+    /** Covers the current request, from the first byte of its body until its response has been sent. */
     private final MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(HttpConnection.class);
 
     private Router.Admission admission = createRefusal(ApiException.invalid("the request has no head"));
@@ -150,10 +150,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private void startExecution(ChannelHandlerContext context) {
         executing = true;
         context.channel().config().setAutoRead(false);
-        Function<ByteString, Response> execution = admission.execution();
+        var execution = admission.execution();
         ByteString received = body;
         body = ByteString.EMPTY;
-        CompletableFuture.supplyAsync(() -> execution.apply(received), Thread::startVirtualThread)
+        CompletableFuture.supplyAsync(() -> execution.apply(received, memory), Thread::startVirtualThread)
                 .exceptionally(error -> ApiException.classify(error).toResponse())
                 .thenAcceptAsync(response -> send(context, response), context.executor());
     }
@@ -162,7 +162,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         FullHttpResponse message = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(response.status()),
-                Unpooled.wrappedBuffer(response.body().asReadOnlyByteBuffer()));
+                Unpooled.wrappedBuffer(response.body().asReadOnlyByteBufferList().toArray(ByteBuffer[]::new)));
         message.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().size())
@@ -174,8 +174,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         }
         HttpUtil.setKeepAlive(message, !closing);
         executing = false;
-        memory.close();
         context.writeAndFlush(message).addListener(_ -> {
+            memory.close();
             if (closing) {
                 context.close();
             } else {
@@ -185,6 +185,6 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     }
 
     private static Router.Admission createRefusal(ApiException error) {
-        return new Router.Admission(0, _ -> error.toResponse());
+        return new Router.Admission(0, (_, _) -> error.toResponse());
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.admin.http;
 
+import org.mailrewind.model.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +14,7 @@ import org.mailrewind.admin.AdminToken;
  *
  * @param token empty only on a public route
  * @param idempotencyKey the client's key, or a random one
+ * @param memory covers the body, and what a handler adds for a large response, until the response has been sent
  */
 public record Request(
         Optional<AdminToken> token,
@@ -20,7 +22,8 @@ public record Request(
         String idempotencyKey,
         Map<String, String> pathParameters,
         Map<String, List<String>> queryParameters,
-        ByteString body) {
+        ByteString body,
+        MemoryBudget.Reservation memory) {
 
     public String getActor() {
         return token.orElseThrow().name();
@@ -52,6 +55,13 @@ public record Request(
                     return Long.parseLong(text);
                 })
                 .orElse(defaultValue);
+    }
+
+    /** Adds {@code extraBytes} to {@link #memory}, or throws a retryable refusal. */
+    public void reserveMemory(long extraBytes) {
+        if (!memory.tryCover(memory.getSizeBytes() + extraBytes)) {
+            throw new ApiException(ApiException.Code.UNAVAILABLE, "the node has no free memory for the response; try again");
+        }
     }
 
     /** Parses the body as a JSON object with no other fields than {@code names}. An empty body has no fields. */

@@ -1,5 +1,6 @@
 package org.mailrewind.admin.http;
 
+import org.mailrewind.model.MemoryBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,7 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.mailrewind.admin.AdminToken;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +47,7 @@ public final class Router {
     }
 
     /** A request whose head is accepted, so that its body is worth receiving. */
-    record Admission(int maxBodyBytes, Function<ByteString, Response> execution) {}
+    record Admission(int maxBodyBytes, BiFunction<ByteString, MemoryBudget.Reservation, Response> execution) {}
 
     private record Route(String method, String path, Access access, Handler<Response> handler) {
         /** Returns the values of the path's {@code {name}} segments, if the other segments are equal. */
@@ -120,9 +121,9 @@ public final class Router {
                             case READ -> MAX_READER_BODY_BYTES;
                             case ADMIN -> MAX_ADMIN_BODY_BYTES;
                         },
-                        body -> execute(
+                        (body, memory) -> execute(
                                 route,
-                                new Request(token, clientAddress, key, pathParameters.get(), queryParameters, body)));
+                                new Request(token, clientAddress, key, pathParameters.get(), queryParameters, body, memory)));
             }
         }
         throw ApiException.notFound(

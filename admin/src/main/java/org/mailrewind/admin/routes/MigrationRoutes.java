@@ -224,7 +224,11 @@ public final class MigrationRoutes {
         long emailId = EmailId.parse(request.getPathParameter("email_id")).value();
         recordOncePerHour(request, "mailbox export", address);
         List<ByteString> chunks = new ArrayList<>();
-        readChunks(address, emailId, chunks::add);
+        readChunks(address, emailId, chunk -> {
+            // The channel copies the response once.
+            request.reserveMemory(2L * chunk.size());
+            chunks.add(chunk);
+        });
         return new Response(200, "message/rfc822", ByteString.copyFrom(chunks));
     }
 
