@@ -1,8 +1,5 @@
 package org.mailrewind.admin;
 
-import org.mailrewind.client.proto.MailboxRequest;
-import org.mailrewind.client.proto.ReadEmail;
-import org.mailrewind.model.MemoryBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,7 +38,9 @@ import org.mailrewind.admin.http.Json;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.ShardMethods;
 import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.coordinator.node.ClusterClock;
 import org.mailrewind.coordinator.node.InitialNode;
 import org.mailrewind.coordinator.node.ShardReplicas;
@@ -50,6 +49,7 @@ import org.mailrewind.coordinator.node.StorageAgentOptions;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.state.CoordinatorStateMachine;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.raft.LocalRaftGroup;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
@@ -188,7 +188,8 @@ class AdminServerTest {
         waitUntilMemoryIsReleased();
         try (Socket stalled = new Socket(address.getAddress(), address.getPort())) {
             stalled.getOutputStream()
-                    .write((LARGE_EMAIL_REQUEST + " HTTP/1.1\r\nAuthorization: Bearer " + ADMIN + "\r\n\r\n").getBytes(UTF_8));
+                    .write((LARGE_EMAIL_REQUEST + " HTTP/1.1\r\nAuthorization: Bearer " + ADMIN + "\r\n\r\n")
+                            .getBytes(UTF_8));
             assertThat(stalled.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
             assertThat(MemoryBudget.PROCESS.getReservedBytes()).isGreaterThanOrEqualTo(LARGE_EMAIL_BYTES);
         }
@@ -277,7 +278,9 @@ class AdminServerTest {
     private static MailboxResponse answerMailboxRequest(MailboxRequest request) {
         ReadEmail read = request.getReadEmail();
         return read.getEmailId() == LARGE_EMAIL_ID.value() && read.getOffset() < LARGE_EMAIL_BYTES
-                ? MailboxResponse.newBuilder().setEmailBytes(ByteString.copyFrom(new byte[read.getLength()])).build()
+                ? MailboxResponse.newBuilder()
+                        .setEmailBytes(ByteString.copyFrom(new byte[read.getLength()]))
+                        .build()
                 : MailboxResponse.getDefaultInstance();
     }
 

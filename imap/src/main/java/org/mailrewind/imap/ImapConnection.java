@@ -220,8 +220,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             throw ImapException.bye("Connection closed");
         }
         // Only a write tells a client that has left from one that has shut down its output and still reads.
-        if (inputEnded
-                && nowNanos - probeIntervalStartNanos > PROBE_INTERVAL_NANOS) {
+        if (inputEnded && nowNanos - probeIntervalStartNanos > PROBE_INTERVAL_NANOS) {
             probeIntervalStartNanos = nowNanos;
             if (!session.getWriter().isInsideResponse()) {
                 session.getWriter().writeStatus("*", "OK", "Still working");

@@ -1,6 +1,5 @@
 package org.mailrewind.imap;
 
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -65,7 +65,8 @@ class ResourceLimitTest {
             }
         }
         String pattern = "*a".repeat(400) + "b";
-        checkAbandonedCommandEnds("LIST (SUBSCRIBED) \"\" (" + String.join(" ", Collections.nCopies(1000, pattern)) + ")");
+        checkAbandonedCommandEnds(
+                "LIST (SUBSCRIBED) \"\" (" + String.join(" ", Collections.nCopies(1000, pattern)) + ")");
     }
 
     @ParameterizedTest

@@ -279,6 +279,21 @@ class ShardHostTest {
     }
 
     @Test
+    void traceTruncatesLongHeaderFields() {
+        String email = "Subject: %1$s\r\nFrom: %1$s\r\nMessage-ID: %1$s\r\n\r\n".formatted("x".repeat(50_000));
+        MailboxRequest.Builder delivery = deliver("long");
+        delivery.getDeliverBuilder().getContentBuilder().setData(ByteString.copyFromUtf8(email));
+        call(delivery);
+
+        List<DeliveryKey> keys = findDeliveries(FindDeliveries.newBuilder().setLimit(1));
+        MessageTrace trace = control(ControlRequest.newBuilder()
+                        .setTraceMessages(TraceMessages.newBuilder().addAllDeliveries(keys)))
+                .getTraces(0);
+        assertThat(List.of(trace.getSubject(), trace.getFrom(), trace.getMessageId()))
+                .allSatisfy(text -> assertThat(text.length()).isBetween(1000, 1003));
+    }
+
+    @Test
     void traceListsRenamesAndTheMailboxDeletionAndCountsOmittedEvents() {
         call(deliver("traced"));
         List.of("Work/Old", "Unrelated").forEach(name -> call(Requests.createFolder(name)));

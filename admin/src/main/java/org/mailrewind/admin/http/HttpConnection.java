@@ -1,6 +1,5 @@
 package org.mailrewind.admin.http;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -22,6 +21,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.mailrewind.model.MemoryBudget;
@@ -162,7 +162,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         FullHttpResponse message = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(response.status()),
-                Unpooled.wrappedBuffer(response.body().asReadOnlyByteBufferList().toArray(ByteBuffer[]::new)));
+                Unpooled.wrappedBuffer(
+                        response.body().asReadOnlyByteBufferList().toArray(ByteBuffer[]::new)));
         message.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().size())

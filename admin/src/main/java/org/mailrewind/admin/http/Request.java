@@ -1,6 +1,5 @@
 package org.mailrewind.admin.http;
 
-import org.mailrewind.model.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.mailrewind.admin.AdminToken;
+import org.mailrewind.model.MemoryBudget;
 
 /**
  * A request that its route's access rule has admitted.
@@ -60,7 +60,8 @@ public record Request(
     /** Adds {@code extraBytes} to {@link #memory}, or throws a retryable refusal. */
     public void reserveMemory(long extraBytes) {
         if (!memory.tryCover(memory.getSizeBytes() + extraBytes)) {
-            throw new ApiException(ApiException.Code.UNAVAILABLE, "the node has no free memory for the response; try again");
+            throw new ApiException(
+                    ApiException.Code.UNAVAILABLE, "the node has no free memory for the response; try again");
         }
     }
 

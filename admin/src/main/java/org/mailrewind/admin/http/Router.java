@@ -1,6 +1,5 @@
 package org.mailrewind.admin.http;
 
-import org.mailrewind.model.MemoryBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import org.mailrewind.admin.AdminToken;
+import org.mailrewind.model.MemoryBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -123,7 +123,14 @@ public final class Router {
                         },
                         (body, memory) -> execute(
                                 route,
-                                new Request(token, clientAddress, key, pathParameters.get(), queryParameters, body, memory)));
+                                new Request(
+                                        token,
+                                        clientAddress,
+                                        key,
+                                        pathParameters.get(),
+                                        queryParameters,
+                                        body,
+                                        memory)));
             }
         }
         throw ApiException.notFound(

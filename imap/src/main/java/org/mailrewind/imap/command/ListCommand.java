@@ -1,6 +1,5 @@
 package org.mailrewind.imap.command;
 
-import org.mailrewind.imap.session.MemoryAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.mailrewind.client.proto.FolderStatus;
 import org.mailrewind.client.proto.ListFolders;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.imap.session.Extension;
+import org.mailrewind.imap.session.MemoryAccount;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.ImapException;

@@ -71,8 +71,9 @@ public sealed interface SearchKey {
     private Predicate<EmailReader> bind(FolderView view, UidSet savedUids) {
         return switch (this) {
             case And and -> {
-                List<Predicate<EmailReader>> tests =
-                        and.operands().stream().map(key -> key.bind(view, savedUids)).toList();
+                List<Predicate<EmailReader>> tests = and.operands().stream()
+                        .map(key -> key.bind(view, savedUids))
+                        .toList();
                 yield tests.size() == 1
                         ? tests.getFirst()
                         : email -> tests.stream().allMatch(test -> test.test(email));

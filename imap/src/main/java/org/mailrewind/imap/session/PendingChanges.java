@@ -1,6 +1,5 @@
 package org.mailrewind.imap.session;
 
-import org.mailrewind.model.Flags;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +8,7 @@ import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.FolderStatus;
 import org.mailrewind.client.proto.FolderSync;
 import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.model.Flags;
 
 /** The changes to the selected folder that the shard has reported and the client has not been told. */
 final class PendingChanges {

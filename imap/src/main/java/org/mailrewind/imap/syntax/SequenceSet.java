@@ -16,7 +16,8 @@ import org.mailrewind.client.UidSet;
  */
 public record SequenceSet(UidSet singles, UidSet ranges, UidSet starBounds, boolean hasStar, boolean hasSavedResult) {
     /** The set {@code $}. */
-    public static final SequenceSet SAVED_RESULT = new SequenceSet(UidSet.EMPTY, UidSet.EMPTY, UidSet.EMPTY, false, true);
+    public static final SequenceSet SAVED_RESULT =
+            new SequenceSet(UidSet.EMPTY, UidSet.EMPTY, UidSet.EMPTY, false, true);
 
     private static final long STAR = 0;
 

@@ -20,7 +20,9 @@ class NameHierarchyTest {
     void visitsNamesAndAncestorsOnceInOrder() {
         Random random = new Random(1);
         for (int round = 0; round < 1000; round++) {
-            List<String> names = Stream.generate(() -> generateName(random)).limit(random.nextInt(8)).toList();
+            List<String> names = Stream.generate(() -> generateName(random))
+                    .limit(random.nextInt(8))
+                    .toList();
             Set<String> expected = new TreeSet<>(names);
             names.forEach(name -> expected.addAll(FolderNames.listAncestors(name)));
 
@@ -31,6 +33,8 @@ class NameHierarchyTest {
     }
 
     private static String generateName(Random random) {
-        return random.ints(random.nextInt(1, 5), 0, LEVELS.size()).mapToObj(LEVELS::get).collect(Collectors.joining("/"));
+        return random.ints(random.nextInt(1, 5), 0, LEVELS.size())
+                .mapToObj(LEVELS::get)
+                .collect(Collectors.joining("/"));
     }
 }

@@ -22,14 +22,20 @@ import org.mailrewind.model.proto.FlagSet;
 class SessionMemoryTest {
     private static final int MESSAGE_COUNT = 40_000;
 
-    private final FolderStatus status = FolderStatus.newBuilder().setUidNext(MESSAGE_COUNT + 1).build();
-    private final FolderView view = new FolderView(OpenedFolder.newBuilder().setStatus(status).setUids(UidSet.ofRange(1, MESSAGE_COUNT).toProto()).build());
+    private final FolderStatus status =
+            FolderStatus.newBuilder().setUidNext(MESSAGE_COUNT + 1).build();
+    private final FolderView view = new FolderView(OpenedFolder.newBuilder()
+            .setStatus(status)
+            .setUids(UidSet.ofRange(1, MESSAGE_COUNT).toProto())
+            .build());
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void pendingChangesCacheFewLongKeywords(boolean replacesCachedChange) {
         PendingChanges pending = new PendingChanges(view, status);
-        FlagSet flags = FlagSet.newBuilder().addAllKeywords(Collections.nCopies(256, "k".repeat(255))).build();
+        FlagSet flags = FlagSet.newBuilder()
+                .addAllKeywords(Collections.nCopies(256, "k".repeat(255)))
+                .build();
         for (int uid = 1; uid <= 1000; uid++) {
             MessageInfo.Builder message = MessageInfo.newBuilder().setUid(uid);
             if (replacesCachedChange) {
@@ -39,14 +45,19 @@ class SessionMemoryTest {
         }
 
         assertThat(pending.getChangedUids()).hasToString("1:1000");
-        assertThat(pending.getChangedUids().stream().mapToObj(pending::findChanged).filter(Objects::nonNull).map(MessageInfo::getModseq))
+        assertThat(pending.getChangedUids().stream()
+                        .mapToObj(pending::findChanged)
+                        .filter(Objects::nonNull)
+                        .map(MessageInfo::getModseq))
                 .hasSizeBetween(1, 16)
                 .containsOnly(2L);
     }
 
     @Test
     void searchKeysShareTheSavedResult() {
-        view.saveResult(UidSet.of(LongStream.rangeClosed(1, MESSAGE_COUNT / 2).map(index -> 2 * index).toArray()));
+        view.saveResult(UidSet.of(LongStream.rangeClosed(1, MESSAGE_COUNT / 2)
+                .map(index -> 2 * index)
+                .toArray()));
         SearchKey key = new SearchKey.InSet(SequenceSet.SAVED_RESULT, false);
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 

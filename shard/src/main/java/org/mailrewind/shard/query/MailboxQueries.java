@@ -1,6 +1,5 @@
 package org.mailrewind.shard.query;
 
-import org.mailrewind.model.Flags;
 import com.google.protobuf.ByteString;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -15,6 +14,7 @@ import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.machine.Refusals;

@@ -31,6 +31,7 @@ import org.mailrewind.model.proto.LayoutEvent;
 import org.mailrewind.model.proto.LayoutEventKind;
 import org.mailrewind.model.proto.MessageImage;
 import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.replay.ChangesJson;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredMailbox;
@@ -113,12 +114,17 @@ final class TraceQuery {
                 .setKey(key)
                 .setEmailId(id.value())
                 .setEnvelope(deliver.getEnvelope())
-                .setMessageId(Objects.requireNonNullElse(header.findMessageId(), ""))
-                .setSubject(Objects.requireNonNullElse(header.findText("Subject"), ""))
-                .setFrom(Objects.requireNonNullElse(header.findText("From"), ""))
+                .setMessageId(truncateField(header.findMessageId()))
+                .setSubject(truncateField(header.findText("Subject")))
+                .setFrom(truncateField(header.findText("From")))
                 .setVerdict(deliver.getVerdict())
                 .setFilterVersion(deliver.getFilterVersion())
                 .setDuplicate(deliver.getDuplicate()));
+    }
+
+    /** A sender decides the length of {@code text}, and one result has up to 10,000 traces. */
+    private static String truncateField(@Nullable String text) {
+        return text == null ? "" : ChangesJson.truncateSubject(text);
     }
 
     private void visitRecord(HistoryRecord record) {
