@@ -519,6 +519,7 @@ components:
         healthy: {type: boolean, description: "Every shard has a leader, all replicas are caught up, and not every front-end is down"}
         serving: {type: boolean, description: Every shard and the coordinator have a leader}
         cluster_id: {type: string}
+        time: {type: string, format: date-time, description: The time that a majority of the storage nodes supports}
         feature_level: {type: integer, description: Rises by itself once every node runs a release that supports the next}
         coordinator_leader: {type: [string, "null"]}
         shard_count: {type: integer}

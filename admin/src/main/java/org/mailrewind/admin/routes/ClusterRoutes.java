@@ -1,5 +1,6 @@
 package org.mailrewind.admin.routes;
 
+import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.mailrewind.admin.http.ApiException;
@@ -35,7 +36,9 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
     }
 
     private JsonNode describeCluster() {
-        return new ClusterJson(takeSurvey()).describeCluster();
+        return new ClusterJson(takeSurvey())
+.describeCluster()
+.put("time", Instant.ofEpochMilli(backend.getTimeMs()).toString());
     }
 
     private ClusterSurvey takeSurvey() {

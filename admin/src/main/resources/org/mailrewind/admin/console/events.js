@@ -2,6 +2,7 @@
 
 /** @import { Filter, ListedUndo, Operation, Snapshot, VerdictCount } from "./types.js" */
 import { getJson } from "./api.js";
+import { getClusterTimeMs } from "./clock.js";
 import { addTimeZone, describeOperation, describeScope, formatQuantity } from "./format.js";
 
 /** @typedef {{filters: Filter[], operations: Operation[], snapshots: Snapshot[], undos: ListedUndo[]}} History */
@@ -128,7 +129,7 @@ export function findPointTimeMs(point, events) {
     /** @type {Record<string, number>} */
     const unitMs = { d: 86_400_000, h: 3_600_000, m: 60_000, s: 1_000 };
     const parts = [...point.matchAll(/(\d+)(\w)/g)];
-    return parts.reduce((timeMs, [, count, unit]) => timeMs - Number(count) * unitMs[unit], Date.now());
+    return parts.reduce((timeMs, [, count, unit]) => timeMs - Number(count) * unitMs[unit], getClusterTimeMs());
   }
   return /^\d{4}-/.test(point) ? Date.parse(addTimeZone(point)) : NaN;
 }

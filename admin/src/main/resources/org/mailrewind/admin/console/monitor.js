@@ -3,6 +3,7 @@
 
 /** @import { Cluster, Latency, Undo } from "./types.js" */
 import { getJson, postJson, waitFor } from "./api.js";
+import { setClusterTime } from "./clock.js";
 
 const UNDO_INTERVAL_MS = 1_000;
 const CLUSTER_INTERVAL_MS = 2_000;
@@ -85,6 +86,7 @@ async function refreshCluster() {
   /** @type {Cluster} */
   const cluster = await getJson("/cluster", {}, CLUSTER_TIMEOUT_MS);
   state.cluster = cluster;
+  setClusterTime(cluster.time);
   /** @type {Latency[]} */
   const latencies = cluster.nodes.flatMap((node) => (node.state === "up" && node.client_latency) || []);
   const timeMs = Date.now();

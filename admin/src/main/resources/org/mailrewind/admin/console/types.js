@@ -14,7 +14,7 @@
 /**
  * @typedef {{healthy: boolean, serving: boolean, coordinator_leader: string | null, shard_count: number,
  *   moving_shards: number, leaderless_shards: number[], degraded_shards: number[], problems: string[],
- *   warnings: string[], feature_level: number, nodes: ClusterNode[]}} Cluster
+ *   warnings: string[], feature_level: number, time: string, nodes: ClusterNode[]}} Cluster
  */
 
 /** @typedef {{folder: string | null, count: number}} VerdictCount */

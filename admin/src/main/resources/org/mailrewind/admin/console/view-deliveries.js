@@ -3,6 +3,7 @@
 /** @import { ClusterEvent } from "./events.js" */
 /** @import { Deliveries, ViewContext } from "./types.js" */
 import { getJson, waitFor } from "./api.js";
+import { getClusterTimeMs } from "./clock.js";
 import {
   createTextInput,
   formatError,
@@ -44,7 +45,7 @@ const RANGES = [
  * @param {ClusterEvent[]} events
  */
 function findDefaultRange(events) {
-  const ageMs = Date.now() - (events.find(({ kind }) => kind === "filter" || kind === "operation")?.timeMs ?? 0);
+  const ageMs = getClusterTimeMs() - (events.find(({ kind }) => kind === "filter" || kind === "operation")?.timeMs ?? 0);
   return RANGES.find(({ seconds }) => seconds * 1_000 > 1.25 * ageMs) ?? RANGES[4];
 }
 
@@ -128,7 +129,7 @@ class DeliveriesView {
   async #refreshCounts(range) {
     this.#update();
     const bucketMs = range.bucketSeconds * 1_000;
-    const endMs = (Math.floor(Date.now() / bucketMs) + 1) * bucketMs;
+    const endMs = (Math.floor(getClusterTimeMs() / bucketMs) + 1) * bucketMs;
     const startMs = endMs - range.seconds * 1_000;
     try {
       /** @type {Deliveries} */
