@@ -1,7 +1,7 @@
 package org.mailrewind.admin.routes;
 
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.List;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
@@ -37,8 +37,8 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
 
     private JsonNode describeCluster() {
         return new ClusterJson(takeSurvey())
-.describeCluster()
-.put("time", Instant.ofEpochMilli(backend.getTimeMs()).toString());
+                .describeCluster()
+                .put("time", Instant.ofEpochMilli(backend.getTimeMs()).toString());
     }
 
     private ClusterSurvey takeSurvey() {
