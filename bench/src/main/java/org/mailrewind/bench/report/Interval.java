@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import org.mailrewind.bench.report.LatencyRecorder.CommandType;
@@ -16,11 +18,10 @@ public final class Interval {
 
     private static final int SIGNIFICANT_DIGITS = 2;
 
-    /** The JSON form, with a compressed HdrHistogram in base64. */
-    record Encoded(String latencyMicros, long deliveries, long maxWriteMicros, long refused, long disconnects) {}
+    /** The JSON form, with compressed HdrHistograms in base64. */
+    record Encoded(Map<CommandType, String> latencyMicros, long maxWriteMicros, long refused, long disconnects) {}
 
-    private final Histogram latencyMicros = new Histogram(SIGNIFICANT_DIGITS);
-    private long deliveryCount;
+    private final Map<CommandType, Histogram> latencyMicros = new EnumMap<>(CommandType.class);
     private long maxWriteMicros;
     private long refusedCount;
     private long disconnectCount;
@@ -38,9 +39,10 @@ public final class Interval {
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static Interval decode(Encoded encoded) throws DataFormatException {
         Interval interval = new Interval();
-        ByteBuffer histogram = ByteBuffer.wrap(Base64.getDecoder().decode(encoded.latencyMicros));
-        interval.latencyMicros.add(Histogram.decodeFromCompressedByteBuffer(histogram, 0));
-        interval.deliveryCount = encoded.deliveries;
+        for (Map.Entry<CommandType, String> entry : encoded.latencyMicros.entrySet()) {
+            ByteBuffer histogram = ByteBuffer.wrap(Base64.getDecoder().decode(entry.getValue()));
+            interval.getHistogram(entry.getKey()).add(Histogram.decodeFromCompressedByteBuffer(histogram, 0));
+        }
         interval.maxWriteMicros = encoded.maxWriteMicros;
         interval.refusedCount = encoded.refused;
         interval.disconnectCount = encoded.disconnects;
@@ -49,15 +51,17 @@ public final class Interval {
 
     @JsonValue
     synchronized Encoded encode() {
-        ByteBuffer buffer = ByteBuffer.allocate(latencyMicros.getNeededByteBufferCapacity());
-        int length = latencyMicros.encodeIntoCompressedByteBuffer(buffer);
-        String histogram = Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length));
-        return new Encoded(histogram, deliveryCount, maxWriteMicros, refusedCount, disconnectCount);
+        Map<CommandType, String> histograms = new EnumMap<>(CommandType.class);
+        latencyMicros.forEach((type, histogram) -> {
+            ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+            int length = histogram.encodeIntoCompressedByteBuffer(buffer);
+            histograms.put(type, Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length)));
+        });
+        return new Encoded(histograms, maxWriteMicros, refusedCount, disconnectCount);
     }
 
     synchronized void recordCommand(CommandType type, long micros) {
-        latencyMicros.recordValue(Math.max(0, micros));
-        deliveryCount += type == CommandType.DELIVERY ? 1 : 0;
+        getHistogram(type).recordValue(Math.max(0, micros));
         maxWriteMicros = Math.max(maxWriteMicros, type == CommandType.READ ? 0 : micros);
     }
 
@@ -68,25 +72,34 @@ public final class Interval {
 
     /** Summarizes these commands, which were due during {@code seconds}. */
     public synchronized LatencySummary summarize(double seconds) {
-        long commandCount = latencyMicros.getTotalCount();
+        Histogram combined = new Histogram(SIGNIFICANT_DIGITS);
+        latencyMicros.values().forEach(combined::add);
+        Percentiles all = Percentiles.of(combined);
+        Percentiles delivery = Percentiles.of(getHistogram(CommandType.DELIVERY));
         return new LatencySummary(
-                Math.round((commandCount - deliveryCount) / seconds),
-                Math.round(deliveryCount / seconds),
-                latencyMicros.getValueAtPercentile(50) / 1000.0,
-                latencyMicros.getValueAtPercentile(99) / 1000.0,
-                latencyMicros.getValueAtPercentile(99.9) / 1000.0,
-                latencyMicros.getMaxValue() / 1000.0,
+                Math.round((all.count() - delivery.count()) / seconds),
+                Math.round(delivery.count() / seconds),
+                all.p50Ms(),
+                all.p99Ms(),
+                all.p999Ms(),
+                all.maxMs(),
                 maxWriteMicros / 1000.0,
                 refusedCount,
-                disconnectCount);
+                disconnectCount,
+                delivery,
+                Percentiles.of(getHistogram(CommandType.READ)),
+                Percentiles.of(getHistogram(CommandType.WRITE)));
     }
 
     /** Nothing records into {@code other} any more. */
     synchronized void add(Interval other) {
-        latencyMicros.add(other.latencyMicros);
-        deliveryCount += other.deliveryCount;
+        other.latencyMicros.forEach((type, histogram) -> getHistogram(type).add(histogram));
         maxWriteMicros = Math.max(maxWriteMicros, other.maxWriteMicros);
         refusedCount += other.refusedCount;
         disconnectCount += other.disconnectCount;
+    }
+
+    private Histogram getHistogram(CommandType type) {
+        return latencyMicros.computeIfAbsent(type, _ -> new Histogram(SIGNIFICANT_DIGITS));
     }
 }

@@ -2,7 +2,7 @@ package org.mailrewind.bench.report;
 
 import java.util.Locale;
 
-/** What clients saw during a period. The percentiles cover IMAP commands and deliveries together. */
+/** What clients saw during a period. The top-level percentiles cover IMAP commands and deliveries together. */
 public record LatencySummary(
         long imapCommandsPerSecond,
         long deliveriesPerSecond,
@@ -12,7 +12,10 @@ public record LatencySummary(
         double maxMs,
         double maxWriteMs,
         long refused,
-        long disconnects) {
+        long disconnects,
+        Percentiles delivery,
+        Percentiles read,
+        Percentiles write) {
     public String describe() {
         return String.format(
                 Locale.ROOT,

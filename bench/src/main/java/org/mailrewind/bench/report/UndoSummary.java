@@ -13,7 +13,7 @@ import java.util.TreeMap;
  *
  * @param clients all commands that were due during the undo
  * @param groups the same by traffic group
- * @param beforeUndo all commands that were due just before it
+ * @param beforeUndo all commands that were due in the baseline period before it
  */
 public record UndoSummary(
         long verbsReplayed,
@@ -27,8 +27,6 @@ public record UndoSummary(
         @JsonUnwrapped Verification verification,
         double verifySeconds,
         JsonNode status) {
-    private static final long BEFORE_UNDO_MILLIS = 2000;
-
     public static UndoSummary of(Round round) {
         UndoExecution execution = round.requireExecution();
         long fromMillis = Interval.roundDown(execution.startMillis());
@@ -44,7 +42,7 @@ public record UndoSummary(
                 Math.round(verbsReplayed / execution.computeSeconds() / execution.storageCores()),
                 round.summarize(groupNames, fromMillis, toMillis),
                 groups,
-                round.summarize(groupNames, fromMillis - BEFORE_UNDO_MILLIS, fromMillis),
+                round.summarize(groupNames, fromMillis - execution.baselineMillis(), fromMillis),
                 round.failures(),
                 round.verification(),
                 round.verifySeconds(),
@@ -64,10 +62,17 @@ public record UndoSummary(
                 status.path("mailboxes_total").asLong(),
                 status.path("compensations").asLong()));
         text.append("Before    " + beforeUndo.describe() + "\nDuring    " + clients.describe() + "\n");
+        text.append(compareLatencies("delivery", beforeUndo.delivery(), clients.delivery()))
+                .append(compareLatencies("read", beforeUndo.read(), clients.read()))
+                .append(compareLatencies("write", beforeUndo.write(), clients.write()));
         if (groups.size() > 1) {
             groups.forEach((name, summary) -> text.append("  " + name + ": " + summary.describe() + "\n"));
         }
         failures.forEach((description, count) -> text.append("  " + count + " times: " + description + "\n"));
         return text + "Verified  " + verification.describe();
+    }
+
+    private static String compareLatencies(String className, Percentiles before, Percentiles during) {
+        return "  " + className + ": " + during.describe() + "; before: " + before.describe() + "\n";
     }
 }

@@ -2,6 +2,7 @@ package org.mailrewind.bench.undo;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -37,7 +38,8 @@ public record Operator(CommandLineClient commandLine, Incident incident) {
     }
 
     /** Runs a whole undo. With {@code samplesProgress}, it also runs {@code undo status} in a loop. */
-    UndoExecution runUndo(String rewindPoint, Filter repair, int storageCores, boolean samplesProgress)
+    UndoExecution runUndo(
+            String rewindPoint, Filter repair, Duration baseline, int storageCores, boolean samplesProgress)
             throws IOException {
         String script = repair.buildScript(incident.testsBody());
         SortedMap<Long, JsonNode> progress = new TreeMap<>();
@@ -47,8 +49,8 @@ public record Operator(CommandLineClient commandLine, Incident incident) {
                 long startMillis = System.currentTimeMillis();
                 JsonNode status =
                         commandLine.runWithFile(script, "undo", "run", "--to", rewindPoint, "--yes", "--filter");
-                execution.complete(
-                        new UndoExecution(startMillis, System.currentTimeMillis(), storageCores, status, progress));
+                execution.complete(new UndoExecution(
+                        baseline.toMillis(), startMillis, System.currentTimeMillis(), storageCores, status, progress));
             }
             while (!execution.isDone()) {
                 JsonNode status = commandLine.run("undo", "status");

@@ -45,8 +45,9 @@ public final class TrafficOptions {
     @Option(
             names = "--warmup-seconds",
             paramLabel = "N",
-            description = "Live traffic before each undo (default: ${DEFAULT-VALUE}).")
-    int warmupSeconds = 10;
+            description = "Live traffic before each undo; its last three quarters are the baseline"
+                    + " (default: ${DEFAULT-VALUE}).")
+    int warmupSeconds = 40;
 
     /** Returns the defaults with other rates and another warm-up. */
     public static TrafficOptions of(int imapRate, int deliveryRate, int warmupSeconds) {
@@ -71,6 +72,11 @@ public final class TrafficOptions {
 
     Duration getWarmup() {
         return Duration.ofSeconds(warmupSeconds);
+    }
+
+    /** Returns the end of the warm-up, in which the generator and the servers have reached a steady state. */
+    Duration getBaseline() {
+        return getWarmup().multipliedBy(3).dividedBy(4);
     }
 
     /** Adds this partition's share of the traffic. */

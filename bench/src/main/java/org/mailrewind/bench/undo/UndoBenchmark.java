@@ -143,8 +143,12 @@ public final class UndoBenchmark {
             barrier.await("warm" + undoNumber);
             progress.print("Undo " + undoNumber + " starts");
             if (partition.isFirst()) {
-                execution =
-                        operator.runUndo(record.rewindPoint(), record.getNextRepair(), storageCores, samplesProgress);
+                execution = operator.runUndo(
+                        record.rewindPoint(),
+                        record.getNextRepair(),
+                        options.getBaseline(),
+                        storageCores,
+                        samplesProgress);
             }
             barrier.await("undone" + undoNumber);
             progress.print("Undo " + undoNumber + " is committed");

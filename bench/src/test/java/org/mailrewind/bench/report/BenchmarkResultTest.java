@@ -35,6 +35,17 @@ class BenchmarkResultTest {
     }
 
     @Test
+    void eachClassHasItsOwnPercentilesOverTheWholeBaseline() throws IOException {
+        JsonNode json = BenchmarkResult.merge(List.of(buildResult(1, 15, 400), buildResult(0, 985, 2)))
+                .summarize();
+        assertThat(json.at("/write/count").asLong()).isEqualTo(1000);
+        assertThat(json.at("/read/count").asLong()).isZero();
+        assertThat(json.at("/before_undo/read/p99_ms").asDouble()).isCloseTo(3, withinPercentage(1));
+        assertThat(json.at("/before_undo/delivery/p99_ms").asDouble()).isCloseTo(70, withinPercentage(1));
+        assertThat(json.at("/before_undo/write/p99_ms").asDouble()).isCloseTo(9000, withinPercentage(1));
+    }
+
+    @Test
     void aMissingPartitionIsRefused() throws IOException {
         List<BenchmarkResult> results = List.of(buildResult(0, 1, 1));
         assertThatIllegalArgumentException()
@@ -51,13 +62,15 @@ class BenchmarkResultTest {
         during.recordFailure(true);
         Interval before = new Interval();
         before.recordCommand(CommandType.WRITE, 9_000_000);
+        before.recordCommand(CommandType.READ, 3000);
+        before.recordCommand(CommandType.DELIVERY, 70_000);
         JsonNode status = Json.MAPPER.createObjectNode().put("verbs_replayed", 8000);
         UndoExecution execution = new UndoExecution(
-                START_MILLIS, START_MILLIS + 2000, 4, status, new TreeMap<>(Map.of(START_MILLIS, status)));
+                30_000, START_MILLIS, START_MILLIS + 2000, 4, status, new TreeMap<>(Map.of(START_MILLIS, status)));
         Verification verification = new Verification(5, 50, partition, List.of());
         Round round = new Round(
                 partition == 0 ? execution : null,
-                Map.of("ordinary", new TreeMap<>(Map.of(START_MILLIS - 100, before, START_MILLIS + 500, during))),
+                Map.of("ordinary", new TreeMap<>(Map.of(START_MILLIS - 20_000, before, START_MILLIS + 500, during))),
                 Map.of(),
                 verification,
                 1);
