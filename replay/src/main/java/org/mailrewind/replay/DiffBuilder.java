@@ -5,7 +5,9 @@ import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_REM
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_SUBSCRIBED;
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_UNSUBSCRIBED;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -79,7 +81,6 @@ final class DiffBuilder {
      */
     DiffUpdate build(Collection<TrackedMessage> candidates, Mode mode) {
         MailboxDiff.Builder diff = MailboxDiff.newBuilder().setDeleted(layout.repairedDeleted);
-        boolean restoresMailbox = layout.liveDeleted && !layout.repairedDeleted;
         List<Long> withdrawnIds = new ArrayList<>();
         List<TrackedMessage> sorted = new ArrayList<>(candidates);
         sorted.sort(BY_ID);
@@ -90,7 +91,7 @@ final class DiffBuilder {
                 if (message.reportedChange != null) {
                     withdrawnIds.add(message.id);
                 }
-                if (restoresMailbox && message.liveFolder != null) {
+                if (isStoredInRestoredMailbox(message)) {
                     diff.addHiddenChanges(createRecord(message, ChangeKind.CHANGE_KIND_REMOVED));
                 }
             } else if (mode != Mode.UPDATE || !Objects.equals(change, message.reportedChange)) {
@@ -101,6 +102,57 @@ final class DiffBuilder {
             }
         }
 
+        addLayoutRecords(diff);
+        return new DiffUpdate(diff.build(), withdrawnIds);
+    }
+
+    /** Returns the ids of the messages that have a change record, reported or hidden, in ascending order. */
+    long[] listChangedIds() {
+        LongArrayList ids = new LongArrayList();
+        for (TrackedMessage message : divergence.getTrackedMessages()) {
+            if (classify(message) != null || isStoredInRestoredMailbox(message)) {
+                ids.add(message.id);
+            }
+        }
+        long[] sorted = ids.toLongArray();
+        Arrays.sort(sorted);
+        return sorted;
+    }
+
+    /** Returns a diff with only {@code deleted} and the change records of {@code messageIds}. */
+    MailboxDiff buildChanges(long[] messageIds) {
+        MailboxDiff.Builder diff = MailboxDiff.newBuilder().setDeleted(layout.repairedDeleted);
+        for (long id : messageIds) {
+            TrackedMessage message = divergence.findTracked(id);
+            if (message == null) {
+                continue;
+            }
+            ChangeKind kind = classify(message);
+            if (kind != null) {
+                diff.addChanges(createRecord(message, kind));
+            } else if (isStoredInRestoredMailbox(message)) {
+                diff.addHiddenChanges(createRecord(message, ChangeKind.CHANGE_KIND_REMOVED));
+            }
+        }
+        return diff.build();
+    }
+
+    /** Returns the diff without its change records. */
+    MailboxDiff buildLayoutDiff() {
+        MailboxDiff.Builder diff = MailboxDiff.newBuilder().setDeleted(layout.repairedDeleted);
+        addLayoutRecords(diff);
+        return diff.build();
+    }
+
+    private boolean restoresMailbox() {
+        return layout.liveDeleted && !layout.repairedDeleted;
+    }
+
+    private boolean isStoredInRestoredMailbox(TrackedMessage message) {
+        return restoresMailbox() && message.liveFolder != null;
+    }
+
+    private void addLayoutRecords(MailboxDiff.Builder diff) {
         Set<String> foldersBefore = layout.liveDeleted ? Set.of() : layout.liveFolders.keySet();
         Set<String> foldersAfter = layout.repairedDeleted ? Set.of() : layout.repairedFolders.keySet();
         Set<String> subscriptionsBefore = layout.liveDeleted ? Set.of() : layout.liveSubscriptions;
@@ -109,7 +161,7 @@ final class DiffBuilder {
         addDifference(foldersBefore, foldersAfter, FOLDER_CHANGE_KIND_REMOVED, diff::addFolders);
         addDifference(subscriptionsAfter, subscriptionsBefore, FOLDER_CHANGE_KIND_SUBSCRIBED, diff::addFolders);
         addDifference(subscriptionsBefore, subscriptionsAfter, FOLDER_CHANGE_KIND_UNSUBSCRIBED, diff::addFolders);
-        if (restoresMailbox) {
+        if (restoresMailbox()) {
             addDifference(
                     layout.liveFolders.keySet(), foldersAfter, FOLDER_CHANGE_KIND_REMOVED, diff::addHiddenFolders);
             addDifference(
@@ -125,7 +177,6 @@ final class DiffBuilder {
             diff.setRulesVersion(rulesVersion.getStoredNumber())
                     .addAllReturnFolderMessageIds(marks.listReturnFolderMessageIds());
         }
-        return new DiffUpdate(diff.build(), withdrawnIds);
     }
 
     /** Returns the kind of the message's change record, or null if it has none. */

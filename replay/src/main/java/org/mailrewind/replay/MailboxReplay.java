@@ -115,6 +115,40 @@ public final class MailboxReplay {
                 .diff();
     }
 
+    /**
+     * Returns the ids of the messages that have a change record, in ascending order. With {@link #computeChanges} and
+     * {@link #computeLayoutDiff}, this gives the diff in pages.
+     *
+     * @param live the state just after the last accepted record
+     */
+    public long[] listChangedIds(LiveMailboxView live) {
+        diffBuilder.trackDivergentFolders(live);
+        return diffBuilder.listChangedIds();
+    }
+
+    /**
+     * Returns the messages that records have named or changed since the last call. The result is null for the first call,
+     * and whenever any other message may have another change record too.
+     *
+     * @param live the state just after the last accepted record
+     */
+    public long @Nullable [] takeTouchedIds(LiveMailboxView live) {
+        boolean hasNewFolders = diffBuilder.trackDivergentFolders(live);
+        long[] ids = dirtyIds == null || hasNewFolders ? null : dirtyIds.toLongArray();
+        dirtyIds = new LongOpenHashSet();
+        return ids;
+    }
+
+    /** Returns a diff with only {@code deleted} and the change records, reported or hidden, of {@code messageIds}. */
+    public MailboxDiff computeChanges(long[] messageIds) {
+        return diffBuilder.buildChanges(messageIds);
+    }
+
+    /** Returns the diff without its change records. */
+    public MailboxDiff computeLayoutDiff() {
+        return diffBuilder.buildLayoutDiff();
+    }
+
     /** Like {@link #computeDiff}, and keeps the change records in memory as the base of {@link #computeUpdate}. */
     public MailboxDiff computeBaseDiff(LiveMailboxView live) {
         diffBuilder.trackDivergentFolders(live);

@@ -5,9 +5,11 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,11 +42,11 @@ final class Proposer {
 
     /** What may delay or refuse a command. */
     enum Priority {
-        /** A client's write: it waits while its mailbox is held, and is refused while the disk is full. */
+        /** A client's write: it is refused while the disk is full. */
         WRITE,
         /** A client's write that leads to freeing space: it may use the disk reserve. */
         REMOVAL,
-        /** A Fetch, or a command of the system: it is never held, and may use the disk reserve. */
+        /** A Fetch, or a command of the system: it is not refused for its mailbox, and may use the disk reserve. */
         ESSENTIAL
     }
 
@@ -61,6 +63,7 @@ final class Proposer {
 
     private final Queue<Pending> queue = new ArrayDeque<>();
     private final Map<MailboxId, List<Pending>> heldWrites = new HashMap<>();
+    private final Set<MailboxId> refusedMailboxes = new HashSet<>();
     private long queuedBytes;
     private long pendingBytes;
     private int entriesInFlight;
@@ -87,7 +90,7 @@ final class Proposer {
     /**
      * Logs a command. The future fails with {@link RaftException} or with the exception that rolled the command back.
      *
-     * @param mailbox the mailbox whose hold the command obeys, unless it is essential
+     * @param mailbox the mailbox whose hold the command obeys
      */
     CompletableFuture<Object> submit(Command command, Priority priority, @Nullable MailboxId mailbox) {
         try {
@@ -105,8 +108,12 @@ final class Proposer {
                 return CompletableFuture.failedFuture(new RaftException(
                         RaftException.Reason.OVERLOADED, "the shard has " + pendingBytes + " bytes of pending writes"));
             }
+            if (priority != Priority.ESSENTIAL && refusedMailboxes.contains(mailbox)) {
+                return CompletableFuture.failedFuture(
+                        new RaftException(RaftException.Reason.OVERLOADED, "an undo is repairing the mailbox"));
+            }
             addPendingBytes(pending.getCostBytes());
-            List<Pending> held = priority == Priority.ESSENTIAL || mailbox == null ? null : heldWrites.get(mailbox);
+            List<Pending> held = mailbox == null ? null : heldWrites.get(mailbox);
             if (held != null) {
                 held.add(pending);
             } else {
@@ -117,7 +124,7 @@ final class Proposer {
         return pending.result();
     }
 
-    /** Holds a mailbox's writes. The future completes when its earlier writes have applied. */
+    /** Holds a mailbox's writes and logged fetches. The future completes when its earlier writes have applied. */
     CompletableFuture<Object> holdWrites(MailboxId mailbox, Duration timeout) {
         List<Pending> held = new ArrayList<>();
         synchronized (this) {
@@ -131,6 +138,15 @@ final class Proposer {
 
     void releaseWrites(MailboxId mailbox) {
         release(mailbox, null);
+    }
+
+    /** Starts or stops refusing a mailbox's client writes with a retryable error. Its reads go on. */
+    synchronized void setWritesRefused(MailboxId mailbox, boolean refused) {
+        if (refused) {
+            refusedMailboxes.add(mailbox);
+        } else {
+            refusedMailboxes.remove(mailbox);
+        }
     }
 
     @SuppressWarnings("ReferenceEquality") // The list identifies the hold.

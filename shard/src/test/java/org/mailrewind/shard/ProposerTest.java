@@ -92,18 +92,39 @@ class ProposerTest {
     }
 
     @Test
-    void holdDelaysOnlyTheWritesOfItsMailbox() {
-        proposer.holdWrites(MAILBOX, Duration.ofHours(1));
+    void holdDelaysOnlyTheCommandsOfItsMailbox() {
+        CompletableFuture<Object> barrier = proposer.holdWrites(MAILBOX, Duration.ofHours(1));
         CompletableFuture<Object> write = submit(10, Priority.WRITE);
         CompletableFuture<Object> fetch = submit(10, Priority.ESSENTIAL);
-        CompletableFuture<Object> other =
-                proposer.submit(Command.getDefaultInstance(), Priority.WRITE, new MailboxId(2));
+        CompletableFuture<Object> otherWrite =
+                proposer.submit(Command.getDefaultInstance(), Priority.WRITE, new MailboxId(MAILBOX.value() + 1));
         commitAll();
-        assertThat(List.of(write.isDone(), fetch.isDone(), other.isDone())).containsExactly(false, true, true);
+
+        assertThat(List.of(barrier, otherWrite)).allMatch(CompletableFuture::isDone);
+        assertThat(List.of(write, fetch)).noneMatch(CompletableFuture::isDone);
 
         proposer.releaseWrites(MAILBOX);
         commitAll();
+
         assertThat(write).isCompleted();
+        assertThat(fetch).isCompleted();
+    }
+
+    @Test
+    void mailboxWithRefusedWritesStillLogsFetches() {
+        proposer.setWritesRefused(MAILBOX, true);
+        CompletableFuture<Object> refusedWrite = submit(10, Priority.REMOVAL);
+        CompletableFuture<Object> fetch = submit(10, Priority.ESSENTIAL);
+        proposer.setWritesRefused(MAILBOX, false);
+        CompletableFuture<Object> laterWrite = submit(10, Priority.WRITE);
+        commitAll();
+
+        assertThat(RaftException.findIn(refusedWrite.exceptionNow())
+                        .orElseThrow()
+                        .getReason())
+                .isEqualTo(RaftException.Reason.OVERLOADED);
+        assertThat(fetch).isCompleted();
+        assertThat(laterWrite).isCompleted();
     }
 
     private CompletableFuture<Object> submit(int sizeBytes, Priority priority) {

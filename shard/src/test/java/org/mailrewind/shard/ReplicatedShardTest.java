@@ -247,7 +247,7 @@ class ReplicatedShardTest {
         accessDatabase(node, database -> {
             try (WriteBuffer rows = database.openWriteBuffer()) {
                 rows.put(Family.ATTACHMENTS, STRAY_KEY, value.getBytes(UTF_8));
-                rows.commit(_ -> {});
+                rows.commit();
             }
             return value;
         });

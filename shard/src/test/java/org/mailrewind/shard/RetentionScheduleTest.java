@@ -46,7 +46,7 @@ class RetentionScheduleTest {
                     totalOutageMs += Duration.ofHours(outageHours).toMillis();
                 }
                 runSchedule(shard);
-                shard.findLiveMailbox(MAILBOX)
+                shard.findMailboxWriter(MAILBOX)
                         .applyVerb(HistoryRecord.newBuilder().setVerb(verb), Set.of());
                 assertThat(shard.getRetainedBytes()).isLessThan(BUDGET_BYTES + BUDGET_BYTES / 10);
                 if (i >= 500) {

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
-/** A folder and its maintained counters. An instance from a {@link LiveMailbox} follows that mailbox's changes. */
+/** A folder and its maintained counters. An instance from a {@link MailboxWriter} follows that mailbox's changes. */
 public final class Folder {
     public static final long MAX_UID = 0xFFFF_FFFEL;
 

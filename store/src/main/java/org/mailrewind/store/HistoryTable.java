@@ -36,8 +36,10 @@ public final class HistoryTable {
 
     private final Rows rows;
     private final MailboxId mailbox;
+    private final MailboxHead head;
 
-    HistoryTable(Rows rows, MailboxId mailbox) {
+    HistoryTable(Rows rows, MailboxId mailbox, MailboxHead head) {
+        this.head = head;
         this.rows = rows;
         this.mailbox = mailbox;
     }
@@ -79,6 +81,9 @@ public final class HistoryTable {
 
     /** Returns the entries of {@link HistoryRecorder#toLayoutIndexEntry} after {@code position}, in log order. */
     public List<HistoryRecord> listLayoutEntries(long position) {
+        if (head.lastLayoutPosition <= position) {
+            return List.of();
+        }
         List<HistoryRecord> entries = new ArrayList<>();
         try (Cursor cursor =
                 rows.scan(STATE, Keys.of(mailbox, Keys.LAYOUT, position + 1), Keys.of(mailbox, Keys.LAYOUT, -1))) {
@@ -158,6 +163,7 @@ public final class HistoryTable {
         HistoryRecord layoutEntry = HistoryRecorder.toLayoutIndexEntry(record);
         if (layoutEntry != null) {
             rows.put(STATE, Keys.of(mailbox, Keys.LAYOUT, record.getPosition()), layoutEntry.toByteArray());
+            head.lastLayoutPosition = record.getPosition();
         }
         return value.length;
     }

@@ -32,8 +32,17 @@ final class MailboxHead {
     long deletionPosition;
     /** The mailbox's deletion can no longer be undone, and its rows are being or have been deleted. */
     boolean reclaimed;
-    /** How often the sessions of this address have been revoked. It is stored only if nonzero, as release 0.1.0 lacks it. */
+    /**
+     * The number of writes of this row at {@code RELEASE_0_2} or later. A cutover applies only at the count from which it
+     * was computed. While it is zero, the row has the format of release 0.1.0, which ends before this field.
+     */
+    long writeCount;
+
+    /** How often the sessions of this address have been revoked. */
     long revocationCount;
+
+    /** No entry of the layout index has a higher position. */
+    long lastLayoutPosition;
 
     static MailboxHead decode(byte[] value) {
         Decoder in = new Decoder(value);
@@ -54,7 +63,12 @@ final class MailboxHead {
         head.deleted = in.readBoolean();
         head.deletionPosition = in.readVarint();
         head.reclaimed = in.readBoolean();
-        head.revocationCount = in.hasRemaining() ? in.readVarint() : 0;
+        head.lastLayoutPosition = head.version;
+        if (in.hasRemaining()) {
+            head.writeCount = in.readVarint();
+            head.revocationCount = in.readVarint();
+            head.lastLayoutPosition = in.readVarint();
+        }
         return head;
     }
 
@@ -76,7 +90,10 @@ final class MailboxHead {
                 .putBoolean(deleted)
                 .putVarint(deletionPosition)
                 .putBoolean(reclaimed);
-        return (revocationCount == 0 ? out : out.putVarint(revocationCount)).build();
+        if (writeCount != 0) {
+            out.putVarint(writeCount).putVarint(revocationCount).putVarint(lastLayoutPosition);
+        }
+        return out.build();
     }
 
     /** Ends the sessions that have logged in so far. Below RELEASE_0_2, front-ends compare the password hash instead. */

@@ -64,7 +64,7 @@ public final class Reclaimer {
         if (!head.reclaimed && policy.isMailboxExpired(head)) {
             head.reclaimed = true;
             shard.counters.mailboxCount--;
-            rows.put(STATE, Keys.of(id, Keys.HEAD), head.encode());
+            shard.putHead(id, head);
         }
         return head.reclaimed;
     }
@@ -81,7 +81,7 @@ public final class Reclaimer {
         if (family == HISTORY) {
             shard.counters.retainedBytes -= value.length;
             head.verbCount--;
-            rows.put(STATE, Keys.of(id, Keys.HEAD), head.encode());
+            shard.putHead(id, head);
         } else {
             deleteDependents(id, head, key, value);
         }

@@ -12,7 +12,6 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
-import org.mailrewind.store.kv.ReadSet;
 import org.mailrewind.store.kv.WriteBuffer;
 
 /** The latest state of a shard, for its apply thread. Changes become visible to views at {@link #commit}. */
@@ -22,13 +21,13 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     private static final int MAX_CORRECTED_ROW_COUNT = 1000;
 
     /** A power of 2, far above the number of mailboxes written between preparing a cutover and applying it. */
-    private static final int WRITE_INDEX_SLOT_COUNT = 16_384;
+    private static final int WRITE_POSITION_SLOT_COUNT = 16_384;
 
     final ChangeListener listener;
     ShardCounters counters;
     private final WriteBuffer buffer;
-    /** By the low bits of a mailbox id: an applied index after which no commit has changed the mailbox's STATE rows. */
-    private final long[] lastWriteIndexes = new long[WRITE_INDEX_SLOT_COUNT];
+    /** By the low bits of a mailbox id: a shard position that no write of the mailbox's head came after. Not replicated. */
+    private final long[] lastWritePositions = new long[WRITE_POSITION_SLOT_COUNT];
 
     private long entryTimeMs;
     private byte[] savedCounters;
@@ -40,7 +39,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         this.listener = listener;
         counters = ShardCounters.decode(buffer.get(META, COUNTERS_KEY));
         savedCounters = counters.encode();
-        Arrays.fill(lastWriteIndexes, counters.appliedIndex);
+        Arrays.fill(lastWritePositions, counters.position);
     }
 
     @Override
@@ -100,7 +99,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         savedCounters = counters.encode();
     }
 
-    /** Discards the changes since the savepoint. Every {@link LiveMailbox} obtained earlier becomes invalid. */
+    /** Discards the changes since the savepoint. Every {@link MailboxWriter} obtained earlier becomes invalid. */
     public void rollBack() {
         buffer.rollBack();
         counters = ShardCounters.decode(savedCounters);
@@ -114,28 +113,20 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     public void commit(long appliedIndex) {
         counters.appliedIndex = appliedIndex;
         buffer.put(META, COUNTERS_KEY, counters.encode());
-        buffer.commit(mailboxId -> lastWriteIndexes[getWriteIndexSlot(mailboxId)] = appliedIndex);
+        buffer.commit();
     }
 
-    /**
-     * Spares the following reads of a mailbox their search of RocksDB, unless it may have changed since the rows were
-     * read. Replicas can decide that differently, but a read returns the same value either way.
-     *
-     * @param encodedReadSet from {@link StoredMailbox#prefetchCutover} or {@link StoredMailbox#prefetchStagePart} on
-     *     any replica of this shard, or empty
-     */
-    public void offerReadSet(ByteString encodedReadSet) {
-        if (encodedReadSet.isEmpty()) {
-            return;
+    /** Writes a mailbox's head and counts the write. Each change of its folders, messages or emails ends with this. */
+    void putHead(MailboxId id, MailboxHead head) {
+        if (getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            head.writeCount++;
         }
-        ReadSet readSet = new ReadSet(encodedReadSet.toByteArray());
-        if (lastWriteIndexes[getWriteIndexSlot(readSet.getMailboxId())] <= readSet.getAppliedIndex()) {
-            buffer.setReadSet(readSet);
-        }
+        lastWritePositions[getWritePositionSlot(id)] = counters.position;
+        buffer.put(STATE, Keys.of(id, Keys.HEAD), head.encode());
     }
 
-    private static int getWriteIndexSlot(long mailboxId) {
-        return (int) mailboxId & (WRITE_INDEX_SLOT_COUNT - 1);
+    private static int getWritePositionSlot(MailboxId id) {
+        return (int) id.value() & (WRITE_POSITION_SLOT_COUNT - 1);
     }
 
     /** Returns the arrival of a message that the latest verb puts into a folder. */
@@ -153,14 +144,14 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     }
 
     /** Like {@link #findMailbox}, for changing it. Use one instance of a mailbox at a time, within one command. */
-    public @Nullable LiveMailbox findLiveMailbox(MailboxId id) {
+    public @Nullable MailboxWriter findMailboxWriter(MailboxId id) {
         MailboxHead head = findHead(id);
-        return head == null || head.reclaimed ? null : new LiveMailbox(this, id, head);
+        return head == null || head.reclaimed ? null : new MailboxWriter(this, id, head);
     }
 
     /** Folds or deletes some rows of a mailbox's closed stage, and returns whether none remain. */
     public boolean settleStage(MailboxId id) {
-        LiveMailbox mailbox = findLiveMailbox(id);
+        MailboxWriter mailbox = findMailboxWriter(id);
         return mailbox == null || mailbox.getStage().settle();
     }
 
@@ -183,10 +174,10 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         head.firstFolderId = head.nextFolderId;
         head.nextFolderId += head.folderCount;
         head.permanentUidValidity = head.allocateUidValidity(counters.timeMs);
-        buffer.put(STATE, Keys.of(account.id(), Keys.HEAD), head.encode());
+        putHead(account.id(), head);
         if (getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
             // Many clients show only subscribed folders, which would hide the mail in Junk.
-            LiveMailbox mailbox = new LiveMailbox(this, account.id(), head);
+            MailboxWriter mailbox = new MailboxWriter(this, account.id(), head);
             FolderNames.PERMANENT.forEach(name -> mailbox.folders.setSubscribed(name, true));
             mailbox.flush();
         }

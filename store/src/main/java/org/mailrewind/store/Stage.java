@@ -40,7 +40,7 @@ public final class Stage {
     private static final int SETTLE_ROW_COUNT = 400;
 
     private final ShardWriter shard;
-    private final LiveMailbox live;
+    private final MailboxWriter live;
     private final Rows rows;
     private final MailboxId id;
     private final StageHeader header;
@@ -50,7 +50,7 @@ public final class Stage {
     private final StagedChunks chunks;
     private final Placer placer;
 
-    Stage(ShardWriter shard, LiveMailbox live) {
+    Stage(ShardWriter shard, MailboxWriter live) {
         this.shard = shard;
         this.placer = new Placer();
         this.live = live;

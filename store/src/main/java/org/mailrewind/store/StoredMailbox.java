@@ -11,12 +11,11 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
-import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.kv.Rows;
 
 /** Reads one mailbox, deleted or not, in a view or a transaction. One thread uses an instance. */
-public sealed class StoredMailbox permits LiveMailbox {
-    private final ShardReader reader;
+public sealed class StoredMailbox permits MailboxWriter {
+    final ShardReader reader;
     final Rows rows;
     final MailboxId id;
     final MailboxHead head;
@@ -33,7 +32,7 @@ public sealed class StoredMailbox permits LiveMailbox {
         folders = new FolderTable(rows, id, head);
         messages = new MessageTable(rows, id);
         emails = new EmailTable(rows, id);
-        history = new HistoryTable(rows, id);
+        history = new HistoryTable(rows, id, head);
     }
 
     public MailboxId getId() {
@@ -131,16 +130,6 @@ public sealed class StoredMailbox permits LiveMailbox {
     public @Nullable DuplicateRecord findDuplicate(ByteString fingerprint) {
         byte[] value = rows.get(STATE, getDuplicateKey(fingerprint));
         return value == null ? null : DuplicateRecord.decode(value);
-    }
-
-    /** Reads the rows that an inline cutover with {@code diff} will read, for {@link ShardWriter#offerReadSet}. */
-    public ByteString prefetchCutover(MailboxDiff diff) {
-        return new CutoverPrefetch(reader, id, head).readCutoverRows(diff);
-    }
-
-    /** Reads the rows that staging {@code part} will read, for {@link ShardWriter#offerReadSet}. */
-    public ByteString prefetchStagePart(long stageId, MailboxDiff part) {
-        return new CutoverPrefetch(reader, id, head).readStageRows(stageId, part);
     }
 
     /** 128 bits of a fingerprint suffice within one mailbox, and random bytes do not compress. */

@@ -10,7 +10,6 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.store.ShardReader;
-import org.mailrewind.store.ShardWriter;
 
 /** What an extension's command can do. It is valid during {@link ShardExtension#apply} only. */
 public interface ShardTransaction {
@@ -40,9 +39,6 @@ public interface ShardTransaction {
     void pinHistory(long undo, long from, long to);
 
     void unpinHistory(long undo);
-
-    /** Passes a command's prefetched rows to {@link ShardWriter#offerReadSet}. It changes no result. */
-    void offerReadSet(ByteString encodedReadSet);
 
     /**
      * Logs a Cutover verb: applies the diff with new UIDs, MODSEQs and forwarding, and files the notice. The caller has

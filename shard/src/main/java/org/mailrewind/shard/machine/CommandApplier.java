@@ -24,7 +24,7 @@ import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
-import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.Reclaimer;
 import org.mailrewind.store.ReplyTable;
@@ -163,8 +163,8 @@ final class CommandApplier {
 
     private Object applyWrite(MailboxCommand command) {
         MailboxRequest request = command.getRequest();
-        LiveMailbox mailbox =
-                Refusals.requireMailbox(shard.findLiveMailbox(new MailboxId(command.getMailboxId())), request);
+        MailboxWriter mailbox =
+                Refusals.requireMailbox(shard.findMailboxWriter(new MailboxId(command.getMailboxId())), request);
         VerbLog log = new VerbLog(shard, mailbox, ClientAddresses.encode(request.getClientAddress()), 0);
         MessageCommands messages = new MessageCommands(log, Integer.toUnsignedLong(command.getTruncationUid()));
         return switch (request.getOperationCase()) {

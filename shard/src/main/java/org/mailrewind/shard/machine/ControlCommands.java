@@ -18,7 +18,7 @@ import org.mailrewind.model.proto.DeleteMailbox;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.proto.PurgeMessages;
-import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
@@ -59,7 +59,7 @@ final class ControlCommands {
     ControlResponse purge(PurgeMessages command) {
         long id = command.getOperationId();
         StoredOperation operation = shard.getOperation(id);
-        LiveMailbox mailbox = shard.findLiveMailbox(new MailboxId(command.getMailboxId()));
+        MailboxWriter mailbox = shard.findMailboxWriter(new MailboxId(command.getMailboxId()));
         if (!operation.finished() && mailbox != null && !mailbox.isDeleted()) {
             VerbLog log = new VerbLog(shard, mailbox, ByteString.EMPTY, id);
             shard.putOperation(id, operation.addRemoved(new MessageCommands(log, 0).purge(command)));
@@ -105,7 +105,7 @@ final class ControlCommands {
 
     private void updateAccount(UpdateAccount request) {
         MailboxId id = MailboxId.of(new Address(request.getAddress()));
-        LiveMailbox mailbox = Refusals.requireMailbox(shard.findLiveMailbox(id), request.getAddress());
+        MailboxWriter mailbox = Refusals.requireMailbox(shard.findMailboxWriter(id), request.getAddress());
         StoredAccount account = shard.findAccount(id);
         if (account != null && request.hasPasswordHash()) {
             shard.putAccount(
@@ -160,7 +160,7 @@ final class ControlCommands {
 
     /** Returns whether this operation is what has deleted the mailbox. */
     private boolean deleteMailbox(DeleteMailboxRequest request) {
-        LiveMailbox mailbox = shard.findLiveMailbox(MailboxId.of(new Address(request.getAddress())));
+        MailboxWriter mailbox = shard.findMailboxWriter(MailboxId.of(new Address(request.getAddress())));
         if (mailbox == null) {
             return false;
         }

@@ -10,7 +10,7 @@ import org.mailrewind.client.proto.DeliveryIdentity;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.store.DuplicateRecord;
-import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.MailboxWriter;
 
 /**
  * Decides whether one delivery repeats an earlier one, from one {@link DuplicateRecord} per recipient tag. At the first
@@ -24,7 +24,7 @@ final class DuplicateDetector {
 
     private record Match(ByteString key, DuplicateRecord record) {}
 
-    private final LiveMailbox mailbox;
+    private final MailboxWriter mailbox;
     private final long timeMs;
     private final boolean firstLevel;
     private final ByteString exactFingerprint;

@@ -22,7 +22,7 @@ import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.DuplicateRecord;
 import org.mailrewind.store.Folder;
-import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.ShardWriter;
@@ -37,7 +37,7 @@ public final class EmailCommands {
 
     private final VerbLog log;
     private final ShardWriter shard;
-    private final LiveMailbox mailbox;
+    private final MailboxWriter mailbox;
 
     EmailCommands(VerbLog log) {
         this.log = log;
@@ -45,7 +45,7 @@ public final class EmailCommands {
         this.mailbox = log.mailbox();
     }
 
-    static void putUploadChunk(LiveMailbox mailbox, long uploadId, int index, PackedBody chunk) {
+    static void putUploadChunk(MailboxWriter mailbox, long uploadId, int index, PackedBody chunk) {
         Refusals.checkLimit(Integer.toUnsignedLong(index) + 1, MAX_UPLOAD_CHUNK_COUNT, "chunks of an upload");
         Refusals.checkLimit(chunk.getSizeBytes(), EmailUploader.CHUNK_SIZE_BYTES, "bytes of a chunk");
         mailbox.putUploadChunk(uploadId, index, chunk);

@@ -23,7 +23,7 @@ import org.mailrewind.replay.Notice;
 import org.mailrewind.shard.proto.DeliverFollowUp;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.FollowUpTable;
-import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.PendingTask;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
@@ -43,7 +43,7 @@ public final class FollowUps {
     private FollowUps() {}
 
     /** @param verb the recorded verb, whose messages correspond to {@code selection} by index */
-    static void reportSkipped(ShardWriter shard, LiveMailbox mailbox, Verb verb, List<Selected> selection) {
+    static void reportSkipped(ShardWriter shard, MailboxWriter mailbox, Verb verb, List<Selected> selection) {
         Set<Long> undos = new TreeSet<>();
         for (int index = 0; index < selection.size(); index++) {
             UidRedirect redirect = selection.get(index).redirect();
@@ -92,7 +92,7 @@ public final class FollowUps {
 
     /** Returns whether the notice was newer than the one that the mailbox had. */
     static boolean deliver(ShardWriter shard, DeliverFollowUp command) {
-        LiveMailbox mailbox = shard.findLiveMailbox(new MailboxId(command.getMailboxId()));
+        MailboxWriter mailbox = shard.findMailboxWriter(new MailboxId(command.getMailboxId()));
         if (mailbox == null || mailbox.isDeleted()) {
             shard.cancelTask(new PendingTask(new MailboxId(command.getMailboxId()), command.getUndo()));
             return false;
@@ -106,7 +106,7 @@ public final class FollowUps {
     }
 
     private static void fileNotice(
-            ShardWriter shard, LiveMailbox mailbox, long undo, long revision, EmailContent notice) {
+            ShardWriter shard, MailboxWriter mailbox, long undo, long revision, EmailContent notice) {
         FollowUpTable followUps = mailbox.getFollowUps(undo);
         IncomingEmail.storeNotice(mailbox, notice, shard.getTimeMs());
         FollowUp.Builder followUp = FollowUp.newBuilder()

@@ -18,7 +18,7 @@ import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.store.EmailTable;
-import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.StoredEmail;
 
@@ -128,7 +128,7 @@ public final class IncomingEmail {
 
     /** Stores an email for the mailbox's next verb. */
     static void store(
-            LiveMailbox mailbox, EmailId id, EmailContent content, EmailSummary summary, long internalDateMs) {
+            MailboxWriter mailbox, EmailId id, EmailContent content, EmailSummary summary, long internalDateMs) {
         if (!isComplete(content, mailbox.getEmails())) {
             throw createIncompleteRefusal();
         }
@@ -150,7 +150,7 @@ public final class IncomingEmail {
     }
 
     /** Stores the notice that the mailbox's next verb files. */
-    static void storeNotice(LiveMailbox mailbox, EmailContent notice, long timeMs) {
+    static void storeNotice(MailboxWriter mailbox, EmailContent notice, long timeMs) {
         if (!isComplete(notice, mailbox.getEmails())) {
             throw createIncompleteRefusal();
         }

@@ -28,7 +28,7 @@ import org.mailrewind.shard.machine.Selector.KeywordLimit;
 import org.mailrewind.shard.machine.Selector.Page;
 import org.mailrewind.shard.proto.PurgeMessages;
 import org.mailrewind.store.Folder;
-import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.StoredMessage;
 
@@ -38,7 +38,7 @@ final class MessageCommands {
     private static final FlagSet NOTICE_FLAGS = Flags.parse(List.of(Flags.UNDO_NOTICE_KEYWORD));
 
     private final VerbLog log;
-    private final LiveMailbox mailbox;
+    private final MailboxWriter mailbox;
     private final long truncationUid;
 
     MessageCommands(VerbLog log, long truncationUid) {

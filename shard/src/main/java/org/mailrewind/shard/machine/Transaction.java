@@ -11,7 +11,7 @@ import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.extension.ShardTransaction;
 import org.mailrewind.shard.proto.CutoverNotice;
-import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
@@ -60,13 +60,8 @@ final class Transaction implements ShardTransaction {
     }
 
     @Override
-    public void offerReadSet(ByteString encodedReadSet) {
-        shard.offerReadSet(encodedReadSet);
-    }
-
-    @Override
     public long cutOver(MailboxId id, long undo, MailboxDiff diff, @Nullable CutoverNotice notice) {
-        LiveMailbox mailbox = getMailbox(id);
+        MailboxWriter mailbox = getMailbox(id);
         mailbox.discardStage();
         return VerbLog.ofSystem(shard, mailbox)
                 .apply(prepareCutover(mailbox, undo, diff, notice))
@@ -91,7 +86,7 @@ final class Transaction implements ShardTransaction {
 
     @Override
     public boolean publishStage(MailboxId id, long stageId, MailboxDiff rest, @Nullable CutoverNotice notice) {
-        LiveMailbox mailbox = getMailbox(id);
+        MailboxWriter mailbox = getMailbox(id);
         long undo = mailbox.getStage().findPublishableUndo(stageId);
         if (undo != 0) {
             mailbox.publishStage(prepareCutover(mailbox, undo, rest, notice).build());
@@ -110,7 +105,7 @@ final class Transaction implements ShardTransaction {
     }
 
     private Verb.Builder prepareCutover(
-            LiveMailbox mailbox, long undo, MailboxDiff diff, @Nullable CutoverNotice notice) {
+            MailboxWriter mailbox, long undo, MailboxDiff diff, @Nullable CutoverNotice notice) {
         if (notice != null && notice.hasSummary()) {
             IncomingEmail.store(
                     mailbox, mailbox.getNextEmailId(), notice.getContent(), notice.getSummary(), shard.getTimeMs());
@@ -121,8 +116,8 @@ final class Transaction implements ShardTransaction {
                 .setCutover(Cutover.newBuilder().setUndo(undo).setDiff(diff).setHasNotice(notice != null));
     }
 
-    private LiveMailbox getMailbox(MailboxId id) {
-        LiveMailbox mailbox = shard.findLiveMailbox(id);
+    private MailboxWriter getMailbox(MailboxId id) {
+        MailboxWriter mailbox = shard.findMailboxWriter(id);
         if (mailbox == null) {
             throw Refusals.createNoSuchMailbox("with id " + id);
         }

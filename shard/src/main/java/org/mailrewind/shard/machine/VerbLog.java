@@ -9,13 +9,13 @@ import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.Verb;
-import org.mailrewind.store.LiveMailbox;
+import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.ShardWriter;
 
 /** Logs the verbs of one command in one mailbox, with their origin. */
-record VerbLog(ShardWriter shard, LiveMailbox mailbox, ByteString clientAddress, long operationId) {
+record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddress, long operationId) {
     /** Returns the log for verbs that the system itself issues. */
-    static VerbLog ofSystem(ShardWriter shard, LiveMailbox mailbox) {
+    static VerbLog ofSystem(ShardWriter shard, MailboxWriter mailbox) {
         return new VerbLog(shard, mailbox, ByteString.EMPTY, 0);
     }
 

@@ -39,7 +39,6 @@ final class CutoverApplier {
         long mailboxCount = results.getMailboxCount();
         List<CutoverOutcome> outcomes = new ArrayList<>();
         for (MailboxCutover cutover : batch.getCutoversList()) {
-            transaction.offerReadSet(cutover.getReadSet());
             StoredMailbox mailbox =
                     findUncutMailbox(transaction.getReader(), new MailboxId(cutover.getMailbox()), batch.getUndo());
             CutoverOutcome outcome = mailbox == null
@@ -62,7 +61,6 @@ final class CutoverApplier {
 
     static CutoverOutcome applyStage(StageCutover stage, ShardTransaction transaction) {
         requireCommitting(stage.getUndo(), transaction);
-        transaction.offerReadSet(stage.getReadSet());
         StoredMailbox mailbox =
                 findUncutMailbox(transaction.getReader(), new MailboxId(stage.getMailbox()), stage.getUndo());
         if (mailbox == null) {

@@ -61,7 +61,6 @@ final class InlineCutover {
                 .setMailbox(mailbox.getId().value())
                 .setVersion(replayer.getVersion())
                 .setDiff(diff)
-                .setReadSet(mailbox.prefetchCutover(diff))
                 .setTotals(replayer.getTotals(diff));
         if (Diffs.needsNotice(diff)) {
             byte[] notice = new Notice(

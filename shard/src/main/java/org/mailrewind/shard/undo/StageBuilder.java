@@ -99,8 +99,7 @@ final class StageBuilder {
         List<StageCutover> commands = new ArrayList<>();
         if (!unsentParts.isEmpty()) {
             StageCutover.Builder command = unsentParts.removeFirst();
-            commands.add(command.setReadSet(mailbox.prefetchStagePart(stageId, command.getPart()))
-                    .build());
+            commands.add(command.build());
         }
         while (commands.size() < maxCount && !unsentPages.isEmpty()) {
             commands.add(createPageCommand(unsentPages.removeFirst(), mailbox));

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
@@ -32,7 +31,6 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     private final List<NavigableMap<byte[], Write>> writesByFamily = new ArrayList<>();
     private final List<Rollback> sinceSavepoint = new ArrayList<>();
     private long sizeBytes;
-    private @Nullable ReadSet readSet;
 
     WriteBuffer(Generation generation) {
         generation.acquire();
@@ -53,10 +51,6 @@ public final class WriteBuffer implements Rows, AutoCloseable {
 
     private byte @Nullable [] readState(byte[] key) {
         generation.checkInService();
-        int index = readSet == null ? -1 : readSet.findIndex(key);
-        if (readSet != null && index >= 0) {
-            return readSet.getValue(index);
-        }
         return generation.getState(readOptions, key, generation.stateCache.getPublishedCommit(), true);
     }
 
@@ -86,14 +80,6 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         sizeBytes += write.key().length;
     }
 
-    /**
-     * Answers point reads from {@code readSet} instead of RocksDB, until the next call or commit. Uncommitted writes
-     * still take precedence. No commit after the set's applied index may have changed its mailbox.
-     */
-    public void setReadSet(ReadSet readSet) {
-        this.readSet = readSet;
-    }
-
     /** Marks the state that {@link #rollBack} returns to. */
     public void setSavepoint() {
         sinceSavepoint.clear();
@@ -118,11 +104,6 @@ public final class WriteBuffer implements Rows, AutoCloseable {
 
     /** Makes the writes visible to new snapshots, atomically. They are durable after the next flush or checkpoint. */
     public void commit() {
-        commit(_ -> {});
-    }
-
-    /** Like {@link #commit()}, and passes the mailbox id of each written {@link Family#STATE} row to the consumer. */
-    public void commit(LongConsumer writtenMailboxes) {
         generation.checkInService();
         BatchEncoder batch =
                 new BatchEncoder(writesByFamily.stream().mapToInt(Map::size).sum());
@@ -137,7 +118,6 @@ public final class WriteBuffer implements Rows, AutoCloseable {
                 batch.add(handle, familyId, write.key(), write.value());
                 if (family == Family.STATE) {
                     generation.stateCache.update(write.key(), write.value());
-                    writtenMailboxes.accept(ReadSet.readMailboxId(write.key()));
                 }
             }
         }
@@ -151,7 +131,6 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         writesByFamily.forEach(Map::clear);
         sinceSavepoint.clear();
         sizeBytes = 0;
-        readSet = null;
     }
 
     @SuppressWarnings("EnumOrdinal") // An array lookup on the hottest path; the ordinal is never stored.

@@ -34,7 +34,7 @@ import org.mailrewind.store.kv.AdjacentRows;
  * Changes one mailbox during one command. The model decides what a verb does to messages and folders; this class adds
  * what no undo rewinds: UIDs, MODSEQs, shown levels, forwarding and the history.
  */
-public final class LiveMailbox extends StoredMailbox {
+public final class MailboxWriter extends StoredMailbox {
     private final ShardWriter shard;
     /** Holds null for a message that this command removed. */
     private final Map<MessageId, @Nullable StoredMessage> cachedMessages = new HashMap<>();
@@ -49,7 +49,7 @@ public final class LiveMailbox extends StoredMailbox {
     /** The stage that this command publishes, or zero. */
     private long publishedStageId;
 
-    LiveMailbox(ShardWriter shard, MailboxId id, MailboxHead head) {
+    MailboxWriter(ShardWriter shard, MailboxId id, MailboxHead head) {
         super(shard, shard.rows, id, head);
         this.shard = shard;
         this.placer = new Placer();
@@ -219,7 +219,7 @@ public final class LiveMailbox extends StoredMailbox {
         long firstRecentUid = Math.min(uid, folder.uidNext);
         if (firstRecentUid > folder.firstRecentUid) {
             folders.setFirstRecentUid(folder, firstRecentUid);
-            folders.flush();
+            flush();
         }
     }
 
@@ -246,7 +246,7 @@ public final class LiveMailbox extends StoredMailbox {
             stage.flush();
         }
         folders.flush();
-        rows.put(STATE, Keys.of(id, Keys.HEAD), head.encode());
+        shard.putHead(id, head);
     }
 
     private StoredMessage getStoredMessage(long messageId) {
@@ -379,7 +379,7 @@ public final class LiveMailbox extends StoredMailbox {
 
         @Override
         public void putMessage(Message message) {
-            LiveMailbox.this.putMessage(message);
+            MailboxWriter.this.putMessage(message);
         }
 
         @Override
@@ -438,7 +438,7 @@ public final class LiveMailbox extends StoredMailbox {
 
         @Override
         public boolean isDiscarded(EmailId emailId) {
-            return LiveMailbox.this.isDiscarded(emailId);
+            return MailboxWriter.this.isDiscarded(emailId);
         }
 
         @Override
