@@ -294,6 +294,30 @@ class ShardHostTest {
     }
 
     @Test
+    void largeTraceHasFewerEventsPerDeliveryAndShortFlagLists() {
+        call(deliver("traced"));
+        MailboxRequest.Builder store = addFlags(select(INBOX, UidSet.ALL), "\\Seen");
+        for (int index = 100; index < 300; index++) {
+            store.getStoreFlagsBuilder().getFlagsBuilder().addKeywords("k".repeat(250) + index);
+        }
+        for (int i = 0; i < 8; i++) {
+            call(store.clone());
+        }
+
+        List<DeliveryKey> keys = findDeliveries(FindDeliveries.newBuilder().setLimit(1));
+        MessageTrace trace = control(ControlRequest.newBuilder()
+                        .setTraceMessages(TraceMessages.newBuilder()
+                                .addAllDeliveries(keys)
+                                .setTotalDeliveryCount(10_000)))
+                .getTraces(0);
+        assertThat(trace.getOmittedEventCount()).isEqualTo(3);
+        assertThat(trace.getEventsList())
+                .hasSize(5)
+                .allSatisfy(event ->
+                        assertThat(event.getDescription()).endsWith("k100 and 199 more) on 1 message in INBOX"));
+    }
+
+    @Test
     void traceListsRenamesAndTheMailboxDeletionAndCountsOmittedEvents() {
         call(deliver("traced"));
         List.of("Work/Old", "Unrelated").forEach(name -> call(Requests.createFolder(name)));

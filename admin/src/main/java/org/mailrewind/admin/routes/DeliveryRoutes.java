@@ -144,7 +144,9 @@ public record DeliveryRoutes(Backend backend) {
                     .forEach((shard, shardKeys) -> calls.add(backend.startCall(
                             shard,
                             ControlRequest.newBuilder()
-                                    .setTraceMessages(TraceMessages.newBuilder().addAllDeliveries(shardKeys)),
+                                    .setTraceMessages(TraceMessages.newBuilder()
+                                            .addAllDeliveries(shardKeys)
+                                            .setTotalDeliveryCount(keys.size())),
                             TRACE_TIMEOUT)));
             calls.forEach(call -> traces.addAll(call.join().getTracesList()));
         }

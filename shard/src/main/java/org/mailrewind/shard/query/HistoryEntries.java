@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.mailrewind.client.proto.HistoryEntry;
 import org.mailrewind.model.ClientAddresses;
@@ -23,6 +24,9 @@ import org.mailrewind.replay.Diffs;
 /** Describes history records for an operator. */
 final class HistoryEntries {
     private static final int MAX_LISTED_EMAIL_COUNT = 1000;
+
+    /** Further flags are only counted: a verb can have 64 KiB of them, and a response thousands of verbs. */
+    private static final int MAX_FLAG_LIST_CHARS = 200;
 
     private HistoryEntries() {}
 
@@ -114,7 +118,15 @@ final class HistoryEntries {
     }
 
     private static String formatFlags(FlagSet flags) {
-        return "(" + String.join(" ", Flags.toNames(flags)) + ")";
+        StringJoiner text = new StringJoiner(" ", "(", ")");
+        List<String> names = Flags.toNames(flags);
+        for (int index = 0; index < names.size(); index++) {
+            if (text.length() > MAX_FLAG_LIST_CHARS) {
+                return text.add("and " + (names.size() - index) + " more").toString();
+            }
+            text.add(names.get(index));
+        }
+        return text.toString();
     }
 
     private static String describeDelivery(Deliver deliver) {

@@ -39,6 +39,7 @@ import org.mailrewind.store.StoredMailbox;
 /** Describes some deliveries to one mailbox and what became of them, in one pass over the history that follows. */
 final class TraceQuery {
     private static final int MAX_EVENT_COUNT = 200;
+    private static final int MAX_TOTAL_EVENT_COUNT = 50_000;
 
     /** These never move or remove a message, so a trace with too many events omits them first. */
     private static final Set<String> MINOR_VERBS = Set.of("Fetch", "SetFlags");
@@ -55,11 +56,13 @@ final class TraceQuery {
     }
 
     private final StoredMailbox mailbox;
+    private final int maxEventCount;
     private final Long2ObjectMap<TracedEmail> emailsById = new Long2ObjectOpenHashMap<>();
     private @Nullable HistoryEntry lastEvent;
 
-    private TraceQuery(StoredMailbox mailbox) {
+    private TraceQuery(StoredMailbox mailbox, int totalDeliveryCount) {
         this.mailbox = mailbox;
+        maxEventCount = Math.clamp(MAX_TOTAL_EVENT_COUNT / Math.max(1, totalDeliveryCount), 1, MAX_EVENT_COUNT);
     }
 
     static ControlResponse run(ShardReader shard, TraceMessages request) {
@@ -71,7 +74,8 @@ final class TraceQuery {
                 .forEach((address, keys) -> {
                     StoredMailbox mailbox = shard.findMailbox(MailboxId.of(new Address(address)));
                     if (mailbox != null) {
-                        new TraceQuery(mailbox).trace(keys, shard.getHorizonPosition(), response);
+                        new TraceQuery(mailbox, request.getTotalDeliveryCount())
+                                .trace(keys, shard.getHorizonPosition(), response);
                     }
                 });
         return response.build();
@@ -190,8 +194,8 @@ final class TraceQuery {
             event.setDescription(
                     HistoryEntries.describeChanges(record.getVerb().getCutover().getUndo(), changes));
         }
-        if (email.events.size() == MAX_EVENT_COUNT) {
-            email.events.remove(IntStream.range(0, MAX_EVENT_COUNT)
+        if (email.events.size() == maxEventCount) {
+            email.events.remove(IntStream.range(0, maxEventCount)
                     .filter(index ->
                             MINOR_VERBS.contains(email.events.get(index).getVerb()))
                     .findFirst()
