@@ -1,0 +1,2 @@
+/** The stored form of an undo notice, and its rendering as an email. No I/O. */
+package org.mailrewind.store.notice;
