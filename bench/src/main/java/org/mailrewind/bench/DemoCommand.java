@@ -23,6 +23,7 @@ import org.mailrewind.bench.undo.IncidentOptions;
 import org.mailrewind.bench.undo.Operator;
 import org.mailrewind.bench.undo.Partition;
 import org.mailrewind.bench.undo.PreloadOptions;
+import org.mailrewind.bench.undo.RoundOptions;
 import org.mailrewind.bench.undo.TrafficOptions;
 import org.mailrewind.bench.undo.UndoBenchmark;
 import picocli.CommandLine.Command;
@@ -50,7 +51,7 @@ public final class DemoCommand extends MeasurementCommand {
         Incident incident = IncidentOptions.of(VERB_COUNT, MAILBOX_COUNT).toIncident();
         ProtocolService service = ProtocolService.ofCluster(status, false);
         UndoBenchmark benchmark = new UndoBenchmark(
-                new UndoBenchmark.Access(commandLine, status, service, CONCURRENCY),
+                new UndoBenchmark.Access(commandLine, service, service, CONCURRENCY),
                 UndoBenchmark.createRecord(incident, Partition.WHOLE),
                 new Progress(new PrintWriter(Writer.nullWriter())));
         DemoMailbox alice = new DemoMailbox(service, "alice@" + incident.getDomain());
@@ -76,7 +77,7 @@ public final class DemoCommand extends MeasurementCommand {
         print("\n4. The operator repairs the filter and undoes the incident, while mail and users keep coming:");
         print("   $ mailrewind undo run --to " + benchmark.getRecord().rewindPoint()
                 + " --filter repaired.sieve --yes");
-        Round round = benchmark.runRound(TRAFFIC, status.countStorageCores(), false);
+        Round round = benchmark.runRound(TRAFFIC, new RoundOptions(), status.countStorageCores(), false);
         UndoSummary summary = UndoSummary.of(round);
         print(String.format(
                 Locale.ROOT,

@@ -88,7 +88,7 @@ record DemoMailbox(ProtocolService service, String address) {
     }
 
     private ImapConnection connect() throws IOException {
-        return new ImapConnection(service.getNextImapServer(), null, address);
+        return service.openImapConnection(address);
     }
 
     private Email buildEmail(String sender, int spamScore, String subject) {

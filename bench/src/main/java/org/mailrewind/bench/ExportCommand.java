@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.mailrewind.bench.incident.Filter;
 import org.mailrewind.bench.incident.Incident;
+import org.mailrewind.bench.incident.ScriptForm;
 import org.mailrewind.bench.undo.IncidentOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,8 +29,9 @@ final class ExportCommand extends MeasurementCommand {
         Incident incident = convertOptions(options::toIncident);
         Files.createDirectories(directory);
         Files.writeString(directory.resolve("passwd"), Incident.buildPasswdFile(incident.listAddresses().stream()));
-        Files.writeString(directory.resolve("faulty.sieve"), Filter.FAULTY.buildScript(incident.testsBody()));
-        Files.writeString(directory.resolve("repaired.sieve"), Filter.REPAIRED.buildScript(incident.testsBody()));
+        Files.writeString(directory.resolve("faulty.sieve"), Filter.FAULTY.buildScript(incident, ScriptForm.EDITED));
+        Files.writeString(
+                directory.resolve("repaired.sieve"), Filter.REPAIRED.buildScript(incident, ScriptForm.EDITED));
         printResult(
                 Map.of("mailboxes", incident.mailboxCount()),
                 "Wrote " + incident.mailboxCount() + " mailboxes and both filters to " + directory);

@@ -12,13 +12,12 @@ import org.mailrewind.bench.report.Json;
 import org.mailrewind.bench.report.LoadResult;
 import org.mailrewind.bench.report.Round;
 import org.mailrewind.bench.report.Verification;
-import org.mailrewind.bench.session.MailService;
-import org.mailrewind.bench.session.ProtocolService;
-import org.mailrewind.bench.session.VerbApiService;
+import org.mailrewind.bench.undo.AccessOptions;
 import org.mailrewind.bench.undo.IncidentOptions;
 import org.mailrewind.bench.undo.IncidentRecord;
 import org.mailrewind.bench.undo.Partition;
 import org.mailrewind.bench.undo.PreloadOptions;
+import org.mailrewind.bench.undo.RoundOptions;
 import org.mailrewind.bench.undo.TrafficOptions;
 import org.mailrewind.bench.undo.UndoBenchmark;
 import picocli.CommandLine.Command;
@@ -35,10 +34,6 @@ import picocli.CommandLine.Option;
                     + " the start of the run, so name only a cluster that exists for testing."
         })
 final class UndoCommand extends MeasurementCommand {
-    private static final int PROTOCOL_CONCURRENCY = 256;
-    private static final int VERB_API_CONCURRENCY = 4096;
-    private static final String LOCAL_SECRET_FILE = "cluster.secret";
-
     enum Phase {
         ALL,
         LOAD,
@@ -54,6 +49,9 @@ final class UndoCommand extends MeasurementCommand {
 
     @Mixin
     private TrafficOptions traffic = new TrafficOptions();
+
+    @Mixin
+    private RoundOptions round = new RoundOptions();
 
     @Option(
             names = "--undos",
@@ -76,22 +74,8 @@ final class UndoCommand extends MeasurementCommand {
             description = "Be process I, from 0, of N that load one cluster together.")
     private String partition = "0/1";
 
-    @Option(
-            names = "--verb-api",
-            description = "Load and verify through the front-ends' verb API instead of SMTP and IMAP.")
-    private boolean usesVerbApi;
-
-    @Option(
-            names = "--secret-file",
-            paramLabel = "FILE",
-            description = "The cluster secret for --verb-api (default: that of the local cluster).")
-    private @Nullable Path secretFile;
-
-    @Option(
-            names = "--concurrency",
-            paramLabel = "N",
-            description = "Requests in flight while loading and verifying (default: 256, or 4096 with --verb-api).")
-    private int concurrency;
+    @Mixin
+    private AccessOptions accessOptions = new AccessOptions();
 
     @Option(
             names = "--storage-nodes",
@@ -122,13 +106,15 @@ final class UndoCommand extends MeasurementCommand {
 
     @Override
     public Integer call() throws IOException {
-        checkUsage(undoCount >= 0 && concurrency >= 0, "--undos and --concurrency cannot be negative");
+        checkUsage(undoCount >= 0, "--undos cannot be negative");
         checkUsage(
                 phase == Phase.ALL || (recordFile != null && findCluster() != null),
                 "--phase needs --cluster and --record");
         Partition parsedPartition = convertOptions(() -> {
             preload.validate();
             traffic.validate();
+            round.validate();
+            accessOptions.validate(findCluster() != null);
             return Partition.parse(partition);
         });
         checkUsage(parsedPartition.count() == 1 || findCluster() != null, "--partition needs --cluster");
@@ -136,7 +122,10 @@ final class UndoCommand extends MeasurementCommand {
                 ? IncidentRecord.read(recordFile)
                 : convertOptions(() -> UndoBenchmark.createRecord(incident.toIncident(), parsedPartition));
         return runOnCluster(
-                List.of("--storage-nodes=" + storageNodeCount, "--frontends=" + frontendCount),
+                List.of(
+                        "--storage-nodes=" + storageNodeCount,
+                        "--frontends=" + frontendCount,
+                        "--tls=" + accessOptions.usesTls()),
                 commandLine -> runOn(commandLine, record));
     }
 
@@ -146,17 +135,9 @@ final class UndoCommand extends MeasurementCommand {
 
     private int runOn(CommandLineClient commandLine, IncidentRecord record) throws IOException {
         ClusterStatus status = commandLine.getStatus();
-        int defaultConcurrency = usesVerbApi ? VERB_API_CONCURRENCY : PROTOCOL_CONCURRENCY;
+        UndoBenchmark.Access access = accessOptions.openAccess(commandLine, status);
         BenchmarkResult result;
-        try (MailService bulkService = usesVerbApi
-                ? new VerbApiService(
-                        status,
-                        secretFile != null
-                                ? secretFile
-                                : commandLine.getCluster().resolve(LOCAL_SECRET_FILE))
-                : ProtocolService.ofCluster(status, false)) {
-            UndoBenchmark.Access access = new UndoBenchmark.Access(
-                    commandLine, status, bulkService, concurrency > 0 ? concurrency : defaultConcurrency);
+        try (var _ = access.bulkService()) {
             result = runPhases(
                     new UndoBenchmark(access, record, getProgress()),
                     storageCoreCount > 0 ? storageCoreCount : status.countStorageCores());
@@ -181,7 +162,7 @@ final class UndoCommand extends MeasurementCommand {
         List<Round> rounds = new ArrayList<>();
         Verification verification = null;
         while ((phase == Phase.ALL || phase == Phase.UNDO) && rounds.size() < undoCount) {
-            rounds.add(benchmark.runRound(traffic, storageCores, timeSeriesFile != null));
+            rounds.add(benchmark.runRound(traffic, round, storageCores, timeSeriesFile != null));
             verification = rounds.getLast().verification();
             saveRecord(benchmark);
         }

@@ -14,13 +14,10 @@ import org.mailrewind.bench.incident.Folder;
  * makes it stale, as it does for real clients. Thread-safe.
  *
  * <p>Several sessions can work on one mailbox. A session claims a message before it acts on it, so each message's verbs
- * have a known order. One more claim covers listing new mail and everything in Junk.
+ * have a known order. One more claim covers listing new mail, and everything in Junk and the project folder.
  */
 public final class ClientView implements Serializable {
     private static final long serialVersionUID = 1;
-
-    /** Users act on recent mail. */
-    private static final int RECENT_MESSAGE_COUNT = 32;
 
     /** A listed message. */
     public record Entry(int index, Folder folder, int uid) {
@@ -36,7 +33,7 @@ public final class ClientView implements Serializable {
     private final LongArrayList entries = new LongArrayList();
     private final LongArrayList junkEntries = new LongArrayList();
     private final BitSet listed = new BitSet();
-    private final int[] nextUids = new int[Folder.EXISTING.size() + 1];
+    private final int[] nextUids = new int[Folder.values().length];
     private boolean listingClaimed;
 
     public ClientView() {
@@ -56,11 +53,13 @@ public final class ClientView implements Serializable {
         return listed.get(index);
     }
 
-    /** Adds a listed message, or releases a claimed one at its new location. Users leave Trash alone. */
+    /** Adds a listed message, or releases a claimed one at its new location. Users act only on INBOX, Archive and Junk. */
     public synchronized void add(Entry entry) {
         listed.set(entry.index);
-        if (entry.folder != Folder.TRASH) {
-            (entry.folder == Folder.JUNK ? junkEntries : entries).add(entry.pack());
+        if (entry.folder == Folder.JUNK) {
+            junkEntries.add(entry.pack());
+        } else if (entry.folder == Folder.INBOX || entry.folder == Folder.ARCHIVE) {
+            entries.add(entry.pack());
         }
     }
 
@@ -69,12 +68,12 @@ public final class ClientView implements Serializable {
         listed.clear(index);
     }
 
-    /** Claims a recent message outside Junk, or returns null if there is none. */
-    public synchronized @Nullable Entry claimRecent(RandomGenerator random) {
+    /** Claims one of the newest {@code recentCount} messages outside Junk, or returns null if there is none. */
+    public synchronized @Nullable Entry claimRecent(int recentCount, RandomGenerator random) {
         if (entries.isEmpty()) {
             return null;
         }
-        int offset = random.nextInt(Math.min(entries.size(), RECENT_MESSAGE_COUNT));
+        int offset = random.nextInt(Math.min(entries.size(), recentCount));
         return Entry.unpack(entries.removeLong(entries.size() - 1 - offset));
     }
 

@@ -7,12 +7,16 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.bench.incident.Email;
 import org.mailrewind.bench.incident.Filter;
+import org.mailrewind.bench.incident.Flag;
 import org.mailrewind.bench.incident.Folder;
 import org.mailrewind.bench.incident.MailKind;
 
@@ -23,7 +27,7 @@ import org.mailrewind.bench.incident.MailKind;
  * that is used during an undo therefore has a set of candidate states, which later observations narrow.
  */
 public final class ExpectedMailbox implements Serializable {
-    private static final long serialVersionUID = 2;
+    private static final long serialVersionUID = 3;
 
     /** Rule 6. */
     private static final long MIN_READING_TIME_MS = 2000;
@@ -37,6 +41,7 @@ public final class ExpectedMailbox implements Serializable {
     private final IntArrayList states = new IntArrayList();
     private final IntArrayList kinds = new IntArrayList();
     private final LongArrayList emailIds = new LongArrayList();
+    private final LongArrayList keys = new LongArrayList();
 
     /** Overrides {@link #states} for the messages that have several candidates. */
     private final Int2ObjectMap<int[]> candidates = new Int2ObjectOpenHashMap<>(0);
@@ -47,6 +52,8 @@ public final class ExpectedMailbox implements Serializable {
     private Filter activeFilter;
     private boolean undoOpen;
     private boolean usedDuringUndo;
+    private int projectNameCount;
+    private @Nullable String projectName;
     private int minNoticeCount;
     private int maxNoticeCount;
     private @Nullable String violation;
@@ -55,13 +62,19 @@ public final class ExpectedMailbox implements Serializable {
         this.activeFilter = activeFilter;
     }
 
-    /** Records a delivery before it is sent, and returns the message's index. */
+    /** Records a delivery or an append before it is sent, and returns the message's index, which is also its key. */
     public synchronized int addMessage(MailKind kind) {
+        return addMessage(kind, index -> index);
+    }
+
+    /** Like {@link #addMessage(MailKind)}, with a function from the message's index to its {@link Email#key}. */
+    public synchronized int addMessage(MailKind kind, IntToLongFunction keyFunction) {
         int index = states.size();
         MessageState state = MessageState.ofDelivery(kind, activeFilter);
         states.add(state.pack());
         kinds.add(kind.getCode());
         emailIds.add(0);
+        keys.add(keyFunction.applyAsLong(index));
         if (undoOpen) {
             // A shard activates the repair's filter before it cuts its mailboxes over.
             usedDuringUndo = true;
@@ -97,6 +110,46 @@ public final class ExpectedMailbox implements Serializable {
     /** Returns the index of a recently delivered message, or -1. The cost follows the number of later deliveries. */
     public synchronized int findEmailId(long emailId) {
         return emailIds.lastIndexOf(emailId);
+    }
+
+    public synchronized long getKey(int index) {
+        return keys.getLong(index);
+    }
+
+    /** Returns the index of the message with this {@link Email#key}, or -1. */
+    public synchronized int findKey(long key) {
+        if (Email.isSharedKey(key)) {
+            return keys.lastIndexOf(key);
+        }
+        return key < keys.size() && keys.getLong((int) key) == key ? (int) key : -1;
+    }
+
+    /** Returns the name of {@link Folder#PROJECT}, or null while it does not exist. */
+    public synchronized @Nullable String getProjectName() {
+        return projectName;
+    }
+
+    /** Returns the present name of a folder that exists. */
+    public synchronized String getFolderName(Folder folder) {
+        return folder == Folder.PROJECT ? Objects.requireNonNull(projectName) : folder.getImapName();
+    }
+
+    /** Records the creation or the renaming of the project folder, and returns its new name. */
+    public synchronized String assignProjectName() {
+        projectName = Folder.PROJECT.getImapName() + ++projectNameCount;
+        return projectName;
+    }
+
+    /** Rule 8. The user has moved each of the folder's messages there, so none is displaced on either timeline. */
+    public synchronized void deleteProjectFolder() {
+        projectName = null;
+        for (int index = 0; index < states.size(); index++) {
+            if (getState(index).getLive().folder() == Folder.PROJECT) {
+                apply(
+                        index,
+                        state -> state.addFlag(Folder.PROJECT, Flag.DELETED).expunge());
+            }
+        }
     }
 
     /** Records the EMAILID that a response carried, which must never change. 0 means that it carried none. */
@@ -178,8 +231,8 @@ public final class ExpectedMailbox implements Serializable {
         undoOpen = true;
     }
 
-    /** Records that the undo has committed. No verb may be in flight. */
-    public synchronized void finishUndo() {
+    /** Records that the undo has committed, and returns whether it has certainly changed this mailbox. No verb may be in flight. */
+    public synchronized boolean finishUndo() {
         activeFilter = activeFilter.getOpposite();
         undoOpen = false;
         boolean mustChange = false;
@@ -200,6 +253,7 @@ public final class ExpectedMailbox implements Serializable {
         // A forwarded deletion can add a follow-up notice.
         maxNoticeCount += (mustChange || mayChange ? 1 : 0) + (usedDuringUndo ? 1 : 0);
         usedDuringUndo = false;
+        return mustChange;
     }
 
     public synchronized void observeNoticeCount(int count) {

@@ -7,7 +7,7 @@ import org.mailrewind.bench.incident.Folder;
 import org.mailrewind.bench.incident.MailKind;
 
 /**
- * The replay rules for one message. The incident has no copies, folder verbs or second targets, so messages are independent, and
+ * The replay rules for one message. No email keeps a second message, so messages are independent, and
  * applying each verb to both filters' timelines as it happens gives the result of any later undo without a history.
  *
  * @param liveFilter the filter whose timeline clients see
@@ -147,7 +147,7 @@ public record MessageState(
                 faulty.reinstate(), repaired.reinstate(), liveFilter, bodyShown || body, cutOver, false);
     }
 
-    /** Adds a flag other than {@code \Seen}. {@link #decideOpening} must precede {@code \Deleted}. */
+    /** Adds a flag, without opening the message. {@link #decideOpening} must precede {@code \Deleted}. */
     public MessageState addFlag(Folder observed, Flag flag) {
         return mapPlacements(before -> {
             Placement placement = before.reinstate();

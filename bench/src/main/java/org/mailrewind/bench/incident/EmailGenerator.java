@@ -11,7 +11,8 @@ import java.util.SplittableRandom;
  * is a true duplicate and a fetched email can be compared. Thread-safe.
  *
  * <p>A header has at least 2 KB, of which about 500 bytes are fresh random signatures that do not compress. Body sizes
- * are log-normal. A body over 8 KB is 30% text and 70% a base64 attachment of random bytes.
+ * are log-normal. A body over 8 KB is 30% text and 70% a base64 attachment of random bytes. With
+ * {@link Variant#htmlBodies} it is half attachment, and 70% of the text is a quoted-printable HTML alternative.
  */
 public final class EmailGenerator {
     public static final int MEAN_HEADER_BYTES = 2250;
@@ -20,21 +21,23 @@ public final class EmailGenerator {
     private static final int LINE_BYTES = LINE_CHARACTERS + 2;
     private static final int POOL_LINES = 100_000;
     private static final int MAX_TEXT_ONLY_BYTES = 8192;
-    private static final int MAX_UNIQUE_FIELD_BYTES = 1600;
+    private static final int MAX_UNIQUE_FIELD_BYTES = 2000;
     private static final int MIN_HEADER_BYTES = 2048;
     private static final double BODY_SIZE_SIGMA = 0.8;
     private static final byte[] BASE64_DIGITS =
             "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/".getBytes(US_ASCII);
 
     private final Incident incident;
+    private final Vocabulary words;
     private final HeaderTemplates templates;
     private final byte[] textLines;
     private final byte[] attachmentLines;
+    private final byte[] htmlLines;
 
     public EmailGenerator(Incident incident) {
         this.incident = incident;
         SplittableRandom random = new SplittableRandom(incident.seed());
-        Vocabulary words = new Vocabulary(random);
+        words = new Vocabulary(random);
         templates = new HeaderTemplates(random, words);
 
         StringBuilder text = new StringBuilder();
@@ -49,16 +52,39 @@ public final class EmailGenerator {
         byte[] attachment = new byte[(POOL_LINES + 1) * LINE_CHARACTERS / 4 * 3];
         random.nextBytes(attachment);
         attachmentLines = Base64.getMimeEncoder().encode(attachment);
+        htmlLines = incident.variant().htmlBodies() ? buildHtmlLines(random) : new byte[0];
+    }
+
+    private byte[] buildHtmlLines(SplittableRandom random) {
+        StringBuilder html = new StringBuilder();
+        for (int line = 0; line < POOL_LINES; line++) {
+            String startTag = switch (random.nextInt(4)) {
+                case 0 -> "<a href=3D\"https://" + words.sample(random) + ".example/" + random.nextInt(1 << 20) + "\">";
+                case 1 ->
+                    "<p style=3D\"margin:" + random.nextInt(20) + "px;color:#" + random.nextInt(100, 1000) + "\">";
+                case 2 -> "<b>caf=C3=A9&nbsp;";
+                default -> "<p>";
+            };
+            String ending = "</" + startTag.charAt(1) + ">=\r\n";
+            html.append(startTag).append(words.buildPhrase(random, LINE_CHARACTERS / 3));
+            html.setLength((line + 1) * LINE_BYTES - ending.length());
+            html.append(ending);
+        }
+        return html.toString().getBytes(US_ASCII);
     }
 
     public Incident getIncident() {
         return incident;
     }
 
-    public Email generate(int mailboxIndex, int emailIndex, MailKind kind) {
-        SplittableRandom random = incident.newRandom(mailboxIndex, emailIndex);
-        HeaderTemplates.Template template = templates.sample(kind, random);
-        String recipient = incident.getAddress(mailboxIndex);
+    /** Returns the email with this {@link Email#key} in the mailbox, addressed to its first recipient. */
+    public Email generate(int mailboxIndex, long key, MailKind kind) {
+        int recipientIndex = Email.isSharedKey(key) ? Email.getFirstRecipientIndex(key) : mailboxIndex;
+        SplittableRandom random = incident.newRandom(recipientIndex, (int) key);
+        HeaderTemplates.Template template = incident.variant().realistic()
+                ? new VariedHeaders(random, words).buildTemplate(kind)
+                : templates.sample(kind, random);
+        String recipient = incident.getAddress(recipientIndex);
         double sizeFactor = Math.exp(random.nextGaussian(-BODY_SIZE_SIGMA * BODY_SIZE_SIGMA / 2, BODY_SIZE_SIGMA));
         int lineCount = Math.clamp(Math.round(incident.meanBodyBytes() * sizeFactor / LINE_BYTES), 1, POOL_LINES);
         ByteBuffer content = ByteBuffer.allocate(template.traceFields().length
@@ -73,26 +99,37 @@ public final class EmailGenerator {
             putRandomLine(content, "\t ", 70, "\r\n", random);
         }
         content.put(template.contentFields());
-        putText(content, "To: <" + recipient + ">\r\n" + Email.INDEX_FIELD + ": " + emailIndex + "\r\n");
+        putText(content, "To: <" + recipient + ">\r\n" + Email.INDEX_FIELD + ": " + key + "\r\n");
         putRandomLine(content, "Message-ID: <", 30, "@mailer.example>\r\n", random);
         putRandomLine(content, "X-Message-Info: ", 40, "\r\n", random);
         while (content.position() < MIN_HEADER_BYTES) {
             putRandomLine(content, "\t", 60, "\r\n", random);
         }
         putBody(content, kind, lineCount, random);
-        return new Email(template.sender(), recipient, emailIndex, content.flip());
+        return new Email(template.sender(), recipient, key, content.flip());
     }
 
     private void putBody(ByteBuffer content, MailKind kind, int lineCount, SplittableRandom random) {
         boolean hasAttachment = lineCount * LINE_BYTES > MAX_TEXT_ONLY_BYTES;
-        int textLineCount = hasAttachment ? lineCount * 3 / 10 : lineCount;
+        boolean hasHtml = incident.variant().htmlBodies();
+        int textLineCount = hasAttachment ? lineCount * (hasHtml ? 5 : 3) / 10 : lineCount;
+        int htmlLineCount = hasHtml ? textLineCount * 7 / 10 : 0;
         if (hasAttachment) {
             putText(content, "Content-Type: multipart/mixed; boundary=\"=_part\"\r\n\r\n--=_part\r\n");
         }
+        if (hasHtml) {
+            putText(content, "Content-Type: multipart/alternative; boundary=\"=_text\"\r\n\r\n--=_text\r\n");
+        }
         putText(content, "Content-Type: text/plain; charset=us-ascii\r\n\r\n");
-        putLines(content, textLines, textLineCount, random);
+        putLines(content, textLines, textLineCount - htmlLineCount, random);
         if (kind == MailKind.MISFILED) {
             putText(content, "Please find your invoice attached.\r\n");
+        }
+        if (hasHtml) {
+            putText(content, "--=_text\r\nContent-Type: text/html; charset=utf-8\r\n");
+            putText(content, "Content-Transfer-Encoding: quoted-printable\r\n\r\n<html><body>\r\n");
+            putLines(content, htmlLines, htmlLineCount, random);
+            putText(content, "</body></html>\r\n--=_text--\r\n");
         }
         if (hasAttachment) {
             putText(content, "--=_part\r\nContent-Type: application/pdf\r\nContent-Transfer-Encoding: base64\r\n\r\n");

@@ -1,10 +1,7 @@
 package org.mailrewind.bench.incident;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.Objects;
+import java.util.Locale;
 
 /** The two versions of the incident's Sieve script. Each defines one timeline. */
 public enum Filter {
@@ -28,18 +25,14 @@ public enum Filter {
         return this == FAULTY ? REPAIRED : FAULTY;
     }
 
-    /** Returns the script. With {@code testsBody}, the spam test that differs is on the body instead of the score. */
-    public String buildScript(boolean testsBody) throws IOException {
-        try (InputStream template = Objects.requireNonNull(Filter.class.getResourceAsStream("filter.sieve"))) {
-            return new String(template.readAllBytes(), UTF_8)
-                    .replace("${BLOCKED_DOMAINS}", blockedDomains)
-                    .replace("${SPAM_THRESHOLD}", testsBody ? REPAIRED.spamThreshold : spamThreshold)
-                    .replace("${PHISHING_TEST}", "header :contains \"X-Url-Check\" \"" + phishingKey + "\"")
-                    .replace(
-                            "${BODY_RULE}\n",
-                            testsBody
-                                    ? "if body :text :contains [" + bodyKeys + "] { fileinto \"Junk\"; stop; }\n"
-                                    : "");
-        }
+    /** Returns the script. If the incident tests the body, that test differs instead of the one on the spam score. */
+    public String buildScript(Incident incident, ScriptForm form) throws IOException {
+        String transform = incident.variant().bodyTransform().name().toLowerCase(Locale.ROOT);
+        String bodyRule = "if body :" + transform + " :contains [" + bodyKeys + "] { fileinto \"Junk\"; stop; }\n";
+        return form.readTemplate()
+                .replace("${BLOCKED_DOMAINS}", blockedDomains)
+                .replace("${SPAM_THRESHOLD}", incident.testsBody() ? REPAIRED.spamThreshold : spamThreshold)
+                .replace("${PHISHING_KEY}", phishingKey)
+                .replace("${BODY_RULE}\n", incident.testsBody() ? bodyRule : "");
     }
 }

@@ -8,9 +8,16 @@ public enum Folder {
     INBOX("INBOX"),
     JUNK("Junk"),
     TRASH("Trash"),
-    ARCHIVE("Archive");
+    ARCHIVE("Archive"),
+    SENT("Sent"),
+    DRAFTS("Drafts"),
+    /** The folder that a user creates, renames and deletes. Its name is this one and a number. */
+    PROJECT("Project");
 
+    /** The folders of the standard incident. */
     public static final List<Folder> EXISTING = List.of(INBOX, JUNK, TRASH, ARCHIVE);
+
+    public static final List<Folder> PERMANENT = List.of(INBOX, JUNK, TRASH, ARCHIVE, SENT, DRAFTS);
 
     private static final Folder[] BY_CODE = values();
 

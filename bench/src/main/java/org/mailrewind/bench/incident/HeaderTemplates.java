@@ -38,7 +38,7 @@ final class HeaderTemplates {
         return pools.getOrDefault(kind, List.of()).get(random.nextInt(POOL_SIZE));
     }
 
-    private static Template buildTemplate(MailKind kind, SplittableRandom random, Vocabulary words) {
+    static Template buildTemplate(MailKind kind, SplittableRandom random, Vocabulary words) {
         String domain = words.sample(random) + (kind == MailKind.DROPPED ? "-partnermail.example" : "-corp.example");
         String name = words.sample(random) + "." + words.sample(random);
         String sender = name + "@" + domain;

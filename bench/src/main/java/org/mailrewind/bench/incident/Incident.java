@@ -9,6 +9,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,11 +21,20 @@ import java.util.stream.Stream;
  * @param meanBodyBytes the mean size of an email without its header
  * @param testsBody whether the filters search the body
  */
-public record Incident(long seed, long verbCount, int mailboxCount, int meanBodyBytes, boolean testsBody)
+public record Incident(
+        long seed, long verbCount, int mailboxCount, int meanBodyBytes, boolean testsBody, Variant variant)
         implements Serializable {
     public static final String PASSWORD = "bench-password";
 
     private static final String SALT = "salt";
+
+    /** The random stream of a mailbox's own constants. */
+    private static final int MAILBOX_STREAM = Integer.MIN_VALUE;
+
+    /** Creates the standard incident. */
+    public Incident(long seed, long verbCount, int mailboxCount, int meanBodyBytes, boolean testsBody) {
+        this(seed, verbCount, mailboxCount, meanBodyBytes, testsBody, Variant.STANDARD);
+    }
 
     /** The seed is part of the domain, so that incidents with different seeds can share a cluster. */
     public String getDomain() {
@@ -39,10 +49,36 @@ public record Incident(long seed, long verbCount, int mailboxCount, int meanBody
         return IntStream.range(0, mailboxCount).mapToObj(this::getAddress).toList();
     }
 
+    /** Returns the number of mailboxes that are not dormant. They have the lowest indexes. */
+    public int countActiveMailboxes() {
+        return (int) Math.ceilDiv(mailboxCount * (100L - variant.dormantPercent()), 100);
+    }
+
     /** Returns the mailbox's part of {@link #verbCount}. The parts add up exactly. */
     public long getVerbCount(int mailboxIndex) {
-        return Math.round(verbCount * Popularity.getShareBelow(mailboxIndex + 1L, mailboxCount))
-                - Math.round(verbCount * Popularity.getShareBelow(mailboxIndex, mailboxCount));
+        int activeCount = countActiveMailboxes();
+        if (mailboxIndex >= activeCount) {
+            return 0;
+        }
+        return Math.round(verbCount * Popularity.getShareBelow(mailboxIndex + 1L, activeCount))
+                - Math.round(verbCount * Popularity.getShareBelow(mailboxIndex, activeCount));
+    }
+
+    /** Returns the probability that the repair changes the verdict of an email to this mailbox. */
+    public double getChangeProbability(int mailboxIndex) {
+        SplittableRandom random = newRandom(mailboxIndex, MAILBOX_STREAM);
+        if (random.nextInt(100) >= variant.affectedPercent()) {
+            return 0;
+        }
+        double ratio = (double) variant.maxChangedPercent() / variant.minChangedPercent();
+        return variant.minChangedPercent() * Math.pow(ratio, random.nextDouble()) / 100;
+    }
+
+    /** Draws the kind of an email that this mailbox gets after the faulty filter's activation. */
+    public MailKind sampleKind(int mailboxIndex, RandomGenerator random) {
+        return variant.hasStandardVerdicts()
+                ? MailKind.sample(random)
+                : MailKind.sample(random, random.nextDouble() < getChangeProbability(mailboxIndex));
     }
 
     /** Returns a generator that depends only on the seed and the two arguments. */

@@ -12,7 +12,14 @@ public enum MailKind {
     VIRUS(2, Folder.NONE, Folder.NONE),
     MISFILED(9, Folder.JUNK, Folder.INBOX),
     DROPPED(3, Folder.NONE, Folder.INBOX),
-    PHISHING(1, Folder.INBOX, Folder.JUNK);
+    PHISHING(1, Folder.INBOX, Folder.JUNK),
+    /** Appended by the user. */
+    SENT(0, Folder.SENT, Folder.SENT),
+    /** Appended by the user. */
+    DRAFT(0, Folder.DRAFTS, Folder.DRAFTS);
+
+    /** The share of the kinds to which the two filters give different verdicts. */
+    static final int CHANGED_PERCENT = MISFILED.percent + DROPPED.percent + PHISHING.percent;
 
     private static final MailKind[] BY_CODE = values();
     private static final MailKind[] BY_PERCENTILE = Arrays.stream(BY_CODE)
@@ -33,11 +40,20 @@ public enum MailKind {
         return BY_PERCENTILE[random.nextInt(BY_PERCENTILE.length)];
     }
 
+    /** Draws among the kinds whose verdict the repair changes, or else among the others. */
+    public static MailKind sample(RandomGenerator random, boolean changed) {
+        MailKind kind = sample(random);
+        while ((kind.faultyFolder != kind.repairedFolder) != changed) {
+            kind = sample(random);
+        }
+        return kind;
+    }
+
     public static MailKind ofCode(int code) {
         return BY_CODE[code];
     }
 
-    /** Returns a 3-bit number for packed records. */
+    /** Returns a number for packed records. */
     @SuppressWarnings("EnumOrdinal") // Records are read only by the version that wrote them.
     public int getCode() {
         return ordinal();

@@ -7,7 +7,7 @@ import java.util.function.Function;
 import org.mailrewind.bench.expected.MailboxRecord;
 import org.mailrewind.bench.incident.EmailGenerator;
 import org.mailrewind.bench.incident.Folder;
-import org.mailrewind.bench.incident.MailKind;
+import org.mailrewind.bench.incident.Incident;
 import org.mailrewind.bench.report.LatencyRecorder;
 import org.mailrewind.bench.session.CommandRunner;
 import org.mailrewind.bench.session.MailService;
@@ -38,26 +38,39 @@ public abstract sealed class Client implements Closeable {
 
     /** Performs an action that was due at {@code dueNanos}, and returns its number of commands. */
     public final long runAction(long dueNanos) throws IOException {
-        long previousCount = runner.getCommandCount();
         runner.schedule(dueNanos);
-        act();
-        return runner.getCommandCount() - previousCount;
+        return act();
     }
 
-    abstract void act() throws IOException;
+    abstract long act() throws IOException;
 
-    /** Delivers one email per action. */
+    /** Delivers one email per action. Each recipient counts as a command. */
     public static final class Delivery extends Client {
         private final Sender sender;
+        private final int listPercent;
 
         public Delivery(Context context, SplittableRandom random) {
+            this(context, random, 0);
+        }
+
+        /** Sends {@code listPercent} of its emails to several recipients. */
+        Delivery(Context context, SplittableRandom random, int listPercent) {
             super(context, random);
+            this.listPercent = listPercent;
             sender = new Sender(context.service.openDelivery(runner), context.emails);
         }
 
         @Override
-        void act() throws IOException {
-            sender.deliver(context.mailboxes.apply(random), MailKind.sample(random));
+        long act() throws IOException {
+            Incident incident = context.emails.getIncident();
+            if (listPercent > 0 && random.nextInt(100) < listPercent) {
+                Transaction transaction = Transaction.sampleList(incident, context.mailboxes, random);
+                sender.deliver(transaction);
+                return transaction.recipients().size();
+            }
+            MailboxRecord mailbox = context.mailboxes.apply(random);
+            sender.deliver(mailbox, incident.sampleKind(mailbox.index(), random));
+            return 1;
         }
 
         @Override
@@ -86,7 +99,7 @@ public abstract sealed class Client implements Closeable {
         }
 
         @Override
-        void act() throws IOException {
+        long act() throws IOException {
             long previousCount = runner.getCommandCount();
             // Other connections deliver, and a cutover restores mail, so any folder may have news.
             Folder.EXISTING.forEach(user::announceMail);
@@ -99,6 +112,7 @@ public abstract sealed class Client implements Closeable {
                 session.close();
                 openSession();
             }
+            return runner.getCommandCount() - previousCount;
         }
 
         @Override

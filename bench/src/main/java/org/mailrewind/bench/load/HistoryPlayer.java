@@ -1,16 +1,22 @@
 package org.mailrewind.bench.load;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.mailrewind.bench.expected.MailboxRecord;
 import org.mailrewind.bench.incident.EmailGenerator;
 import org.mailrewind.bench.incident.Folder;
 import org.mailrewind.bench.incident.Incident;
 import org.mailrewind.bench.incident.MailKind;
+import org.mailrewind.bench.incident.Popularity;
 import org.mailrewind.bench.report.LatencyRecorder;
 import org.mailrewind.bench.report.LoadResult;
 import org.mailrewind.bench.report.Progress;
@@ -18,12 +24,25 @@ import org.mailrewind.bench.session.CommandRunner;
 import org.mailrewind.bench.session.MailService;
 import org.mailrewind.bench.session.MailboxSession;
 
-/** Plays an incident's verbs as fast as the server takes them. Each mailbox's verbs follow from the seed alone. */
+/** Plays an incident's verbs as fast as the server takes them. Each mailbox's verbs follow from the seed alone, except that emails to lists arrive in any order. */
 public final class HistoryPlayer {
     private static final int VERBS_PER_DELIVERY = 5;
     private static final int MAX_DELIVERY_BURST = 4;
     private static final int MAX_IDLE_ACTIONS = 8;
     private static final int RECENT_PREEXISTING_MESSAGES = 20;
+    private static final int OLDER_PASS_COUNT = 4;
+
+    /**
+     * The window, or the history before it.
+     *
+     * @param verbCounts by mailbox index
+     */
+    private record Period(boolean isWindow, int passCount, IntToLongFunction verbCounts) {
+        /** Returns the random stream of a pass. Negative streams are free: emails use their indexes. */
+        int getStream(int passNumber) {
+            return isWindow ? -passNumber : Integer.MIN_VALUE + passNumber;
+        }
+    }
 
     /** Calls of this player that are measured together. */
     @FunctionalInterface
@@ -70,7 +89,7 @@ public final class HistoryPlayer {
 
     /** Delivers {@code count} emails of one kind to each mailbox. */
     public void deliverBulk(List<MailboxRecord> mailboxes, int count, MailKind kind) throws IOException {
-        runSenders((long) count * mailboxes.size(), (sender, taskIndex) -> {
+        runSenders((long) count * mailboxes.size(), concurrency, (sender, taskIndex) -> {
             sender.deliver(mailboxes.get((int) (taskIndex % mailboxes.size())), kind);
             verbCount.increment();
             deliveryCount.increment();
@@ -93,23 +112,61 @@ public final class HistoryPlayer {
      * @param passCount the visits among which each mailbox's verbs are divided
      */
     public void playWindow(List<MailboxRecord> mailboxes, int passCount) throws IOException {
-        long[] verbCounts = new long[mailboxes.size()];
-        long[] deliveryCounts = new long[mailboxes.size()];
-        for (int pass = 1; pass <= passCount; pass++) {
+        List<MailboxRecord> active = MailboxRecord.selectActive(mailboxes, incident);
+        playPeriod(
+                new Period(true, passCount, incident::getVerbCount),
+                active,
+                random -> active.get(Popularity.sample(random, active.size())));
+    }
+
+    /** Plays {@code verbsPerMailbox} verbs before the window, with mail that both filters treat alike. */
+    public void playOlderHistory(List<MailboxRecord> mailboxes, int verbsPerMailbox) throws IOException {
+        playPeriod(
+                new Period(false, OLDER_PASS_COUNT, _ -> verbsPerMailbox),
+                mailboxes,
+                random -> mailboxes.get(random.nextInt(mailboxes.size())));
+    }
+
+    private void playPeriod(
+            Period period, List<MailboxRecord> mailboxes, Function<SplittableRandom, MailboxRecord> recipients)
+            throws IOException {
+        Map<MailboxRecord, MailboxPlayer> players = new HashMap<>();
+        mailboxes.forEach(mailbox -> players.put(mailbox, new MailboxPlayer(mailbox, period)));
+        long periodVerbCount = mailboxes.stream()
+                .mapToLong(mailbox -> period.verbCounts.applyAsLong(mailbox.index()))
+                .sum();
+        int listPercent = incident.variant().getListPercent();
+        long listCount = periodVerbCount
+                / VERBS_PER_DELIVERY
+                * listPercent
+                / (100 - listPercent + listPercent * Transaction.MEAN_LIST_RECIPIENTS);
+        for (int pass = 1; pass <= period.passCount && periodVerbCount > 0; pass++) {
             int passNumber = pass;
-            runSenders(mailboxes.size(), (sender, taskIndex) -> {
-                int slot = (int) taskIndex;
-                Visit visit = new Visit(mailboxes.get(slot), sender, verbCounts[slot], deliveryCounts[slot]);
-                visit.play(passNumber, passCount);
-                verbCounts[slot] = visit.verbs;
-                deliveryCounts[slot] = visit.deliveries;
-            });
+            SplittableRandom random =
+                    incident.newRandom(-1 - mailboxes.getFirst().index(), period.getStream(pass));
+            List<Transaction> lists = Stream.generate(() -> Transaction.sampleList(incident, recipients, random))
+                    .map(list ->
+                            period.isWindow ? list : new Transaction(list.recipients(), MailKind.sample(random, false)))
+                    .limit(listCount * pass / period.passCount - listCount * (pass - 1) / period.passCount)
+                    .toList();
+            runSenders(
+                    lists.size(),
+                    Math.ceilDiv(concurrency, Transaction.MEAN_LIST_RECIPIENTS),
+                    (sender, taskIndex) -> sender.deliver(lists.get((int) taskIndex)));
+            lists.forEach(list -> list.recipients()
+                    .forEach(mailbox ->
+                            Objects.requireNonNull(players.get(mailbox)).addDeliveries(1)));
+            runSenders(
+                    mailboxes.size(),
+                    concurrency,
+                    (sender, taskIndex) -> Objects.requireNonNull(players.get(mailboxes.get((int) taskIndex)))
+                            .playPass(sender, passNumber));
         }
     }
 
-    private void runSenders(long taskCount, SenderTask task) throws IOException {
+    private void runSenders(long taskCount, int senderCount, SenderTask task) throws IOException {
         AtomicLong counter = new AtomicLong();
-        Workers.runAll((int) Math.min(taskCount, concurrency), _ -> {
+        Workers.runAll((int) Math.min(taskCount, senderCount), _ -> {
             try (Sender sender = new Sender(service.openDelivery(new CommandRunner(recorder)), emails)) {
                 for (long index = counter.getAndIncrement(); index < taskCount; index = counter.getAndIncrement()) {
                     task.run(sender, index);
@@ -118,26 +175,23 @@ public final class HistoryPlayer {
         });
     }
 
-    /** One pass over one mailbox, which continues from the counts of the earlier passes. */
-    private final class Visit {
+    /** Plays one mailbox's part of a period, one pass at a time. */
+    private final class MailboxPlayer {
         private final MailboxRecord mailbox;
-        private final Sender sender;
+        private final Period period;
         private long verbs;
         private long deliveries;
 
-        Visit(MailboxRecord mailbox, Sender sender, long verbs, long deliveries) {
+        MailboxPlayer(MailboxRecord mailbox, Period period) {
             this.mailbox = mailbox;
-            this.sender = sender;
-            this.verbs = verbs;
-            this.deliveries = deliveries;
+            this.period = period;
         }
 
-        void play(int passNumber, int passCount) throws IOException {
-            long totalVerbs = incident.getVerbCount(mailbox.index());
-            long targetVerbs = totalVerbs * passNumber / passCount;
+        void playPass(Sender sender, int passNumber) throws IOException {
+            long totalVerbs = period.verbCounts.applyAsLong(mailbox.index());
+            long targetVerbs = totalVerbs * passNumber / period.passCount;
             long maxDeliveries = Math.ceilDiv(totalVerbs, VERBS_PER_DELIVERY);
-            // Negative streams are free: emails use their indexes.
-            SplittableRandom random = incident.newRandom(mailbox.index(), -passNumber);
+            SplittableRandom random = incident.newRandom(mailbox.index(), period.getStream(passNumber));
             String address = incident.getAddress(mailbox.index());
             try (MailboxSession session = service.openMailbox(address, new CommandRunner(recorder))) {
                 User user = new User(mailbox, session, emails, random);
@@ -145,6 +199,7 @@ public final class HistoryPlayer {
                 while (verbs < targetVerbs) {
                     if (deliveries * VERBS_PER_DELIVERY <= verbs || idleActionCount == MAX_IDLE_ACTIONS) {
                         deliver(
+                                sender,
                                 user,
                                 Math.clamp(maxDeliveries - deliveries, 1, random.nextInt(MAX_DELIVERY_BURST) + 1),
                                 random);
@@ -158,12 +213,18 @@ public final class HistoryPlayer {
             }
         }
 
-        private void deliver(User user, int count, SplittableRandom random) throws IOException {
+        private void deliver(Sender sender, User user, int count, SplittableRandom random) throws IOException {
             for (int index = 0; index < count; index++) {
-                int emailIndex = sender.deliver(mailbox, MailKind.sample(random));
+                MailKind kind =
+                        period.isWindow ? incident.sampleKind(mailbox.index(), random) : MailKind.sample(random, false);
+                int emailIndex = sender.deliver(mailbox, kind);
                 user.announceMail(
                         mailbox.expected().getState(emailIndex).getLive().folder());
             }
+            addDeliveries(count);
+        }
+
+        void addDeliveries(int count) {
             deliveries += count;
             deliveryCount.add(count);
             addVerbs(count);

@@ -22,10 +22,20 @@ public final class LiveTraffic implements Closeable {
     /** SMTP gets enough connections for deliveries that take this long. */
     private static final double SMTP_CONNECTION_SECONDS = 0.25;
 
-    /** The offered load of one group. */
-    public record Rates(double imapCommandsPerSecond, double deliveriesPerSecond, double imapConnections) {
+    /**
+     * The offered load of one group.
+     *
+     * @param deliveriesPerSecond counts each recipient
+     * @param listPercent the share of SMTP transactions that have several recipients
+     */
+    public record Rates(
+            double imapCommandsPerSecond, double deliveriesPerSecond, double imapConnections, int listPercent) {
         public Rates scale(double factor) {
-            return new Rates(imapCommandsPerSecond * factor, deliveriesPerSecond * factor, imapConnections * factor);
+            return new Rates(
+                    imapCommandsPerSecond * factor,
+                    deliveriesPerSecond * factor,
+                    imapConnections * factor,
+                    listPercent);
         }
     }
 
@@ -52,7 +62,7 @@ public final class LiveTraffic implements Closeable {
         addLoop(
                 rates.deliveriesPerSecond,
                 rates.deliveriesPerSecond * SMTP_CONNECTION_SECONDS,
-                Stream.generate(() -> new Client.Delivery(context, random.split())));
+                Stream.generate(() -> new Client.Delivery(context, random.split(), rates.listPercent)));
     }
 
     private void addLoop(double commandsPerSecond, double connectionCount, Stream<Client> clients) {

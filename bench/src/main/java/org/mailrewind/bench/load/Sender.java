@@ -2,7 +2,9 @@ package org.mailrewind.bench.load;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import org.mailrewind.bench.expected.MailboxRecord;
+import org.mailrewind.bench.incident.Email;
 import org.mailrewind.bench.incident.EmailGenerator;
 import org.mailrewind.bench.incident.MailKind;
 import org.mailrewind.bench.session.DeliverySession;
@@ -12,8 +14,28 @@ record Sender(DeliverySession session, EmailGenerator emails) implements Closeab
     /** Returns the email's index. */
     int deliver(MailboxRecord mailbox, MailKind kind) throws IOException {
         int index = mailbox.expected().addMessage(kind);
-        mailbox.expected().observeEmailId(index, session.deliver(emails.generate(mailbox.index(), index, kind)));
+        mailbox.expected().observeEmailId(index, session.deliver(emails.generate(mailbox.index(), index, kind))[0]);
         return index;
+    }
+
+    void deliver(Transaction transaction) throws IOException {
+        List<MailboxRecord> recipients = transaction.recipients();
+        MailboxRecord first = recipients.getFirst();
+        int[] indexes = new int[recipients.size()];
+        indexes[0] =
+                first.expected().addMessage(transaction.kind(), index -> Email.buildSharedKey(first.index(), index));
+        long key = first.expected().getKey(indexes[0]);
+        for (int slot = 1; slot < indexes.length; slot++) {
+            indexes[slot] = recipients.get(slot).expected().addMessage(transaction.kind(), _ -> key);
+        }
+        List<String> addresses = recipients.stream()
+                .map(mailbox -> emails.getIncident().getAddress(mailbox.index()))
+                .toList();
+        long[] emailIds = session.deliver(
+                emails.generate(first.index(), key, transaction.kind()).withRecipients(addresses));
+        for (int slot = 0; slot < indexes.length; slot++) {
+            recipients.get(slot).expected().observeEmailId(indexes[slot], emailIds[slot]);
+        }
     }
 
     @Override

@@ -14,16 +14,18 @@ import org.mailrewind.bench.expected.MessageState;
 import org.mailrewind.bench.incident.EmailGenerator;
 import org.mailrewind.bench.incident.Flag;
 import org.mailrewind.bench.incident.Folder;
+import org.mailrewind.bench.incident.MailKind;
 import org.mailrewind.bench.session.MailboxSession;
 import org.mailrewind.bench.session.MailboxSession.BodyResult;
 import org.mailrewind.bench.session.MailboxSession.Listed;
 
 /**
- * A person at one mail client: lists new mail, reads, flags, moves and deletes it, and looks into Junk. Every
- * acknowledged verb goes into the mailbox's record. Not thread-safe, but several users may share a mailbox.
+ * A person at one mail client: lists new mail, reads, flags, moves and deletes it, and looks into Junk. In the realistic
+ * incident, users also write mail and keep a project folder, and some have a client without MOVE. Every acknowledged verb goes into the mailbox's record. Not thread-safe, but several users may share a mailbox.
  */
 final class User {
     private static final int LISTING_PAGE_UIDS = 100;
+    private static final int RECENT_MESSAGE_COUNT = 32;
 
     private final MailboxRecord mailbox;
     private final ExpectedMailbox expected;
@@ -31,6 +33,8 @@ final class User {
     private final MailboxSession session;
     private final EmailGenerator emails;
     private final RandomGenerator random;
+    private final boolean realistic;
+    private final boolean movesByCopy;
 
     /** The folders in which a listing would find nothing new. */
     private final Set<Folder> listedFolders = EnumSet.noneOf(Folder.class);
@@ -44,6 +48,8 @@ final class User {
         this.session = session;
         this.emails = emails;
         this.random = random;
+        realistic = emails.getIncident().variant().realistic();
+        movesByCopy = realistic && mailbox.index() % 3 == 0;
     }
 
     /** Returns the number of verbs that this user's actions have logged. */
@@ -65,7 +71,16 @@ final class User {
     boolean act() throws IOException {
         long previousVerbCount = verbCount;
         int percentile = random.nextInt(100);
-        Entry entry = percentile < 84 ? view.claimRecent(random) : null;
+        if (realistic && percentile < 5) {
+            if (percentile == 0) {
+                reorganizeFolders();
+            } else {
+                writeEmail();
+            }
+            return verbCount > previousVerbCount;
+        }
+        int recentCount = realistic && percentile < 10 ? Integer.MAX_VALUE : RECENT_MESSAGE_COUNT;
+        Entry entry = percentile < 84 ? view.claimRecent(recentCount, random) : null;
         if (entry != null) {
             actOn(entry);
         } else if (view.tryClaimListing()) {
@@ -87,12 +102,46 @@ final class User {
         } else if (random.nextInt(100) < 70) {
             changeFlag(entry, state);
         } else if (entry.folder() == Folder.INBOX && random.nextBoolean()) {
-            move(entry, Folder.ARCHIVE);
+            archive(entry);
         } else if (random.nextBoolean()) {
             move(entry, Folder.TRASH);
         } else {
             delete(entry.folder(), List.of(entry));
         }
+    }
+
+    private void reorganizeFolders() throws IOException {
+        if (view.tryClaimListing()) {
+            verbCount += new ProjectFolder(expected, session).reorganize(random);
+            view.releaseListing();
+        }
+    }
+
+    /** Appends an email to Sent. A third of them were saved as a draft first. */
+    private void writeEmail() throws IOException {
+        Entry draft = random.nextInt(3) == 0 ? append(MailKind.DRAFT, Folder.DRAFTS) : null;
+        append(MailKind.SENT, Folder.SENT);
+        if (draft != null) {
+            delete(Folder.DRAFTS, List.of(draft));
+        }
+    }
+
+    private Entry append(MailKind kind, Folder folder) throws IOException {
+        int index = expected.addMessage(kind);
+        int uid = session.append(
+                folder, emails.generate(mailbox.index(), index, kind).content());
+        expected.apply(index, state -> state.addFlag(folder, Flag.SEEN));
+        verbCount++;
+        return new Entry(index, folder, uid);
+    }
+
+    private void archive(Entry entry) throws IOException {
+        if (!realistic || random.nextBoolean() || !view.tryClaimListing()) {
+            move(entry, Folder.ARCHIVE);
+            return;
+        }
+        move(entry, expected.getProjectName() == null ? Folder.ARCHIVE : Folder.PROJECT);
+        view.releaseListing();
     }
 
     private void listNewMail(Folder folder) throws IOException {
@@ -103,7 +152,7 @@ final class User {
         boolean showedNewMail = false;
         for (Listed listed : session.list(folder, firstUid, firstUid + LISTING_PAGE_UIDS - 1)) {
             view.setNextUid(folder, Math.max(view.getNextUid(folder), listed.uid() + 1));
-            int index = listed.index() >= 0 ? listed.index() : expected.findEmailId(listed.emailId());
+            int index = listed.key() >= 0 ? expected.findKey(listed.key()) : expected.findEmailId(listed.emailId());
             // Fetching a listed message again changes no timeline, and another session may have claimed it.
             if (!listed.notice() && index >= 0 && !view.isListed(index)) {
                 expected.observeEmailId(index, listed.emailId());
@@ -144,7 +193,7 @@ final class User {
         BodyResult result = session.readBody(
                 entry.folder(),
                 entry.uid(),
-                () -> emails.generate(mailbox.index(), index, expected.getKind(index))
+                () -> emails.generate(mailbox.index(), expected.getKey(index), expected.getKind(index))
                         .content());
         if (result == BodyResult.MISSING) {
             // A cutover has moved it. The next verification finds it again.
@@ -188,13 +237,26 @@ final class User {
 
     private void move(Entry entry, Folder destination) throws IOException {
         long startMs = System.currentTimeMillis();
-        int uid = session.move(entry.folder(), entry.uid(), destination);
+        String name = expected.getFolderName(destination);
+        int uid = movesByCopy ? copyAndDelete(entry, name) : session.move(entry.folder(), entry.uid(), name);
         expected.decideOpening(entry.index(), startMs, System.currentTimeMillis());
         expected.apply(entry.index(), state -> state.move(entry.folder(), destination));
-        verbCount++;
+        verbCount += movesByCopy ? 3 : 1;
         if (uid != 0) {
             view.add(new Entry(entry.index(), destination, uid));
         }
+    }
+
+    /**
+     * Returns the UID of the copy. Rules 5 and 6 give these three verbs the result of a move, wherever a cutover falls
+     * among them, unless a protected message is copied to Junk or Trash. No user does that.
+     */
+    private int copyAndDelete(Entry entry, String destination) throws IOException {
+        int copyUid = session.copy(entry.folder(), entry.uid(), destination);
+        int[] uids = {entry.uid()};
+        session.storeFlag(entry.folder(), uids, Flag.DELETED, true);
+        session.expunge(entry.folder(), uids);
+        return copyUid;
     }
 
     private void delete(Folder folder, List<Entry> entries) throws IOException {

@@ -1,29 +1,40 @@
 package org.mailrewind.bench.load;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.mailrewind.bench.expected.ClientView;
 import org.mailrewind.bench.expected.ClientView.Entry;
 import org.mailrewind.bench.expected.ExpectedMailbox;
 import org.mailrewind.bench.expected.MailboxRecord;
 import org.mailrewind.bench.incident.Folder;
 import org.mailrewind.bench.incident.Incident;
+import org.mailrewind.bench.report.Interval;
 import org.mailrewind.bench.report.LatencyRecorder;
+import org.mailrewind.bench.report.MailboxReads;
 import org.mailrewind.bench.report.Progress;
 import org.mailrewind.bench.report.Verification;
 import org.mailrewind.bench.session.CommandRunner;
 import org.mailrewind.bench.session.MailService;
 import org.mailrewind.bench.session.MailboxSession;
+import org.mailrewind.bench.session.MailboxSession.BodyResult;
+import org.mailrewind.bench.session.MailboxSession.FolderNames;
 import org.mailrewind.bench.session.MailboxSession.Listed;
 
 /**
  * Compares mailboxes with the record while no traffic runs: each message's existence, folder, flags and EMAILID, the
- * absence of duplicates and unknown messages, and the number of undo notices. It also refreshes the clients' views.
+ * absence of duplicates and unknown messages, the number of undo notices, and in the realistic incident the folders and subscriptions. It also refreshes the clients' views.
  */
 public final class Verifier {
+    private static final String MULTIPART_END = "--\r\n";
+
     private final MailService service;
     private final Incident incident;
     private final int concurrency;
@@ -40,7 +51,7 @@ public final class Verifier {
     /** Checks every mailbox. One in which traffic has seen a violation counts as wrong too. */
     public Verification verify(List<MailboxRecord> mailboxes, Progress progress) throws IOException {
         try (var _ = progress.startStep("mailboxes", mailboxCount::sum, mailboxes.size())) {
-            Workers.runEach(mailboxes.size(), concurrency, slot -> verifyMailbox(mailboxes.get(slot)));
+            Workers.runEach(mailboxes.size(), concurrency, slot -> verifyMailbox(mailboxes.get(slot), false));
         }
         List<String> violations = mailboxes.stream()
                 .filter(mailbox -> mailbox.expected().getViolation() != null)
@@ -50,10 +61,28 @@ public final class Verifier {
         return new Verification(mailboxes.size(), messageCount.sum(), violations.size(), violations);
     }
 
-    private void verifyMailbox(MailboxRecord mailbox) throws IOException {
+    /** Checks mailboxes and downloads their notices. Each mailbox is one sample; {@link #verify} reports violations. */
+    public MailboxReads measureReads(List<MailboxRecord> mailboxes) throws IOException {
+        LatencyRecorder reads = LatencyRecorder.create();
+        long startNanos = System.nanoTime();
+        Workers.runEach(mailboxes.size(), concurrency, slot -> {
+            long mailboxStartNanos = System.nanoTime();
+            verifyMailbox(mailboxes.get(slot), true);
+            reads.recordCommand(LatencyRecorder.CommandType.READ, mailboxStartNanos, System.nanoTime());
+        });
+        return new MailboxReads(
+                (System.nanoTime() - startNanos) / 1e9,
+                Interval.sum(reads.getIntervals().values()));
+    }
+
+    private void verifyMailbox(MailboxRecord mailbox, boolean readsNotices) throws IOException {
         String address = incident.getAddress(mailbox.index());
         try (MailboxSession session = service.openMailbox(address, new CommandRunner(recorder))) {
-            new MailboxCheck(mailbox).run(session);
+            MailboxCheck check = new MailboxCheck(mailbox);
+            check.run(session);
+            if (readsNotices) {
+                check.readNotices(session);
+            }
         }
         mailboxCount.increment();
     }
@@ -66,7 +95,7 @@ public final class Verifier {
         /** The messages found so far, by index. */
         private final Entry[] found;
 
-        private int noticeCount;
+        private final List<Integer> noticeUids = new ArrayList<>();
 
         MailboxCheck(MailboxRecord mailbox) {
             expected = mailbox.expected();
@@ -80,10 +109,10 @@ public final class Verifier {
         }
 
         void run(MailboxSession session) throws IOException {
-            for (Folder folder : Folder.EXISTING) {
+            for (Folder folder : incident.variant().realistic() ? checkFolderNames(session) : Folder.EXISTING) {
                 checkFolder(session, folder);
             }
-            expected.observeNoticeCount(noticeCount);
+            expected.observeNoticeCount(noticeUids.size());
             view.clearEntries();
             for (int index = 0; index < found.length; index++) {
                 if (found[index] == null) {
@@ -97,15 +126,41 @@ public final class Verifier {
             }
         }
 
+        void readNotices(MailboxSession session) throws IOException {
+            for (int uid : noticeUids) {
+                BodyResult result = session.readBody(Folder.INBOX, uid, () -> US_ASCII.encode(MULTIPART_END));
+                if (result != BodyResult.INTACT) {
+                    expected.reportViolation("the notice with UID " + uid + " is " + result);
+                }
+            }
+        }
+
+        /** Returns the expected folders that exist. */
+        private List<Folder> checkFolderNames(MailboxSession session) throws IOException {
+            List<Folder> folders = new ArrayList<>(Folder.PERMANENT);
+            if (expected.getProjectName() != null) {
+                folders.add(Folder.PROJECT);
+            }
+            Set<String> names = folders.stream().map(expected::getFolderName).collect(Collectors.toSet());
+            FolderNames actual = session.listFolders();
+            if (!actual.equals(new FolderNames(names, names))) {
+                expected.reportViolation("expected the subscribed folders " + names + ", found " + actual);
+            }
+            folders.removeIf(folder -> !actual.existing().contains(expected.getFolderName(folder)));
+            return folders;
+        }
+
         private void checkFolder(MailboxSession session, Folder folder) throws IOException {
             int previousNextUid = view.getNextUid(folder);
             int firstUnlistedUid = Integer.MAX_VALUE;
             int lastUid = previousNextUid - 1;
-            for (Listed listed : session.inspect(folder, indexByEmailId::containsKey)) {
+            for (Listed listed : session.inspect(expected.getFolderName(folder), indexByEmailId::containsKey)) {
                 lastUid = Math.max(lastUid, listed.uid());
-                int index = listed.index() >= 0 ? listed.index() : indexByEmailId.getOrDefault(listed.emailId(), -1);
+                int index = listed.key() >= 0
+                        ? expected.findKey(listed.key())
+                        : indexByEmailId.getOrDefault(listed.emailId(), -1);
                 if (listed.notice() && folder == Folder.INBOX) {
-                    noticeCount++;
+                    noticeUids.add(listed.uid());
                 } else if (index < 0 || index >= found.length) {
                     expected.reportViolation("UID " + listed.uid() + " in " + folder + " was never delivered");
                 } else if (found[index] != null) {

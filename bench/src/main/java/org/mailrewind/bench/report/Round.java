@@ -17,11 +17,13 @@ public record Round(
         @Nullable UndoExecution execution,
         Map<String, SortedMap<Long, Interval>> intervals,
         Map<String, Long> failures,
+        @Nullable MailboxReads reads,
         Verification verification,
         double verifySeconds) {
     public static Round of(
             @Nullable UndoExecution execution,
             Map<String, LatencyRecorder> recorders,
+            @Nullable MailboxReads reads,
             Verification verification,
             double verifySeconds) {
         Map<String, SortedMap<Long, Interval>> intervals = new TreeMap<>();
@@ -30,7 +32,7 @@ public record Round(
             intervals.put(group, recorder.getIntervals());
             recorder.getFailures().forEach((description, count) -> failures.merge(description, count, Long::sum));
         });
-        return new Round(execution, intervals, failures, verification, verifySeconds);
+        return new Round(execution, intervals, failures, reads, verification, verifySeconds);
     }
 
     Round add(Round other) {
@@ -46,6 +48,7 @@ public record Round(
                 execution != null ? execution : other.execution,
                 allIntervals,
                 allFailures,
+                reads == null || other.reads == null ? null : reads.add(other.reads),
                 verification.add(other.verification),
                 Math.max(verifySeconds, other.verifySeconds));
     }

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The figures of one undo.
@@ -24,6 +25,7 @@ public record UndoSummary(
         Map<String, LatencySummary> groups,
         LatencySummary beforeUndo,
         Map<String, Long> failures,
+        MailboxReads.@Nullable Summary readChanged,
         @JsonUnwrapped Verification verification,
         double verifySeconds,
         JsonNode status) {
@@ -44,6 +46,7 @@ public record UndoSummary(
                 groups,
                 round.summarize(groupNames, fromMillis - execution.baselineMillis(), fromMillis),
                 round.failures(),
+                round.reads() == null ? null : round.reads().summarize(),
                 round.verification(),
                 round.verifySeconds(),
                 execution.status());
@@ -69,6 +72,9 @@ public record UndoSummary(
             groups.forEach((name, summary) -> text.append("  " + name + ": " + summary.describe() + "\n"));
         }
         failures.forEach((description, count) -> text.append("  " + count + " times: " + description + "\n"));
+        if (readChanged != null) {
+            text.append("Read      " + readChanged.describe() + "\n");
+        }
         return text + "Verified  " + verification.describe();
     }
 

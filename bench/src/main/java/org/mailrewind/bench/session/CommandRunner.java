@@ -3,6 +3,7 @@ package org.mailrewind.bench.session;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ProtocolException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import org.mailrewind.bench.report.LatencyRecorder;
 
@@ -50,6 +51,9 @@ public final class CommandRunner {
             } catch (ProtocolException e) {
                 throw e;
             } catch (IOException e) {
+                if (e.getCause() instanceof CertificateException) {
+                    throw new IOException("The server's certificate is not trusted: " + e.getMessage(), e);
+                }
                 recorder.recordFailure(e instanceof TemporaryRefusalException, e.toString());
                 if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
                     throw new IOException("A command still failed after " + RETRY_TIMEOUT.toSeconds() + " s: " + e, e);

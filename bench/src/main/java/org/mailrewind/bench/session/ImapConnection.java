@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.bench.incident.Incident;
 
@@ -24,11 +26,22 @@ public final class ImapConnection implements Closeable {
 
     /** Connects, from {@code source} unless it is null, and logs in with the incident's password. */
     public ImapConnection(InetSocketAddress server, @Nullable InetAddress source, String address) throws IOException {
+        this(server, source, null, address);
+    }
+
+    /** Also runs STARTTLS before the login, unless {@code tls} is null. */
+    ImapConnection(
+            InetSocketAddress server, @Nullable InetAddress source, @Nullable SSLSocketFactory tls, String address)
+            throws IOException {
         socket = new LineSocket(server, source);
         try {
             String greeting = socket.readLine();
             if (!greeting.startsWith("* OK")) {
                 throw new TemporaryRefusalException(greeting);
+            }
+            if (tls != null) {
+                execute("STARTTLS");
+                socket.startTls(tls);
             }
             hasObjectIds = execute("LOGIN " + address + " " + Incident.PASSWORD).stream()
                     .anyMatch(response -> response.text.contains(" OBJECTID"));
@@ -54,6 +67,13 @@ public final class ImapConnection implements Closeable {
      */
     public List<Response> execute(String command) throws IOException {
         socket.write("a " + command + "\r\n");
+        return readResponses(command);
+    }
+
+    /** Like {@link #execute(String)}, with a last argument that is a non-synchronizing literal (RFC 7888). */
+    List<Response> execute(String command, ByteBuffer literal) throws IOException {
+        socket.write("a " + command + " {" + literal.remaining() + "+}\r\n");
+        socket.write(literal, "\r\n");
         return readResponses(command);
     }
 

@@ -3,12 +3,12 @@ package org.mailrewind.bench.session;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -29,37 +29,41 @@ final class ImapSession implements MailboxSession {
 
     private static final Pattern UID = Pattern.compile("[( ]UID (\\d+)");
     private static final Pattern EMAIL_ID = Pattern.compile("EMAILID \\(M(\\p{XDigit}+)\\)");
-    private static final Pattern COPY_UID = Pattern.compile("\\[COPYUID \\d+ \\d+ (\\d+)]");
+    private static final Pattern NEW_UID = Pattern.compile("\\[(?:COPYUID \\d+|APPENDUID) \\d+ (\\d+)]");
+    private static final Pattern LISTED_NAME = Pattern.compile("\\* (?:LIST|LSUB) \\(.*?\\) \\S+ \"?(.*?)\"?");
     private static final Pattern INDEX_FIELD = Pattern.compile("^" + Email.INDEX_FIELD + ": (\\d+)", Pattern.MULTILINE);
     private static final Flag[] FLAGS = Flag.values();
 
-    private final Supplier<InetSocketAddress> servers;
+    /** In place of a folder name: the command needs no selected folder, or none is selected. */
+    private static final String ANY_FOLDER = "";
+
+    private final ProtocolService service;
     private final String address;
     private final CommandRunner runner;
     private @Nullable ImapConnection connection;
-    private Folder selectedFolder = Folder.NONE;
+    private String selectedFolder = ANY_FOLDER;
 
     /** The UID of the last body fetched since the folder was selected, or zero. */
     private int fetchedBodyUid;
 
     private long bodyFetchStartNanos;
 
-    ImapSession(Supplier<InetSocketAddress> servers, String address, CommandRunner runner) {
-        this.servers = servers;
+    ImapSession(ProtocolService service, String address, CommandRunner runner) {
+        this.service = service;
         this.address = address;
         this.runner = runner;
     }
 
-    /** Returns the generator's index in a header block, or -1. */
-    static int parseIndex(String header) {
+    /** Returns the generator's key in a header block, or -1. */
+    static long parseKey(String header) {
         Matcher matcher = INDEX_FIELD.matcher(header);
-        return matcher.find() ? Integer.parseInt(matcher.group(1)) : -1;
+        return matcher.find() ? Long.parseLong(matcher.group(1)) : -1;
     }
 
     @Override
     public void poll(Folder folder) throws IOException {
-        if (folder == selectedFolder) {
-            execute(CommandType.READ, folder, "NOOP");
+        if (folder.getImapName().equals(selectedFolder)) {
+            execute(CommandType.READ, folder.getImapName(), "NOOP");
         } else {
             execute(CommandType.READ, selectedFolder, "STATUS " + folder.getImapName() + " (MESSAGES UNSEEN UIDNEXT)");
         }
@@ -67,12 +71,12 @@ final class ImapSession implements MailboxSession {
 
     @Override
     public List<Listed> list(Folder folder, int firstUid, int lastUid) throws IOException {
-        return fetchListing(folder, firstUid + ":" + lastUid);
+        return fetchListing(folder.getImapName(), firstUid + ":" + lastUid);
     }
 
     @Override
-    public List<Listed> inspect(Folder folder, LongPredicate isKnown) throws IOException {
-        return fetchListing(folder, "1:*");
+    public List<Listed> inspect(String folderName, LongPredicate isKnown) throws IOException {
+        return fetchListing(folderName, "1:*");
     }
 
     @Override
@@ -92,7 +96,8 @@ final class ImapSession implements MailboxSession {
     }
 
     private BodyResult fetchBody(Folder folder, int uid, Supplier<ByteBuffer> delivered) throws IOException {
-        for (Response response : execute(CommandType.READ, folder, "UID FETCH " + uid + " (BODY.PEEK[])")) {
+        for (Response response :
+                execute(CommandType.READ, folder.getImapName(), "UID FETCH " + uid + " (BODY.PEEK[])")) {
             if (response.text().contains("BODY[] {")) {
                 ByteBuffer expected = delivered.get();
                 int traceBytes = response.literal().length - expected.remaining();
@@ -108,7 +113,7 @@ final class ImapSession implements MailboxSession {
 
     @Override
     public Certainty markSeen(Folder folder, int uid) throws IOException {
-        boolean wasFetched = folder == selectedFolder && uid == fetchedBodyUid;
+        boolean wasFetched = folder.getImapName().equals(selectedFolder) && uid == fetchedBodyUid;
         storeFlag(folder, new int[] {uid}, Flag.SEEN, true);
         if (!wasFetched) {
             return Certainty.FALSE;
@@ -122,14 +127,34 @@ final class ImapSession implements MailboxSession {
     @Override
     public void storeFlag(Folder folder, int[] uids, Flag flag, boolean add) throws IOException {
         String operation = add ? " +FLAGS.SILENT (" : " -FLAGS.SILENT (";
-        execute(CommandType.WRITE, folder, "UID STORE " + formatUids(uids) + operation + flag.getImapName() + ")");
+        execute(
+                CommandType.WRITE,
+                folder.getImapName(),
+                "UID STORE " + formatUids(uids) + operation + flag.getImapName() + ")");
     }
 
     @Override
-    public int move(Folder folder, int uid, Folder destination) throws IOException {
-        for (Response response :
-                execute(CommandType.WRITE, folder, "UID MOVE " + uid + " " + destination.getImapName())) {
-            Matcher matcher = COPY_UID.matcher(response.text());
+    public int move(Folder folder, int uid, String destination) throws IOException {
+        return findNewUid(execute(CommandType.WRITE, folder.getImapName(), "UID MOVE " + uid + " " + destination));
+    }
+
+    @Override
+    public int copy(Folder folder, int uid, String destination) throws IOException {
+        return findNewUid(execute(CommandType.WRITE, folder.getImapName(), "UID COPY " + uid + " " + destination));
+    }
+
+    @Override
+    public int append(Folder folder, ByteBuffer content) throws IOException {
+        String command = "APPEND " + folder.getImapName() + " (\\Seen)";
+        select(ANY_FOLDER);
+        return findNewUid(runner.run(
+                CommandType.WRITE,
+                () -> closeOnFailure(() -> prepareConnection(ANY_FOLDER).execute(command, content))));
+    }
+
+    private static int findNewUid(List<Response> responses) {
+        for (Response response : responses) {
+            Matcher matcher = NEW_UID.matcher(response.text());
             if (matcher.find()) {
                 return Integer.parseInt(matcher.group(1));
             }
@@ -138,22 +163,55 @@ final class ImapSession implements MailboxSession {
     }
 
     @Override
-    public void expunge(Folder folder, int[] uids) throws IOException {
-        execute(CommandType.WRITE, folder, "UID EXPUNGE " + formatUids(uids));
+    public FolderNames listFolders() throws IOException {
+        return new FolderNames(listNames("LIST"), listNames("LSUB"));
     }
 
-    private List<Listed> fetchListing(Folder folder, String uids) throws IOException {
+    private Set<String> listNames(String command) throws IOException {
+        return execute(CommandType.READ, ANY_FOLDER, command + " \"\" *").stream()
+                .map(response -> LISTED_NAME.matcher(response.text()))
+                .filter(Matcher::matches)
+                .map(matcher -> matcher.group(1))
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public void createFolder(String name) throws IOException {
+        execute(CommandType.WRITE, ANY_FOLDER, "CREATE " + name);
+    }
+
+    @Override
+    public void renameFolder(String name, String newName) throws IOException {
+        execute(CommandType.WRITE, ANY_FOLDER, "RENAME " + name + " " + newName);
+    }
+
+    @Override
+    public void deleteFolder(String name) throws IOException {
+        execute(CommandType.WRITE, ANY_FOLDER, "DELETE " + name);
+    }
+
+    @Override
+    public void setSubscribed(String name, boolean subscribed) throws IOException {
+        execute(CommandType.WRITE, ANY_FOLDER, (subscribed ? "SUBSCRIBE " : "UNSUBSCRIBE ") + name);
+    }
+
+    @Override
+    public void expunge(Folder folder, int[] uids) throws IOException {
+        execute(CommandType.WRITE, folder.getImapName(), "UID EXPUNGE " + formatUids(uids));
+    }
+
+    private List<Listed> fetchListing(String folderName, String uids) throws IOException {
         // NOOP or SELECT, so that the session's view holds the newest messages.
-        if (folder == selectedFolder) {
-            poll(folder);
+        if (folderName.equals(selectedFolder)) {
+            execute(CommandType.READ, folderName, "NOOP");
         } else {
-            select(folder);
+            select(folderName);
         }
         String emailId = connection != null && connection.hasObjectIds() ? " EMAILID" : "";
         String command = "UID FETCH " + uids + " (FLAGS" + emailId + " BODY.PEEK[HEADER.FIELDS (From Subject "
                 + Email.INDEX_FIELD + ")])";
         List<Listed> listing = new ArrayList<>();
-        for (Response response : execute(CommandType.READ, folder, command)) {
+        for (Response response : execute(CommandType.READ, folderName, command)) {
             // Unsolicited FETCH responses have no header.
             if (response.text().contains("BODY[HEADER")) {
                 listing.add(parseListed(response));
@@ -177,7 +235,7 @@ final class ImapSession implements MailboxSession {
                 Integer.parseInt(uid.group(1)),
                 flags,
                 emailId.find() ? parseEmailId(emailId.group(1)) : 0,
-                parseIndex(new String(response.literal(), ISO_8859_1)),
+                parseKey(new String(response.literal(), ISO_8859_1)),
                 text.contains(NOTICE_KEYWORD));
     }
 
@@ -191,32 +249,36 @@ final class ImapSession implements MailboxSession {
         return Arrays.stream(uids).mapToObj(Integer::toString).collect(Collectors.joining(","));
     }
 
-    private void select(Folder folder) throws IOException {
+    private void select(String folderName) throws IOException {
         if (connection == null) {
-            runner.run(CommandType.READ, () -> prepareConnection(Folder.NONE));
+            runner.run(CommandType.READ, () -> prepareConnection(ANY_FOLDER));
         }
-        if (folder != selectedFolder) {
-            runner.run(CommandType.READ, () -> closeOnFailure(() -> prepareConnection(folder)));
+        if (needsSelect(folderName)) {
+            runner.run(CommandType.READ, () -> closeOnFailure(() -> prepareConnection(folderName)));
         }
     }
 
-    private List<Response> execute(CommandType type, Folder folder, String command) throws IOException {
-        select(folder);
+    private List<Response> execute(CommandType type, String folderName, String command) throws IOException {
+        select(folderName);
         return runner.run(
-                type, () -> closeOnFailure(() -> prepareConnection(folder).execute(command)));
+                type, () -> closeOnFailure(() -> prepareConnection(folderName).execute(command)));
     }
 
-    private ImapConnection prepareConnection(Folder folder) throws IOException {
+    private ImapConnection prepareConnection(String folderName) throws IOException {
         if (connection == null) {
-            connection = new ImapConnection(servers.get(), null, address);
+            connection = service.openImapConnection(address);
         }
         ImapConnection prepared = connection;
-        if (folder != selectedFolder && folder != Folder.NONE) {
-            prepared.execute("SELECT " + folder.getImapName());
-            selectedFolder = folder;
+        if (needsSelect(folderName)) {
+            prepared.execute("SELECT " + folderName);
+            selectedFolder = folderName;
             fetchedBodyUid = 0;
         }
         return prepared;
+    }
+
+    private boolean needsSelect(String folderName) {
+        return !folderName.equals(ANY_FOLDER) && !folderName.equals(selectedFolder);
     }
 
     private <T> T closeOnFailure(CommandRunner.Attempt<T> attempt) throws IOException {
@@ -232,7 +294,7 @@ final class ImapSession implements MailboxSession {
     public void close() throws IOException {
         ImapConnection closing = connection;
         connection = null;
-        selectedFolder = Folder.NONE;
+        selectedFolder = ANY_FOLDER;
         if (closing != null) {
             closing.close();
         }

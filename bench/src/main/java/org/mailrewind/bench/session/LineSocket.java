@@ -10,8 +10,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,7 @@ final class LineSocket implements Closeable {
     private static final int INITIAL_BUFFER_BYTES = 4096;
     private static final int MAX_LINE_BYTES = 1 << 20;
 
+    private final String host;
     private Socket socket = new Socket();
     private InputStream input;
     private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
@@ -29,6 +33,7 @@ final class LineSocket implements Closeable {
 
     /** Connects, from {@code source} unless it is null. */
     LineSocket(InetSocketAddress server, @Nullable InetAddress source) throws IOException {
+        host = server.getHostString();
         try {
             if (source != null) {
                 socket.bind(new InetSocketAddress(source, 0));
@@ -47,9 +52,13 @@ final class LineSocket implements Closeable {
         socket.setSoTimeout(Math.toIntExact(timeout.toMillis()));
     }
 
-    /** Continues over TLS. The first write runs the handshake. */
+    /** Continues over TLS, with a certificate that is valid for the server's host. The first write runs the handshake. */
     void startTls(SSLSocketFactory factory) throws IOException {
-        socket = factory.createSocket(socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true);
+        SSLSocket tlsSocket = (SSLSocket) factory.createSocket(socket, host, socket.getPort(), true);
+        SSLParameters parameters = tlsSocket.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        tlsSocket.setSSLParameters(parameters);
+        socket = tlsSocket;
         input = socket.getInputStream();
     }
 
@@ -57,7 +66,15 @@ final class LineSocket implements Closeable {
         write(text.getBytes(ISO_8859_1));
     }
 
-    void write(byte[] bytes) throws IOException {
+    /** Writes {@code content} and {@code suffix} together, without changing the buffer's position. */
+    void write(ByteBuffer content, String suffix) throws IOException {
+        write(ByteBuffer.allocate(content.remaining() + suffix.length())
+                .put(content.duplicate())
+                .put(suffix.getBytes(ISO_8859_1))
+                .array());
+    }
+
+    private void write(byte[] bytes) throws IOException {
         socket.getOutputStream().write(bytes);
     }
 

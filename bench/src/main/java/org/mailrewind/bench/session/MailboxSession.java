@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.mailrewind.bench.expected.Certainty;
@@ -21,9 +22,12 @@ public interface MailboxSession extends Closeable {
      * A message in a listing.
      *
      * @param emailId the EMAILID as a number, or 0 if the server has none
-     * @param index the generator's index, or -1 if the response did not carry it
+     * @param key the generator's key, or -1 if the response did not carry it
      */
-    record Listed(int uid, int flags, long emailId, int index, boolean notice) {}
+    record Listed(int uid, int flags, long emailId, long key, boolean notice) {}
+
+    /** The names of a mailbox's folders, and the subscribed names. */
+    record FolderNames(Set<String> existing, Set<String> subscribed) {}
 
     /** The outcome of {@link #readBody}. */
     enum BodyResult {
@@ -38,8 +42,8 @@ public interface MailboxSession extends Closeable {
     /** Lists a UID range. The messages count as shown. */
     List<Listed> list(Folder folder, int firstUid, int lastUid) throws IOException;
 
-    /** Lists a whole folder, with the index of every message that {@code isKnown} rejects. */
-    List<Listed> inspect(Folder folder, LongPredicate isKnown) throws IOException;
+    /** Lists a whole folder, with the key of every message that {@code isKnown} rejects. */
+    List<Listed> inspect(String folderName, LongPredicate isKnown) throws IOException;
 
     /** Returns whether the messages of {@link #inspect} count as shown. */
     boolean showsInspectedMessages();
@@ -53,7 +57,23 @@ public interface MailboxSession extends Closeable {
     void storeFlag(Folder folder, int[] uids, Flag flag, boolean add) throws IOException;
 
     /** Returns the UID in {@code destination}, or 0 if the response named none. */
-    int move(Folder folder, int uid, Folder destination) throws IOException;
+    int move(Folder folder, int uid, String destination) throws IOException;
+
+    /** Returns the UID in {@code destination}, or 0 if the response named none. */
+    int copy(Folder folder, int uid, String destination) throws IOException;
+
+    /** Appends an email with {@code \Seen}, and returns its UID. */
+    int append(Folder folder, ByteBuffer content) throws IOException;
+
+    FolderNames listFolders() throws IOException;
+
+    void createFolder(String name) throws IOException;
+
+    void renameFolder(String name, String newName) throws IOException;
+
+    void deleteFolder(String name) throws IOException;
+
+    void setSubscribed(String name, boolean subscribed) throws IOException;
 
     void expunge(Folder folder, int[] uids) throws IOException;
 }

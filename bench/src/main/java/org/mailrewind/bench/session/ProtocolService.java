@@ -2,21 +2,35 @@ package org.mailrewind.bench.session;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.bench.cluster.ClusterStatus;
+import org.mailrewind.security.ClientTls;
 
 /** Reaches any mail server over IMAP and SMTP or LMTP. Connections go to the listed servers in turn. */
 public final class ProtocolService implements MailService {
     private final Supplier<InetSocketAddress> imapServers;
     private final Supplier<InetSocketAddress> deliveryServers;
     private final boolean lmtp;
+    private final @Nullable SSLSocketFactory tls;
 
     public ProtocolService(List<InetSocketAddress> imapServers, List<InetSocketAddress> deliveryServers, boolean lmtp) {
-        this.imapServers = rotate(imapServers);
-        this.deliveryServers = rotate(deliveryServers);
+        this(rotate(imapServers), rotate(deliveryServers), lmtp, null);
+    }
+
+    private ProtocolService(
+            Supplier<InetSocketAddress> imapServers,
+            Supplier<InetSocketAddress> deliveryServers,
+            boolean lmtp,
+            @Nullable SSLSocketFactory tls) {
+        this.imapServers = imapServers;
+        this.deliveryServers = deliveryServers;
         this.lmtp = lmtp;
+        this.tls = tls;
     }
 
     /** Uses the front-ends that are up. */
@@ -34,22 +48,35 @@ public final class ProtocolService implements MailService {
                 lmtp);
     }
 
+    /** Returns a service whose connections use STARTTLS and trust only the certificates in {@code authorityFile}. */
+    public ProtocolService withTls(Path authorityFile) throws IOException {
+        return new ProtocolService(
+                imapServers,
+                deliveryServers,
+                lmtp,
+                ClientTls.createContext(authorityFile).getSocketFactory());
+    }
+
+    public ImapConnection openImapConnection(String address) throws IOException {
+        return new ImapConnection(imapServers.get(), null, tls, address);
+    }
+
     public InetSocketAddress getNextImapServer() {
         return imapServers.get();
     }
 
     public SmtpConnection openSmtpConnection() throws IOException {
-        return new SmtpConnection(deliveryServers.get(), lmtp);
+        return new SmtpConnection(deliveryServers.get(), lmtp, tls);
     }
 
     @Override
     public MailboxSession openMailbox(String address, CommandRunner runner) {
-        return new ImapSession(imapServers, address, runner);
+        return new ImapSession(this, address, runner);
     }
 
     @Override
     public DeliverySession openDelivery(CommandRunner runner) {
-        return new SmtpSession(deliveryServers, lmtp, runner);
+        return new SmtpSession(this, runner);
     }
 
     private static Supplier<InetSocketAddress> rotate(List<InetSocketAddress> servers) {

@@ -1,51 +1,69 @@
 package org.mailrewind.bench.session;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.bench.incident.Email;
 
 /** A pipelined SMTP or LMTP connection that delivers one email at a time, without retries. */
 public final class SmtpConnection implements Closeable {
-    private static final byte[] END_OF_DATA = ".\r\n".getBytes(US_ASCII);
-
     private final LineSocket socket;
+    private final boolean lmtp;
 
-    SmtpConnection(InetSocketAddress server, boolean lmtp) throws IOException {
+    /** Connects, and runs STARTTLS unless {@code tls} is null. */
+    SmtpConnection(InetSocketAddress server, boolean lmtp, @Nullable SSLSocketFactory tls) throws IOException {
+        this.lmtp = lmtp;
         socket = new LineSocket(server, null);
         try {
-            expectReplies("220");
-            socket.write((lmtp ? "LHLO" : "EHLO") + " load.bench.example\r\n");
-            expectReplies("250");
+            expectReplies(List.of("220"));
+            sendHello();
+            if (tls != null) {
+                socket.write("STARTTLS\r\n");
+                expectReplies(List.of("220"));
+                socket.startTls(tls);
+                sendHello();
+            }
         } catch (IOException e) {
             socket.close();
             throw e;
         }
     }
 
-    /** The connection stays usable after a {@link TemporaryRefusalException}. */
+    private void sendHello() throws IOException {
+        socket.write((lmtp ? "LHLO" : "EHLO") + " load.bench.example\r\n");
+        expectReplies(List.of("250"));
+    }
+
+    /** If the email has one recipient, the connection stays usable after a {@link TemporaryRefusalException}. */
     public void deliver(Email email) throws IOException {
-        socket.write("MAIL FROM:<" + email.sender() + ">\r\nRCPT TO:<" + email.recipient() + ">\r\nDATA\r\n");
+        int recipientCount = email.recipients().size();
+        StringBuilder commands = new StringBuilder("MAIL FROM:<" + email.sender() + ">\r\n");
+        email.recipients().forEach(recipient -> commands.append("RCPT TO:<" + recipient + ">\r\n"));
+        socket.write(commands + "DATA\r\n");
+        List<String> codes = new ArrayList<>(Collections.nCopies(1 + recipientCount, "250"));
+        codes.add("354");
         try {
-            expectReplies("250", "250", "354");
+            expectReplies(codes);
         } catch (TemporaryRefusalException e) {
-            socket.write("RSET\r\n");
-            expectReplies("250");
+            // The server may have accepted another recipient, and would then read RSET as content.
+            if (recipientCount == 1) {
+                socket.write("RSET\r\n");
+                expectReplies(List.of("250"));
+            }
             throw e;
         }
-        socket.write(ByteBuffer.allocate(email.content().remaining() + END_OF_DATA.length)
-                .put(email.content().duplicate())
-                .put(END_OF_DATA)
-                .array());
-        expectReplies("250");
+        socket.write(email.content(), ".\r\n");
+        expectReplies(Collections.nCopies(lmtp ? recipientCount : 1, "250"));
     }
 
     /** Reads one reply per code, and judges the first that differs. */
-    private void expectReplies(String... codes) throws IOException {
+    private void expectReplies(List<String> codes) throws IOException {
         String refusal = null;
         for (String code : codes) {
             String line = socket.readLine();

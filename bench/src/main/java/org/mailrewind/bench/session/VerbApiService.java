@@ -8,20 +8,31 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.bench.cluster.ClusterStatus;
+import org.mailrewind.bench.incident.Folder;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.ShardMapPoller;
 import org.mailrewind.rpc.NettyTransport;
 import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcTls;
 
-/** Reaches the shards directly, as a front-end does, over RPC without TLS. */
+/** Reaches the shards directly, as a front-end does. */
 public final class VerbApiService implements MailService {
     private final NettyTransport transport;
     private final ShardClient client;
     private final ShardMapPoller poller;
+    private final Map<String, long[]> permanentFolderIds = new ConcurrentHashMap<>();
 
     /** Starts connecting. Until a shard map has arrived, requests are retried like any temporary failure. */
     public VerbApiService(ClusterStatus status, Path secretFile) throws IOException {
+        this(status, secretFile, null);
+    }
+
+    /** Uses mutual TLS, unless {@code tls} is null. */
+    public VerbApiService(ClusterStatus status, Path secretFile, @Nullable RpcTls tls) throws IOException {
         byte[] secret = Files.readString(secretFile).strip().getBytes(UTF_8);
         List<NodeAddress> seeds = status.getStorageNodes().stream()
                 .map(node -> NodeAddress.parse(node.getRpcAddress()))
@@ -29,7 +40,7 @@ public final class VerbApiService implements MailService {
         // A composite without members records nothing.
         MeterRegistry registry = new CompositeMeterRegistry();
         int ioThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, seeds.size());
-        transport = new NettyTransport(secret, null, ioThreadCount, registry);
+        transport = new NettyTransport(secret, tls, ioThreadCount, registry);
         client = new ShardClient(transport.getClient(), registry);
         poller = new ShardMapPoller(transport.getClient(), seeds, client::updateShardMap);
     }
@@ -40,12 +51,13 @@ public final class VerbApiService implements MailService {
 
     @Override
     public MailboxSession openMailbox(String address, CommandRunner runner) {
-        return new VerbApiSession(client, address, runner);
+        long[] folderIds = permanentFolderIds.computeIfAbsent(address, _ -> new long[Folder.values().length]);
+        return new VerbApiSession(client, address, folderIds, runner);
     }
 
     @Override
     public DeliverySession openDelivery(CommandRunner runner) {
-        return new VerbApiSession(client, "", runner);
+        return new VerbApiSession(client, "", new long[0], runner);
     }
 
     @Override

@@ -12,9 +12,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.mailrewind.bench.expected.Certainty;
 import org.mailrewind.bench.incident.Email;
 import org.mailrewind.bench.incident.Flag;
@@ -23,19 +26,25 @@ import org.mailrewind.bench.report.LatencyRecorder.CommandType;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.AppendEmail;
 import org.mailrewind.client.proto.ContentScope;
+import org.mailrewind.client.proto.CreateFolderRequest;
+import org.mailrewind.client.proto.DeleteFolderRequest;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.ExpungeMessages;
 import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.FolderList;
 import org.mailrewind.client.proto.FolderStatus;
 import org.mailrewind.client.proto.ListFolders;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.client.proto.Placed;
+import org.mailrewind.client.proto.RenameFolderRequest;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.StoreFlags;
+import org.mailrewind.client.proto.SubscribeRequest;
 import org.mailrewind.client.proto.TransferMessages;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.FlagOperation;
@@ -51,35 +60,57 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
 
     private final MailboxClient client;
     private final String address;
+    private final long[] permanentFolderIds;
     private final CommandRunner runner;
     private final Map<String, FolderStatus> folders = new HashMap<>();
     private Folder fetchedBodyFolder = Folder.NONE;
     private int fetchedBodyUid;
 
-    /** A session that only delivers needs no {@code address}. */
-    VerbApiSession(MailboxClient client, String address, CommandRunner runner) {
+    /**
+     * A session that only delivers needs neither {@code address} nor {@code permanentFolderIds}.
+     *
+     * @param permanentFolderIds a cache by folder code, with 0 for unknown, that the mailbox's successive sessions share
+     */
+    VerbApiSession(MailboxClient client, String address, long[] permanentFolderIds, CommandRunner runner) {
+        this.permanentFolderIds = permanentFolderIds;
         this.client = client;
         this.address = address;
         this.runner = runner;
     }
 
     @Override
-    public long deliver(Email email) throws IOException {
+    public long[] deliver(Email email) throws IOException {
+        long[] emailIds = new long[email.recipients().size()];
+        return runner.run(CommandType.DELIVERY, () -> {
+            CompletableFuture<?>[] deliveries = IntStream.range(0, emailIds.length)
+                    .filter(index -> emailIds[index] == 0)
+                    .mapToObj(index -> client.call(
+                                    buildDelivery(email, email.recipients().get(index)))
+                            .thenAccept(response ->
+                                    emailIds[index] = response.getDelivered().getEmailId()))
+                    .toArray(CompletableFuture<?>[]::new);
+            return awaitResult(
+                    CompletableFuture.allOf(deliveries).thenApply(_ -> emailIds),
+                    () -> "DELIVER for " + email.recipients());
+        });
+    }
+
+    private MailboxRequest buildDelivery(Email email, String recipient) {
         // Unique within the mailbox, and as long as a front-end's hash.
         ByteBuffer fingerprint = ByteBuffer.allocate(16)
-                .putLong((email.recipient().hashCode() * 31L + email.index()) * 0x9E37_79B9_7F4A_7C15L)
-                .putLong(email.index());
+                .putLong((recipient.hashCode() * 31L + email.key()) * 0x9E37_79B9_7F4A_7C15L)
+                .putLong(email.key());
         DeliverEmail.Builder delivery = DeliverEmail.newBuilder()
-                .setEnvelope(Envelope.newBuilder().setSender(email.sender()).setRecipient(email.recipient()))
+                .setEnvelope(Envelope.newBuilder().setSender(email.sender()).setRecipient(recipient))
                 .setFingerprint(ByteString.copyFrom(fingerprint.flip()))
-                .setContent(EmailContent.newBuilder()
-                        .setData(UnsafeByteOperations.unsafeWrap(email.content()))
-                        .setSizeBytes(email.content().remaining()));
-        return call(
-                        CommandType.DELIVERY,
-                        newRequest().setAddress(email.recipient()).setDeliver(delivery))
-                .getDelivered()
-                .getEmailId();
+                .setContent(wrapContent(email.content()));
+        return newRequest().setAddress(recipient).setDeliver(delivery).build();
+    }
+
+    private static EmailContent.Builder wrapContent(ByteBuffer content) {
+        return EmailContent.newBuilder()
+                .setData(UnsafeByteOperations.unsafeWrap(content))
+                .setSizeBytes(content.remaining());
     }
 
     @Override
@@ -90,22 +121,25 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
     @Override
     public List<Listed> list(Folder folder, int firstUid, int lastUid) throws IOException {
         UidSet uids = UidSet.ofRange(firstUid, lastUid);
-        return fetch(folder, uids, ShownLevel.SHOWN_LEVEL_METADATA, ContentScope.CONTENT_SCOPE_NONE);
+        return fetch(getPermanentId(folder), uids, ShownLevel.SHOWN_LEVEL_METADATA, ContentScope.CONTENT_SCOPE_NONE);
     }
 
     @Override
-    public List<Listed> inspect(Folder folder, LongPredicate isKnown) throws IOException {
-        if (getStatus(folder).getMessageCount() == 0) {
+    public List<Listed> inspect(String folderName, LongPredicate isKnown) throws IOException {
+        FolderStatus status = getStatus(folderName);
+        if (status.getMessageCount() == 0) {
             return List.of();
         }
-        List<Listed> listing = fetch(folder, UidSet.ALL, ShownLevel.SHOWN_LEVEL_NONE, ContentScope.CONTENT_SCOPE_NONE);
+        List<Listed> listing =
+                fetch(status.getId(), UidSet.ALL, ShownLevel.SHOWN_LEVEL_NONE, ContentScope.CONTENT_SCOPE_NONE);
         UidSet unknownUids = UidSet.of(listing.stream()
                 .filter(message -> !message.notice() && !isKnown.test(message.emailId()))
                 .mapToLong(Listed::uid)
                 .toArray());
         if (!unknownUids.isEmpty()) {
             listing.removeIf(message -> unknownUids.contains(message.uid()));
-            listing.addAll(fetch(folder, unknownUids, ShownLevel.SHOWN_LEVEL_NONE, ContentScope.CONTENT_SCOPE_HEADER));
+            listing.addAll(
+                    fetch(status.getId(), unknownUids, ShownLevel.SHOWN_LEVEL_NONE, ContentScope.CONTENT_SCOPE_HEADER));
         }
         return listing;
     }
@@ -117,8 +151,8 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
 
     @Override
     public BodyResult readBody(Folder folder, int uid, Supplier<ByteBuffer> delivered) throws IOException {
-        List<Listed> found =
-                fetch(folder, UidSet.of(uid), ShownLevel.SHOWN_LEVEL_BODY, ContentScope.CONTENT_SCOPE_NONE);
+        List<Listed> found = fetch(
+                getPermanentId(folder), UidSet.of(uid), ShownLevel.SHOWN_LEVEL_BODY, ContentScope.CONTENT_SCOPE_NONE);
         if (found.isEmpty()) {
             return BodyResult.MISSING;
         }
@@ -149,12 +183,67 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
     }
 
     @Override
-    public int move(Folder folder, int uid, Folder destination) throws IOException {
-        TransferMessages.Builder move = TransferMessages.newBuilder()
+    public int move(Folder folder, int uid, String destination) throws IOException {
+        return callForNewUid(newRequest().setMove(buildTransfer(folder, uid, destination)));
+    }
+
+    @Override
+    public int copy(Folder folder, int uid, String destination) throws IOException {
+        return callForNewUid(newRequest().setCopy(buildTransfer(folder, uid, destination)));
+    }
+
+    @Override
+    public int append(Folder folder, ByteBuffer content) throws IOException {
+        AppendEmail.Builder append = AppendEmail.newBuilder()
+                .setFolder(folder.getImapName())
+                .setFlags(FlagSet.newBuilder().setSystem(Flag.SEEN.getBit()))
+                .setContent(wrapContent(content));
+        return callForNewUid(newRequest().setAppend(append));
+    }
+
+    private TransferMessages.Builder buildTransfer(Folder folder, int uid, String destination) throws IOException {
+        return TransferMessages.newBuilder()
                 .setSelection(select(folder, new int[] {uid}))
-                .setDestination(destination.getImapName());
-        Placed placed = call(CommandType.WRITE, newRequest().setMove(move)).getPlaced();
+                .setDestination(destination);
+    }
+
+    private int callForNewUid(MailboxRequest.Builder request) throws IOException {
+        Placed placed = call(CommandType.WRITE, request).getPlaced();
         return placed.getUidsCount() == 0 ? 0 : placed.getUids(0);
+    }
+
+    @Override
+    public FolderNames listFolders() throws IOException {
+        FolderList list = fetchFolders();
+        return new FolderNames(Set.copyOf(folders.keySet()), Set.copyOf(list.getSubscriptionsList()));
+    }
+
+    @Override
+    public void createFolder(String name) throws IOException {
+        call(
+                CommandType.WRITE,
+                newRequest().setCreateFolder(CreateFolderRequest.newBuilder().setName(name)));
+    }
+
+    @Override
+    public void renameFolder(String name, String newName) throws IOException {
+        RenameFolderRequest.Builder rename =
+                RenameFolderRequest.newBuilder().setSource(name).setDestination(newName);
+        call(CommandType.WRITE, newRequest().setRenameFolder(rename));
+    }
+
+    @Override
+    public void deleteFolder(String name) throws IOException {
+        call(
+                CommandType.WRITE,
+                newRequest().setDeleteFolder(DeleteFolderRequest.newBuilder().setName(name)));
+    }
+
+    @Override
+    public void setSubscribed(String name, boolean subscribed) throws IOException {
+        SubscribeRequest.Builder subscribe =
+                SubscribeRequest.newBuilder().setName(name).setSubscribed(subscribed);
+        call(CommandType.WRITE, newRequest().setSubscribe(subscribe));
     }
 
     @Override
@@ -164,11 +253,9 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
                 newRequest().setExpunge(ExpungeMessages.newBuilder().setSelection(select(folder, uids))));
     }
 
-    private List<Listed> fetch(Folder folder, UidSet uids, ShownLevel show, ContentScope content) throws IOException {
-        FetchMessages.Builder fetch = FetchMessages.newBuilder()
-                .setFolderId(getStatus(folder).getId())
-                .setShow(show)
-                .setContent(content);
+    private List<Listed> fetch(long folderId, UidSet uids, ShownLevel show, ContentScope content) throws IOException {
+        FetchMessages.Builder fetch =
+                FetchMessages.newBuilder().setFolderId(folderId).setShow(show).setContent(content);
         List<Listed> listing = new ArrayList<>();
         for (UidSet remaining = uids; !remaining.isEmpty(); ) {
             MailboxResponse response =
@@ -180,7 +267,7 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
                         message.getEmailId(),
                         message.getContent().isEmpty()
                                 ? -1
-                                : ImapSession.parseIndex(message.getContent().toString(ISO_8859_1)),
+                                : ImapSession.parseKey(message.getContent().toString(ISO_8859_1)),
                         message.getFlags().getKeywordsList().contains(NOTICE_KEYWORD)));
             }
             remaining = response.getResumeUid() == 0 ? UidSet.EMPTY : remaining.startingAt(response.getResumeUid());
@@ -190,23 +277,38 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
 
     private Selection.Builder select(Folder folder, int[] uids) throws IOException {
         return Selection.newBuilder()
-                .setFolderId(getStatus(folder).getId())
+                .setFolderId(getPermanentId(folder))
                 .setUids(UidSet.of(Arrays.stream(uids).asLongStream().toArray()).toProto());
     }
 
-    /** Returns the folder's status at this session's first request. */
-    private FolderStatus getStatus(Folder folder) throws IOException {
-        if (folders.isEmpty()) {
-            call(CommandType.READ, newRequest().setListFolders(ListFolders.getDefaultInstance()))
-                    .getFolderList()
-                    .getFoldersList()
-                    .forEach(status -> folders.put(status.getName(), status));
+    private long getPermanentId(Folder folder) throws IOException {
+        if (permanentFolderIds[folder.getCode()] == 0) {
+            for (Folder permanent : Folder.PERMANENT) {
+                permanentFolderIds[permanent.getCode()] =
+                        getStatus(permanent.getImapName()).getId();
+            }
         }
-        FolderStatus status = folders.get(folder.getImapName());
+        return permanentFolderIds[folder.getCode()];
+    }
+
+    /** Returns the folder's status when this session last listed the folders. */
+    private FolderStatus getStatus(String folderName) throws IOException {
+        if (folders.isEmpty()) {
+            fetchFolders();
+        }
+        FolderStatus status = folders.get(folderName);
         if (status == null) {
-            throw new ProtocolException(address + " has no folder " + folder.getImapName());
+            throw new ProtocolException(address + " has no folder " + folderName);
         }
         return status;
+    }
+
+    private FolderList fetchFolders() throws IOException {
+        FolderList list = call(CommandType.READ, newRequest().setListFolders(ListFolders.getDefaultInstance()))
+                .getFolderList();
+        folders.clear();
+        list.getFoldersList().forEach(status -> folders.put(status.getName(), status));
+        return list;
     }
 
     private MailboxRequest.Builder newRequest() {
@@ -215,17 +317,19 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
 
     private MailboxResponse call(CommandType type, MailboxRequest.Builder builder) throws IOException {
         MailboxRequest request = builder.build();
-        return runner.run(type, () -> {
-            try {
-                return client.call(request).join();
-            } catch (CompletionException e) {
-                if (e.getCause() instanceof UnavailableException unavailable) {
-                    throw new TemporaryRefusalException(unavailable.toString());
-                }
-                throw new ProtocolException(
-                        request.getOperationCase() + " for " + request.getAddress() + " failed: " + e.getCause());
+        return runner.run(
+                type, () -> awaitResult(client.call(request), () -> request.getOperationCase() + " for " + address));
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> result, Supplier<String> description) throws IOException {
+        try {
+            return result.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof UnavailableException unavailable) {
+                throw new TemporaryRefusalException(unavailable.toString());
             }
-        });
+            throw new ProtocolException(description.get() + " failed: " + e.getCause());
+        }
     }
 
     @Override

@@ -34,7 +34,7 @@ final class Barrier {
         Instant deadline = Instant.now().plus(TIMEOUT);
         IOException lastFailure = null;
         while (Instant.now().isBefore(deadline)) {
-            try (ImapConnection connection = new ImapConnection(service.getNextImapServer(), null, address)) {
+            try (ImapConnection connection = service.openImapConnection(address)) {
                 connection.execute("SUBSCRIBE " + stage + "-" + partition.index());
                 while (Instant.now().isBefore(deadline)) {
                     // One response for each name, and the tagged OK.

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.mailrewind.bench.cluster.CommandLineClient;
 import org.mailrewind.bench.incident.Filter;
 import org.mailrewind.bench.incident.Incident;
+import org.mailrewind.bench.incident.ScriptForm;
 import org.mailrewind.bench.load.Workers;
 import org.mailrewind.bench.report.UndoExecution;
 
@@ -33,15 +34,14 @@ public record Operator(CommandLineClient commandLine, Incident incident) {
 
     /** Activates a filter and returns the rewind point just before it. */
     public String setFilter(Filter filter) throws IOException {
-        JsonNode output = commandLine.runWithFile(filter.buildScript(incident.testsBody()), "filter", "set");
+        JsonNode output = commandLine.runWithFile(filter.buildScript(incident, ScriptForm.EDITED), "filter", "set");
         return "filter:" + output.required("version").asText();
     }
 
     /** Runs a whole undo. With {@code samplesProgress}, it also runs {@code undo status} in a loop. */
     UndoExecution runUndo(
-            String rewindPoint, Filter repair, Duration baseline, int storageCores, boolean samplesProgress)
+            String rewindPoint, String script, Duration baseline, int storageCores, boolean samplesProgress)
             throws IOException {
-        String script = repair.buildScript(incident.testsBody());
         SortedMap<Long, JsonNode> progress = new TreeMap<>();
         CompletableFuture<UndoExecution> execution = new CompletableFuture<>();
         Workers.runAll(samplesProgress ? 2 : 1, threadIndex -> {

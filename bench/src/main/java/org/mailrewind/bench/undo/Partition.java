@@ -24,6 +24,11 @@ public record Partition(int index, int count) implements Serializable {
         return index == 0;
     }
 
+    /** Returns this partition's part of {@code total}. The parts add up exactly. */
+    int getShare(int total) {
+        return Math.ceilDiv(total - index, count);
+    }
+
     IntStream streamMailboxIndexes(int mailboxCount) {
         return IntStream.iterate(
                 index, mailboxIndex -> mailboxIndex < mailboxCount, mailboxIndex -> mailboxIndex + count);

@@ -1,5 +1,8 @@
 package org.mailrewind.bench.undo;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.bench.incident.Variant;
 import picocli.CommandLine.Option;
 
 /** The options of the load phase: old mail, one large mailbox, and the order of the history. */
@@ -7,8 +10,14 @@ public final class PreloadOptions {
     @Option(
             names = "--preexisting-messages",
             paramLabel = "N",
-            description = "Messages in every mailbox before the window (default: 0).")
-    int preexistingMessageCount;
+            description = "Messages in every mailbox before the window (default: 0, or 50 with --realistic).")
+    private @Nullable Integer preexistingMessageCount;
+
+    @Option(
+            names = "--older-verbs",
+            paramLabel = "N",
+            description = "Further verbs in every mailbox before the window (default: 0, or 100 with --realistic).")
+    private @Nullable Integer olderVerbCount;
 
     @Option(
             names = "--large-mailbox-messages",
@@ -29,13 +38,22 @@ public final class PreloadOptions {
                     + " (default: ${DEFAULT-VALUE}).")
     int passCount = 4;
 
+    int getPreexistingMessageCount(Variant variant) {
+        return Objects.requireNonNullElse(preexistingMessageCount, variant.realistic() ? 50 : 0);
+    }
+
+    int getOlderVerbCount(Variant variant) {
+        return Objects.requireNonNullElse(olderVerbCount, variant.realistic() ? 100 : 0);
+    }
+
     /** Throws {@link IllegalArgumentException} for an option that is out of range. */
     public void validate() {
         if (passCount < 1) {
             throw new IllegalArgumentException("--passes must be positive");
         }
-        if (preexistingMessageCount < 0) {
-            throw new IllegalArgumentException("--preexisting-messages cannot be negative");
+        if ((preexistingMessageCount != null && preexistingMessageCount < 0)
+                || (olderVerbCount != null && olderVerbCount < 0)) {
+            throw new IllegalArgumentException("--preexisting-messages and --older-verbs cannot be negative");
         }
         if (largeMailboxChangeCount < 0 || largeMailboxChangeCount > largeMailboxMessageCount) {
             throw new IllegalArgumentException("--large-mailbox-changes must be from 0 to --large-mailbox-messages");

@@ -2,6 +2,8 @@ package org.mailrewind.bench.undo;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.bench.expected.MailboxRecord;
 import org.mailrewind.bench.incident.Popularity;
 import org.mailrewind.bench.load.LiveTraffic;
@@ -23,6 +25,14 @@ public final class TrafficOptions {
 
     @Option(names = "--delivery-rate", paramLabel = "N", description = "Live deliveries/s (default: ${DEFAULT-VALUE}).")
     int deliveryRate = 200;
+
+    @Option(
+            names = "--list-percent",
+            paramLabel = "N",
+            description = "Live SMTP transactions with 2 to 100 recipients, each of which counts as a delivery"
+                    + " (default: 0, or 3 with --realistic).")
+    @Nullable
+    Integer listPercent;
 
     @Option(
             names = "--imap-connections",
@@ -68,6 +78,9 @@ public final class TrafficOptions {
                 || hotPercent > 100) {
             throw new IllegalArgumentException("Rates and times cannot be negative, and --hot-percent is at most 100");
         }
+        if (listPercent != null && (listPercent < 0 || listPercent > 100)) {
+            throw new IllegalArgumentException("--list-percent must be from 0 to 100, not " + listPercent);
+        }
     }
 
     Duration getWarmup() {
@@ -81,8 +94,13 @@ public final class TrafficOptions {
 
     /** Adds this partition's share of the traffic. */
     void addGroups(LiveTraffic traffic, IncidentRecord record) {
-        List<MailboxRecord> mailboxes = record.mailboxes();
-        Rates total = new Rates(imapRate, deliveryRate, imapConnectionCount > 0 ? imapConnectionCount : imapRate / 2.0);
+        List<MailboxRecord> mailboxes = MailboxRecord.selectActive(record.mailboxes(), record.incident());
+        Rates total = new Rates(
+                imapRate,
+                deliveryRate,
+                imapConnectionCount > 0 ? imapConnectionCount : imapRate / 2.0,
+                Objects.requireNonNullElse(
+                        listPercent, record.incident().variant().getListPercent()));
         traffic.addGroup(
                 "ordinary",
                 total.scale((100 - hotPercent) / 100.0 / record.partition().count()),
@@ -99,6 +117,6 @@ public final class TrafficOptions {
     }
 
     private static Rates buildDedicatedRates(double imapRate, double deliveryRate) {
-        return new Rates(imapRate, deliveryRate, imapRate * DEDICATED_CONNECTION_SECONDS);
+        return new Rates(imapRate, deliveryRate, imapRate * DEDICATED_CONNECTION_SECONDS, 0);
     }
 }

@@ -2,10 +2,13 @@ package org.mailrewind.bench.undo;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.bench.cluster.ClusterStatus;
 import org.mailrewind.bench.cluster.CommandLineClient;
 import org.mailrewind.bench.expected.MailboxRecord;
 import org.mailrewind.bench.incident.EmailGenerator;
@@ -16,6 +19,7 @@ import org.mailrewind.bench.load.HistoryPlayer;
 import org.mailrewind.bench.load.LiveTraffic;
 import org.mailrewind.bench.load.Verifier;
 import org.mailrewind.bench.report.LoadResult;
+import org.mailrewind.bench.report.MailboxReads;
 import org.mailrewind.bench.report.Progress;
 import org.mailrewind.bench.report.Round;
 import org.mailrewind.bench.report.UndoExecution;
@@ -28,6 +32,9 @@ import org.mailrewind.bench.session.ProtocolService;
 public final class UndoBenchmark {
     private static final Duration COOLDOWN = Duration.ofSeconds(1);
 
+    /** The changed mailboxes that are read at once, over all partitions. */
+    private static final int READ_CONCURRENCY = 32;
+
     /**
      * How the benchmark reaches the cluster.
      *
@@ -35,7 +42,7 @@ public final class UndoBenchmark {
      * @param concurrency the requests that it keeps in flight
      */
     public record Access(
-            CommandLineClient commandLine, ClusterStatus status, MailService bulkService, int concurrency) {}
+            CommandLineClient commandLine, ProtocolService frontends, MailService bulkService, int concurrency) {}
 
     private final Access access;
     private final Progress progress;
@@ -56,15 +63,15 @@ public final class UndoBenchmark {
         partition = record.partition();
         emails = new EmailGenerator(incident);
         operator = new Operator(access.commandLine, incident);
-        frontends = ProtocolService.ofCluster(access.status, false);
+        frontends = access.frontends;
         barrier = new Barrier(frontends, getBarrierAddress(incident), partition);
     }
 
     /** Returns the record with which a benchmark starts, before {@link #loadIncident}. */
     public static IncidentRecord createRecord(Incident incident, Partition partition) {
-        if (partition.count() > incident.mailboxCount()) {
-            throw new IllegalArgumentException(
-                    partition.count() + " partitions cannot share " + incident.mailboxCount() + " mailboxes");
+        if (partition.count() > incident.countActiveMailboxes()) {
+            throw new IllegalArgumentException(partition.count() + " partitions cannot share "
+                    + incident.countActiveMailboxes() + " active mailboxes");
         }
         List<MailboxRecord> mailboxes = partition
                 .streamMailboxIndexes(incident.mailboxCount())
@@ -85,9 +92,14 @@ public final class UndoBenchmark {
     public LoadResult loadIncident(PreloadOptions options) throws IOException {
         List<MailboxRecord> mailboxes = record.mailboxes();
         progress.print("Creating " + mailboxes.size() + " mailboxes");
-        operator.createMailboxes(mailboxes.stream()
+        List<String> addresses = mailboxes.stream()
                 .map(mailbox -> incident.getAddress(mailbox.index()))
-                .toList());
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (incident.variant().realistic()) {
+            // Otherwise the order of creation would separate busy, quiet and dormant mailboxes in the store.
+            Collections.shuffle(addresses, incident.newRandom(-1 - partition.index(), 0));
+        }
+        operator.createMailboxes(addresses);
         if (partition.count() > 1) {
             operator.createMissingMailboxes(List.of(getBarrierAddress(incident)));
         }
@@ -101,13 +113,16 @@ public final class UndoBenchmark {
                 .filter(mailbox -> mailbox.index() == TrafficOptions.LARGE_MAILBOX_INDEX)
                 .toList();
         int largeOldCount = options.largeMailboxMessageCount - options.largeMailboxChangeCount;
-        long oldCount = (long) options.preexistingMessageCount * mailboxes.size()
+        int preexistingCount = options.getPreexistingMessageCount(incident.variant());
+        int olderVerbCount = options.getOlderVerbCount(incident.variant());
+        long oldCount = ((long) preexistingCount + olderVerbCount) * mailboxes.size()
                 + (long) largeOldCount * largeMailboxes.size();
         if (oldCount > 0) {
-            progress.print("Delivering " + oldCount + " emails from before the window");
+            progress.print("Playing " + oldCount + " verbs from before the window");
             player.measure(oldCount, progress, () -> {
-                player.deliverPreexistingMail(mailboxes, options.preexistingMessageCount);
+                player.deliverPreexistingMail(mailboxes, preexistingCount);
                 player.deliverPreexistingMail(largeMailboxes, largeOldCount);
+                player.playOlderHistory(mailboxes, olderVerbCount);
             });
         }
         barrier.await("preloaded");
@@ -128,7 +143,8 @@ public final class UndoBenchmark {
     }
 
     /** Starts live traffic, undoes the whole window with the other filter, stops the traffic and verifies. */
-    public Round runRound(TrafficOptions options, int storageCores, boolean samplesProgress) throws IOException {
+    public Round runRound(TrafficOptions options, RoundOptions round, int storageCores, boolean samplesProgress)
+            throws IOException {
         int undoNumber = record.undoCount() + 1;
         barrier.await("ready" + undoNumber);
         record.mailboxes().forEach(mailbox -> mailbox.expected().openUndo());
@@ -145,7 +161,7 @@ public final class UndoBenchmark {
             if (partition.isFirst()) {
                 execution = operator.runUndo(
                         record.rewindPoint(),
-                        record.getNextRepair(),
+                        record.getNextRepair().buildScript(incident, round.repairForm),
                         options.getBaseline(),
                         storageCores,
                         samplesProgress);
@@ -154,12 +170,29 @@ public final class UndoBenchmark {
             progress.print("Undo " + undoNumber + " is committed");
             CommandRunner.sleep(COOLDOWN);
         }
-        record.mailboxes().parallelStream()
-                .forEach(mailbox -> mailbox.expected().finishUndo());
+        List<MailboxRecord> changed = record.mailboxes().parallelStream()
+                .filter(mailbox -> mailbox.expected().finishUndo())
+                .toList();
         record = record.countUndo();
+        MailboxReads reads =
+                round.readMailboxCount == 0 ? null : readMailboxes(changed, partition.getShare(round.readMailboxCount));
         long startNanos = System.nanoTime();
         Verification verification = verifyMailboxes();
-        return Round.of(execution, traffic.getRecorders(), verification, (System.nanoTime() - startNanos) / 1e9);
+        return Round.of(execution, traffic.getRecorders(), reads, verification, (System.nanoTime() - startNanos) / 1e9);
+    }
+
+    /** Reads up to {@code maxCount} of the mailboxes, evenly spaced from the busiest to the quietest. */
+    private MailboxReads readMailboxes(List<MailboxRecord> mailboxes, int maxCount) throws IOException {
+        int count = Math.min(maxCount, mailboxes.size());
+        List<MailboxRecord> sample = IntStream.range(0, count)
+                .mapToObj(index -> mailboxes.get((int) ((long) index * mailboxes.size() / count)))
+                .toList();
+        progress.print("Reading " + count + " changed mailboxes");
+        MailboxReads reads = new Verifier(frontends, incident, Math.max(1, partition.getShare(READ_CONCURRENCY)))
+                .measureReads(sample);
+        // Another partition's verification would compete with these reads.
+        barrier.await("read" + record.undoCount());
+        return reads;
     }
 
     public Verification verifyMailboxes() throws IOException {

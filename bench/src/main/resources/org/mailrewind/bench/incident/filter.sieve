@@ -16,7 +16,7 @@ if header :contains "Content-Type" ["application/x-msdownload", "application/x-s
 if allof (exists "Reply-To", address :domain :is "reply-to" "payout.invalid") { fileinto "Junk"; stop; }
 if header :is "X-Priority" "1 (Highest)" { fileinto "Junk"; stop; }
 if header :value "ge" :comparator "i;ascii-numeric" "X-Spam-Score" "${SPAM_THRESHOLD}" { fileinto "Junk"; stop; }
-if ${PHISHING_TEST} { fileinto "Junk"; stop; }
+if header :contains "X-Url-Check" "${PHISHING_KEY}" { fileinto "Junk"; stop; }
 ${BODY_RULE}
 if header :is "Auto-Submitted" "auto-replied" { fileinto "Archive"; stop; }
 if address :localpart :is "from" ["receipts", "statements"] { fileinto "Archive"; stop; }

@@ -4,31 +4,48 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.mailrewind.sieve.SieveInput;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.sieve.SieveTarget;
 
 class IncidentTest {
+    static Stream<Arguments> listScripts() {
+        Variant rawBody = new Variant(true, 50, 100, 1, 60, Variant.BodyTransform.RAW, true);
+        return Stream.of(
+                        new Incident(1, 0, 1, 200, false),
+                        new Incident(1, 0, 1, 20_000, true),
+                        new Incident(1, 0, 1, 200, false, Variant.REALISTIC),
+                        new Incident(1, 0, 1, 20_000, true, Variant.REALISTIC),
+                        new Incident(1, 0, 1, 20_000, true, rawBody))
+                .map(EmailGenerator::new)
+                .flatMap(emails -> Stream.of(Filter.values())
+                        .flatMap(filter ->
+                                Stream.of(ScriptForm.values()).map(form -> Arguments.of(emails, filter, form))));
+    }
+
     @ParameterizedTest
-    @CsvSource({"FAULTY, false, 200", "REPAIRED, false, 200", "FAULTY, true, 20000", "REPAIRED, true, 20000"})
-    void eachKindOfMailGetsItsDeclaredVerdict(Filter filter, boolean testsBody, int bodyBytes) throws Exception {
-        EmailGenerator emails = new EmailGenerator(new Incident(1, 0, 1, bodyBytes, testsBody));
-        SieveScript script = SieveScript.compile(filter.buildScript(testsBody));
-        assertThat(script.readsBody()).isEqualTo(testsBody);
-        for (MailKind kind : MailKind.values()) {
+    @MethodSource("listScripts")
+    void eachKindOfMailGetsItsDeclaredVerdict(EmailGenerator emails, Filter filter, ScriptForm form) throws Exception {
+        SieveScript script = SieveScript.compile(filter.buildScript(emails.getIncident(), form));
+        assertThat(script.readsBody()).isEqualTo(emails.getIncident().testsBody());
+        for (MailKind kind : EnumSet.complementOf(EnumSet.of(MailKind.SENT, MailKind.DRAFT))) {
             Folder folder = kind.getFolder(filter);
             for (int index = 0; index < 300; index++) {
                 Email email = emails.generate(0, index, kind);
                 SieveInput input = new SieveInput(
                         email.sender(),
-                        email.recipient(),
+                        email.recipients().getFirst(),
                         email.content().remaining(),
                         email.content(),
                         email::content,

@@ -72,6 +72,7 @@ class BenchmarkResultTest {
                 partition == 0 ? execution : null,
                 Map.of("ordinary", new TreeMap<>(Map.of(START_MILLIS - 20_000, before, START_MILLIS + 500, during))),
                 Map.of(),
+                null,
                 verification,
                 1);
         String json = Json.MAPPER.writeValueAsString(
