@@ -26,11 +26,13 @@ public final class EmailUploader {
     private final MailboxClient client;
     private final String address;
     private final List<ByteBuffer> parts;
+    private final boolean shared;
     private final int sizeBytes;
     private final long uploadId = UPLOAD_IDS.nextLong();
     private volatile boolean hasFailed;
 
-    private EmailUploader(MailboxClient client, String address, List<ByteBuffer> parts) {
+    private EmailUploader(MailboxClient client, String address, List<ByteBuffer> parts, boolean shared) {
+        this.shared = shared;
         this.client = client;
         this.address = address;
         this.parts = parts;
@@ -43,19 +45,44 @@ public final class EmailUploader {
      * so after any failure nothing has been stored.
      */
     public static CompletableFuture<EmailContent> upload(MailboxClient client, String address, ByteBuffer... parts) {
-        EmailUploader uploader = new EmailUploader(client, address, List.of(parts));
-        EmailContent.Builder content = EmailContent.newBuilder().setSizeBytes(uploader.sizeBytes);
-        if (uploader.sizeBytes <= CHUNK_SIZE_BYTES) {
-            return CompletableFuture.completedFuture(
-                    content.setData(uploader.copyChunk(0)).build());
-        }
+        EmailUploader uploader = new EmailUploader(client, address, List.of(parts), false);
+        return uploader.sizeBytes > CHUNK_SIZE_BYTES
+                ? uploader.uploadContent()
+                : CompletableFuture.completedFuture(EmailContent.newBuilder()
+                        .setSizeBytes(uploader.sizeBytes)
+                        .setData(uploader.copyChunk(0))
+                        .build());
+    }
+
+    /**
+     * Like {@link #upload}, for a nonempty email that any mailboxes on the shard of {@code address} can then store without
+     * a copy of their own. It needs feature level 2.
+     */
+    public static CompletableFuture<EmailContent> uploadShared(
+            MailboxClient client, String address, ByteBuffer... parts) {
+        return new EmailUploader(client, address, List.of(parts), true).uploadContent();
+    }
+
+    /** Returns one recipient's email: whole header lines, followed by the result of {@link #uploadShared}. */
+    public static EmailContent addTraceHeaders(EmailContent sharedContent, ByteString traceHeaders) {
+        return sharedContent.toBuilder()
+                .setPrefix(traceHeaders)
+                .setSizeBytes(traceHeaders.size() + sharedContent.getSizeBytes())
+                .build();
+    }
+
+    private CompletableFuture<EmailContent> uploadContent() {
         return MemoryBudget.PROCESS
-                .reserve(address, Math.min(uploader.sizeBytes, MAX_CHUNKS_IN_FLIGHT * CHUNK_SIZE_BYTES), MEMORY_TIMEOUT)
+                .reserve(address, Math.min(sizeBytes, MAX_CHUNKS_IN_FLIGHT * CHUNK_SIZE_BYTES), MEMORY_TIMEOUT)
                 .exceptionally(refusal -> {
                     throw new UnavailableException(String.valueOf(refusal.getMessage()), false);
                 })
-                .thenCompose(memory -> uploader.uploadChunks().whenComplete((_, _) -> memory.close()))
-                .thenApply(_ -> content.setUploadId(uploader.uploadId).build());
+                .thenCompose(memory -> uploadChunks().whenComplete((_, _) -> memory.close()))
+                .thenApply(_ -> EmailContent.newBuilder()
+                        .setSizeBytes(sizeBytes)
+                        .setShared(shared)
+                        .setUploadId(uploadId)
+                        .build());
     }
 
     /** The first chunk goes alone, because it is the one that an overloaded cluster refuses. */
@@ -82,8 +109,11 @@ public final class EmailUploader {
     }
 
     private CompletableFuture<MailboxResponse> uploadChunk(int index) {
-        UploadChunk.Builder chunk =
-                UploadChunk.newBuilder().setUploadId(uploadId).setIndex(index).setData(copyChunk(index));
+        UploadChunk.Builder chunk = UploadChunk.newBuilder()
+                .setUploadId(uploadId)
+                .setShared(shared)
+                .setIndex(index)
+                .setData(copyChunk(index));
         return client.call(MailboxRequest.newBuilder()
                 .setAddress(address)
                 .setUploadChunk(chunk)

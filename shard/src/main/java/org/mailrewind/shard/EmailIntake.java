@@ -11,6 +11,7 @@ import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
@@ -38,6 +39,10 @@ final class EmailIntake {
     CompletableFuture<MailboxResponse> submit(MailboxId id, MailboxRequest request) {
         if (resources.availableWriteBytes.get() < 0) {
             throw new RaftException(RaftException.Reason.OVERLOADED, "the node has too many pending writes");
+        }
+        if ((request.getUploadChunk().getShared() || getContent(request).getShared())
+                && !replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            throw new IllegalArgumentException("a shared upload needs feature level " + FeatureLevel.RELEASE_0_2);
         }
         return runAttempt(id, request, RequestDeadline.of(request), 1);
     }

@@ -27,6 +27,7 @@ import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.ReadEmail;
@@ -67,7 +68,27 @@ class PackedEmailTest {
         String email = buildEmail(
                 "\r\nbefore", PDF + generateBase64(sizeBytes), "\r\nbetween", PDF + generateBase64(sizeBytes));
         deliver(email);
+        checkRandomRanges(email);
+    }
 
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 400_000})
+    void sharedUploadFollowsItsRecipientsHeaderLines(int sizeBytes) {
+        String prefix = "Delivered-To: " + ADDRESS + "\r\n";
+        String email = buildEmail("\r\nbefore", PDF + generateBase64(sizeBytes), "\r\nafter");
+        EmailContent shared = EmailUploader.uploadShared(shard, ADDRESS, ByteBuffer.wrap(email.getBytes(US_ASCII)))
+                .join();
+        activateFilter(":text :is \"after\"");
+        assertThatThrownBy(() -> deliver(EmailUploader.addTraceHeaders(shared, ByteString.copyFromUtf8("\r\nBody"))))
+                .hasMessageContaining("not part of the header block");
+        deliver(EmailUploader.addTraceHeaders(shared, ByteString.copyFromUtf8(prefix)));
+
+        checkRandomRanges(prefix + email);
+        VerdictChange verdicts = testFilter(":text :is \"after\"");
+        assertThat(List.of(verdicts.getOldFolder(), verdicts.getNewFolder())).containsOnly("Junk");
+    }
+
+    private void checkRandomRanges(String email) {
         for (int round = 0; round < 200; round++) {
             int start = random.nextInt(round < 50 ? 300 : email.length());
             int end = Math.min(email.length(), start + random.nextInt(1, round % 2 == 0 ? 200 : 190_000));
@@ -148,10 +169,13 @@ class PackedEmailTest {
     }
 
     private void deliver(String email) {
+        deliver(EmailUploader.upload(shard, ADDRESS, ByteBuffer.wrap(email.getBytes(US_ASCII)))
+                .join());
+    }
+
+    private void deliver(EmailContent content) {
         MailboxRequest.Builder request = Requests.deliver("packed");
-        request.getDeliverBuilder()
-                .setContent(EmailUploader.upload(shard, ADDRESS, ByteBuffer.wrap(email.getBytes(US_ASCII)))
-                        .join());
+        request.getDeliverBuilder().setContent(content);
         shard.call(request.build()).join();
     }
 

@@ -40,9 +40,9 @@ public final class EmailReader {
         return createSource(buffer -> readEmail(id, header, buffer));
     }
 
-    /** Like {@link #openEmail}, for a complete upload. */
-    public EmailSource openUpload(long uploadId, int sizeBytes) {
-        return createSource(buffer -> readChunks(uploadId, sizeBytes, buffer));
+    /** Like {@link #openEmail}, for the {@code sizeBytes} bytes of {@code prefix} and a complete upload. */
+    public EmailSource openUpload(ByteBuffer prefix, UploadTable uploads, long uploadId, int sizeBytes) {
+        return createSource(buffer -> readChunks(prefix, uploads, uploadId, sizeBytes, buffer));
     }
 
     private EmailSource createSource(Consumer<EmailBuffer> reader) {
@@ -70,7 +70,8 @@ public final class EmailReader {
         }
         StoredEmail email = emails.get(id);
         if (email.chunkSizeBytes() != 0) {
-            readChunks(email.uploadId(), email.sizeBytes(), buffer);
+            ByteBuffer prefix = header.slice(header.position(), email.getUploadOffset());
+            readChunks(prefix, emails.getUploads(email.isShared()), email.uploadId(), email.sizeBytes(), buffer);
         } else if (email.sizeBytes() == header.remaining()) {
             buffer.appendHeader(header);
         } else {
@@ -78,10 +79,11 @@ public final class EmailReader {
         }
     }
 
-    private void readChunks(long uploadId, int sizeBytes, EmailBuffer buffer) {
-        int remainingBytes = sizeBytes;
+    private void readChunks(ByteBuffer prefix, UploadTable uploads, long uploadId, int sizeBytes, EmailBuffer buffer) {
+        int remainingBytes = sizeBytes - prefix.remaining();
         buffer.maxCapacityBytes = Math.max(sizeBytes, MAX_SPARE_CAPACITY_BYTES);
-        try (Cursor chunks = emails.scanChunks(uploadId)) {
+        buffer.appendHeader(prefix);
+        try (Cursor chunks = uploads.scanChunks(uploadId)) {
             while (remainingBytes > 0 && chunks.next()) {
                 remainingBytes -= buffer.appendRow(chunks);
             }

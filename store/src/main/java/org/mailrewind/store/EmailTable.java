@@ -7,7 +7,6 @@ import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -23,30 +22,16 @@ import org.mailrewind.store.StoredEmail.Usage;
 import org.mailrewind.store.kv.AdjacentRows;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
-import org.mailrewind.store.kv.Encoder;
-import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.Rows;
 
 /**
- * One mailbox's emails and uploads. A small email is a header row and a body row. A large one is the chunks of its
- * upload, and a copy of its header block. Bodies and chunks are {@linkplain PackedBody packed}.
+ * One mailbox's emails. A small email is a header row and a body row. A large one is the chunks of its
+ * upload, and a copy of its header block. A shared upload lacks the first header lines, which only that copy holds.
+ * Bodies and chunks are {@linkplain PackedBody packed}.
  */
 public final class EmailTable {
     /** Filters see no more of a header block than this, live and in replay. */
     public static final int MAX_STORED_HEADER_BYTES = 1 << 20;
-
-    /**
-     * The chunks received so far of a large email.
-     *
-     * @param chunkCount one more than the highest index
-     * @param published whether an email owns the chunks
-     */
-    public record Upload(long timeMs, int chunkCount, long sizeBytes, boolean published) {
-        static Upload decode(byte[] value) {
-            Decoder in = new Decoder(value);
-            return new Upload(in.readVarint(), in.readInt(), in.readVarint(), in.readBoolean());
-        }
-    }
 
     private final Rows rows;
     private final MailboxId mailbox;
@@ -74,7 +59,7 @@ public final class EmailTable {
 
     /** Returns the header block with its empty line, or its first {@link #MAX_STORED_HEADER_BYTES}. */
     public byte[] readHeader(EmailId id) {
-        return getRequired(HEADERS, Keys.ofPosition(mailbox, id.value()));
+        return BodyRows.getRequired(rows, HEADERS, Keys.ofPosition(mailbox, id.value()));
     }
 
     /** Opens a sequential reader for the header blocks of the emails created after {@code position}. */
@@ -110,7 +95,8 @@ public final class EmailTable {
                 if (header != null) {
                     bytes = UnsafeByteOperations.unsafeWrap(header);
                     if (bodyRow != null) {
-                        bytes = bytes.concat(unpackPrefix(getBodyKey(message.emailId()), bodyRow, bodyBytes));
+                        bytes = bytes.concat(
+                                BodyRows.unpackPrefix(rows, getBodyKey(message.emailId()), bodyRow, bodyBytes));
                     }
                 }
             }
@@ -136,9 +122,9 @@ public final class EmailTable {
         return rows.scan(BODIES, getBodyKey(id), Keys.of(mailbox, Keys.BODY, id.value() + 1));
     }
 
-    /** Scans a large email's chunks in order. */
-    Cursor scanChunks(long uploadId) {
-        return rows.scanPrefix(BODIES, Keys.of(mailbox, Keys.UPLOAD_CHUNK, uploadId));
+    /** Returns the shard's shared uploads, or this mailbox's own. */
+    public UploadTable getUploads(boolean shared) {
+        return new UploadTable(rows, shared ? null : mailbox);
     }
 
     /** Scans the attachment row of the body or chunk with this key. */
@@ -161,37 +147,14 @@ public final class EmailTable {
             return UnsafeByteOperations.unsafeWrap(readHeader(id)).substring(start, end);
         }
         if (email.chunkSizeBytes() != 0) {
-            return readUpload(email.uploadId(), email.chunkSizeBytes(), start, end);
+            int offset = email.getUploadOffset();
+            ByteString uploaded = getUploads(email.isShared())
+                    .read(email.uploadId(), email.chunkSizeBytes(), Math.max(0, start - offset), end - offset);
+            return read(id, email, start, offset).concat(uploaded);
         }
-        ByteString body = readPrefix(getBodyKey(id), end - headerSize);
+        ByteString body = BodyRows.readPrefix(rows, getBodyKey(id), end - headerSize);
         return read(id, email, start, headerSize)
                 .concat(body.substring(Math.max(0, start - headerSize), end - headerSize));
-    }
-
-    /** Returns at least the first {@code length} bytes of a body or chunk, or all if it has fewer. */
-    private ByteString readPrefix(byte[] key, int length) {
-        return unpackPrefix(key, getRequired(BODIES, key), length);
-    }
-
-    private ByteString unpackPrefix(byte[] key, byte[] bodyRow, int length) {
-        return new BodyRow(bodyRow, bodyRow.length)
-                .unpackPrefix(length, () -> ByteBuffer.wrap(getRequired(ATTACHMENTS, key)));
-    }
-
-    public @Nullable Upload findUpload(long uploadId) {
-        byte[] value = rows.get(STATE, Keys.of(mailbox, Keys.UPLOAD, uploadId));
-        return value == null ? null : Upload.decode(value);
-    }
-
-    /** Returns the bytes from {@code start} to {@code end} exclusive of a complete upload. */
-    public ByteString readUpload(long uploadId, int chunkSizeBytes, int start, int end) {
-        ByteString bytes = ByteString.EMPTY;
-        for (int index = start / chunkSizeBytes; (long) index * chunkSizeBytes < end; index++) {
-            int offset = index * chunkSizeBytes;
-            ByteString chunk = readPrefix(getChunkKey(uploadId, index), end - offset);
-            bytes = bytes.concat(chunk.substring(Math.max(0, start - offset), Math.min(chunk.size(), end - offset)));
-        }
-        return bytes;
     }
 
     /** Returns the only live message whose Message-ID header has this hash, or null if there are none or several. */
@@ -207,47 +170,20 @@ public final class EmailTable {
         }
     }
 
-    /** Stores, replaces or, if {@code chunk} is empty, removes a chunk, unless its upload is published. */
-    void putChunk(long uploadId, int index, PackedBody chunk, long timeMs) {
-        Upload upload = findUpload(uploadId);
-        if (upload == null) {
-            upload = new Upload(timeMs, 0, 0, false);
-        } else if (upload.published()) {
-            return;
-        }
-        byte[] key = getChunkKey(uploadId, index);
-        byte[] replaced = index < upload.chunkCount() ? rows.get(BODIES, key) : null;
-        long sizeBytes = upload.sizeBytes() + chunk.getSizeBytes();
-        if (replaced != null) {
-            sizeBytes -= new BodyRow(replaced, replaced.length).getSizeBytes();
-            deleteChunk(key);
-        }
-        putBody(key, chunk);
-        putUpload(uploadId, new Upload(timeMs, Math.max(upload.chunkCount(), index + 1), sizeBytes, false));
-    }
-
-    /** Stores an email from {@code inlineHeader} and {@code body}, or from its complete upload. */
+    /** Stores an email from {@code inlineHeader}, followed by {@code body} or by its complete upload. */
     void create(EmailId id, StoredEmail email, ByteString inlineHeader, PackedBody body) {
         ByteString header = inlineHeader;
         if (email.chunkSizeBytes() == 0) {
-            putBody(getBodyKey(id), body);
+            BodyRows.putBody(rows, getBodyKey(id), body);
         } else {
             int storedSize = Math.min(email.headerSizeBytes(), MAX_STORED_HEADER_BYTES);
-            header = readUpload(email.uploadId(), email.chunkSizeBytes(), 0, storedSize);
-            int chunkCount = Math.ceilDiv(email.sizeBytes(), email.chunkSizeBytes());
-            putUpload(email.uploadId(), new Upload(0, chunkCount, email.sizeBytes(), true));
+            UploadTable uploads = getUploads(email.isShared());
+            header = inlineHeader.concat(
+                    uploads.read(email.uploadId(), email.chunkSizeBytes(), 0, storedSize - inlineHeader.size()));
+            uploads.addEmail(email.uploadId(), email.chunkSizeBytes());
         }
         rows.put(HEADERS, Keys.ofPosition(mailbox, id.value()), header.toByteArray());
         rows.put(STATE, Keys.of(mailbox, Keys.EMAIL, id.value()), email.encode());
-    }
-
-    private void putBody(byte[] key, PackedBody body) {
-        if (body.getSizeBytes() > 0) {
-            rows.put(BODIES, key, body.bodyRow().toByteArray());
-        }
-        if (!body.attachmentRow().isEmpty()) {
-            rows.put(ATTACHMENTS, key, body.attachmentRow().toByteArray());
-        }
     }
 
     /** Reads in one batch the rows for which {@link #updateUsage} is about to be called. */
@@ -313,7 +249,8 @@ public final class EmailTable {
         rows.delete(STATE, Keys.of(mailbox, Keys.EMAIL, id.value()));
         rows.delete(HEADERS, Keys.ofPosition(mailbox, id.value()));
         if (email.chunkSizeBytes() != 0) {
-            deleteUpload(email.uploadId(), Math.ceilDiv(email.sizeBytes(), email.chunkSizeBytes()));
+            int chunkCount = Math.ceilDiv(email.sizeBytes() - email.getUploadOffset(), email.chunkSizeBytes());
+            getUploads(email.isShared()).removeEmail(email.uploadId(), chunkCount);
         } else if (email.sizeBytes() > email.headerSizeBytes()) {
             rows.delete(BODIES, getBodyKey(id));
             if (email.hasAttachmentRow()) {
@@ -322,41 +259,7 @@ public final class EmailTable {
         }
     }
 
-    void deleteUpload(long uploadId, int chunkCount) {
-        rows.delete(STATE, Keys.of(mailbox, Keys.UPLOAD, uploadId));
-        for (int index = 0; index < chunkCount; index++) {
-            deleteChunk(getChunkKey(uploadId, index));
-        }
-    }
-
-    private void deleteChunk(byte[] key) {
-        rows.delete(BODIES, key);
-        rows.delete(ATTACHMENTS, key);
-    }
-
-    private void putUpload(long uploadId, Upload upload) {
-        byte[] value = new Encoder()
-                .putVarint(upload.timeMs())
-                .putVarint(upload.chunkCount())
-                .putVarint(upload.sizeBytes())
-                .putBoolean(upload.published())
-                .build();
-        rows.put(STATE, Keys.of(mailbox, Keys.UPLOAD, uploadId), value);
-    }
-
     byte[] getBodyKey(EmailId id) {
         return Keys.of(mailbox, Keys.BODY, id.value());
-    }
-
-    byte[] getChunkKey(long uploadId, int index) {
-        return Keys.of(mailbox, Keys.UPLOAD_CHUNK, uploadId, index);
-    }
-
-    private byte[] getRequired(Family family, byte[] key) {
-        byte[] value = rows.get(family, key);
-        if (value == null) {
-            throw new IllegalStateException("an email of mailbox " + mailbox + " lacks a row of " + family);
-        }
-        return value;
     }
 }

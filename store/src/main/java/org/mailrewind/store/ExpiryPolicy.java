@@ -28,8 +28,16 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
         return switch (key[0]) {
             case Keys.TIME -> timeMs < shard.getHorizonMs();
             case Keys.DELIVERY_COUNT -> timeMs + ShardReader.DELIVERY_BUCKET_MS <= shard.getHorizonMs();
+            case Keys.SHARED_UPLOAD -> {
+                byte[] value = shard.rows.get(Family.META, key);
+                yield value != null && isUploadExpired(value);
+            }
             default -> false;
         };
+    }
+
+    private boolean isUploadExpired(byte[] value) {
+        return !UploadTable.Upload.decode(value).isPublished() && isOlderThan(value, UPLOAD_TIMEOUT_MS);
     }
 
     boolean isMailboxRowExpired(MailboxHead head, Family family, byte[] key, byte[] value) {
@@ -48,8 +56,7 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
                     }
                     case Keys.UID_REDIRECT, Keys.FOLLOW_UP -> isOlderThan(value, windowMs);
                     case Keys.DUPLICATE, Keys.DISCARD_MARK -> isOlderThan(value, DuplicateRecord.WINDOW_MS);
-                    case Keys.UPLOAD ->
-                        !EmailTable.Upload.decode(value).published() && isOlderThan(value, UPLOAD_TIMEOUT_MS);
+                    case Keys.UPLOAD -> isUploadExpired(value);
                     case Keys.QUOTA_RESERVATIONS -> isOlderThan(value, QuotaReservations.TIMEOUT_MS);
                     case Keys.LAYOUT -> Keys.decode(key).readOrdered() <= horizon;
                     // The horizon crosses an undo only whole, so the Cutover has expired too.

@@ -18,6 +18,7 @@ final class Keys {
     static final char REPLY = 'r'; // client id, sequence
     static final char SNAPSHOT = 's'; // name
     static final char TIME = 't'; // milliseconds
+    static final char SHARED_UPLOAD = 'u'; // upload id
     static final char EXTENSION = 'x'; // the extension's key
     static final char PENDING_TASK = 'z'; // mailbox id, undo of the follow-up notice or zero
 
@@ -49,6 +50,7 @@ final class Keys {
 
     // BODIES and ATTACHMENTS: the mailbox id, a tag, then the fields.
     static final char BODY = 'b'; // email id
+    static final char SHARED_CHUNK = 's'; // upload id, chunk index; the mailbox id is zero
     static final char UPLOAD_CHUNK = 'u'; // upload id, chunk index
 
     /** The length of a mailbox id and a tag. */

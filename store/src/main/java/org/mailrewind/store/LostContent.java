@@ -61,13 +61,15 @@ public final class LostContent {
             replaced |= replaceBodyIfLost(
                     emails.getBodyKey(id), ByteString.EMPTY, email.sizeBytes() - email.headerSizeBytes());
         } else {
-            // The chunks hold the whole email, so the header block is restored from its copy.
-            ByteString header = ByteString.copyFrom(emails.readHeader(id));
-            for (int offset = 0; offset < email.sizeBytes(); offset += chunkBytes) {
-                int end = Math.min(offset + chunkBytes, email.sizeBytes());
+            // The chunks hold the header block too, which is restored from its copy.
+            ByteString header = ByteString.copyFrom(emails.readHeader(id)).substring(email.getUploadOffset());
+            UploadTable uploads = emails.getUploads(email.isShared());
+            int uploadBytes = email.sizeBytes() - email.getUploadOffset();
+            for (int offset = 0; offset < uploadBytes; offset += chunkBytes) {
+                int end = Math.min(offset + chunkBytes, uploadBytes);
                 ByteString prefix = header.substring(Math.min(offset, header.size()), Math.min(end, header.size()));
                 replaced |= replaceBodyIfLost(
-                        emails.getChunkKey(email.uploadId(), offset / chunkBytes), prefix, end - offset);
+                        uploads.getChunkKey(email.uploadId(), offset / chunkBytes), prefix, end - offset);
             }
         }
         if (replaced) {

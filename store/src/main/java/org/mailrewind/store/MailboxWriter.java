@@ -79,7 +79,7 @@ public final class MailboxWriter extends StoredMailbox {
     }
 
     public void putUploadChunk(long uploadId, int index, PackedBody chunk) {
-        emails.putChunk(uploadId, index, chunk, shard.getTimeMs());
+        emails.getUploads(false).putChunk(uploadId, index, chunk, shard.getTimeMs());
     }
 
     public void putDuplicate(ByteString fingerprint, DuplicateRecord record) {

@@ -6,6 +6,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Objects;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.kv.Cursor;
@@ -41,7 +42,12 @@ public final class Reclaimer {
         boolean expired = key[0] == Keys.ACCOUNT
                 ? reclaimMailbox(new MailboxId(new Decoder(key, 1).readFixed()))
                 : policy.isShardRowExpired(key);
-        if (expired) {
+        if (expired && key[0] == Keys.SHARED_UPLOAD) {
+            UploadTable uploads = new UploadTable(rows, null);
+            long uploadId = new Decoder(key, 1).readOrdered();
+            uploads.delete(
+                    uploadId, Objects.requireNonNull(uploads.find(uploadId)).chunkCount());
+        } else if (expired) {
             rows.delete(META, key);
         }
         return expired;
@@ -103,10 +109,10 @@ public final class Reclaimer {
                 }
             }
             case Keys.UPLOAD ->
-                new EmailTable(rows, id)
-                        .deleteUpload(
+                new UploadTable(rows, id)
+                        .delete(
                                 fields.readOrdered(),
-                                EmailTable.Upload.decode(value).chunkCount());
+                                UploadTable.Upload.decode(value).chunkCount());
             case Keys.FOLLOW_UP -> {
                 long undo = fields.readOrdered();
                 if (!fields.hasRemaining()) {

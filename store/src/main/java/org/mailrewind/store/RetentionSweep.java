@@ -81,6 +81,7 @@ public final class RetentionSweep {
             for (char tag : new char[] {Keys.TIME, Keys.DELIVERY_COUNT}) {
                 ranges.add(new Range(null, META, Keys.of(tag, 0), Keys.of(tag, shard.getHorizonMs())));
             }
+            ranges.add(new Range(null, META, Keys.of(Keys.SHARED_UPLOAD, 0), Keys.getEnd(Keys.SHARED_UPLOAD)));
             return;
         }
         MailboxId id = next.getFirst().id();

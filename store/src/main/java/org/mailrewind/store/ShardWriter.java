@@ -93,6 +93,11 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         return true;
     }
 
+    /** Stores a chunk of an upload that the emails of several mailboxes may share. */
+    public void putSharedChunk(long uploadId, int index, PackedBody chunk) {
+        new UploadTable(buffer, null).putChunk(uploadId, index, chunk, getTimeMs());
+    }
+
     /** Marks the state that {@link #rollBack} returns to. */
     public void setSavepoint() {
         buffer.setSavepoint();

@@ -8,6 +8,7 @@ import org.mailrewind.store.kv.Encoder;
  *
  * @param messageIdHash a hash of the Message-ID header, or zero
  * @param chunkSizeBytes nonzero if the bytes are the chunks of upload {@code uploadId}
+ * @param sharedOffset where in the email a shared upload starts, or {@link #NOT_SHARED}
  * @param hasAttachmentRow whether the body of a small email has base64 runs
  * @param usage what refers to the email
  */
@@ -18,8 +19,14 @@ public record StoredEmail(
         long messageIdHash,
         int chunkSizeBytes,
         long uploadId,
+        int sharedOffset,
         boolean hasAttachmentRow,
         Usage usage) {
+    public static final int NOT_SHARED = -1;
+
+    // The bits of the byte after uploadId.
+    private static final int HAS_ATTACHMENT_ROW = 1;
+    private static final int HAS_SHARED_OFFSET = 2;
 
     /**
      * What keeps an email from being reclaimed.
@@ -32,6 +39,15 @@ public record StoredEmail(
         public static final Usage NONE = new Usage(0, 0, 0, false);
     }
 
+    boolean isShared() {
+        return sharedOffset != NOT_SHARED;
+    }
+
+    /** Returns how many bytes of the header block precede the upload. */
+    int getUploadOffset() {
+        return isShared() ? sharedOffset : 0;
+    }
+
     StoredEmail withUsage(Usage newUsage) {
         return new StoredEmail(
                 sizeBytes,
@@ -40,6 +56,7 @@ public record StoredEmail(
                 messageIdHash,
                 chunkSizeBytes,
                 uploadId,
+                sharedOffset,
                 hasAttachmentRow,
                 newUsage);
     }
@@ -51,27 +68,38 @@ public record StoredEmail(
 
     static StoredEmail decode(byte[] value) {
         Decoder in = new Decoder(value);
+        int sizeBytes = in.readInt();
+        int headerSizeBytes = in.readInt();
+        long internalDateMs = in.readSigned();
+        long messageIdHash = in.readOrdered();
+        int chunkSizeBytes = in.readInt();
+        long uploadId = in.readOrdered();
+        int bits = in.readByte();
         return new StoredEmail(
-                in.readInt(),
-                in.readInt(),
-                in.readSigned(),
-                in.readOrdered(),
-                in.readInt(),
-                in.readOrdered(),
-                in.readBoolean(),
+                sizeBytes,
+                headerSizeBytes,
+                internalDateMs,
+                messageIdHash,
+                chunkSizeBytes,
+                uploadId,
+                (bits & HAS_SHARED_OFFSET) != 0 ? in.readInt() : NOT_SHARED,
+                (bits & HAS_ATTACHMENT_ROW) != 0,
                 new Usage(in.readVarint(), in.readVarint(), in.readVarint(), in.readBoolean()));
     }
 
     byte[] encode() {
-        return new Encoder(64)
+        Encoder out = new Encoder(64)
                 .putVarint(sizeBytes)
                 .putVarint(headerSizeBytes)
                 .putSigned(internalDateMs)
                 .putOrdered(messageIdHash)
                 .putVarint(chunkSizeBytes)
                 .putOrdered(uploadId)
-                .putBoolean(hasAttachmentRow)
-                .putVarint(usage.messageCount())
+                .putByte((hasAttachmentRow ? HAS_ATTACHMENT_ROW : 0) | (isShared() ? HAS_SHARED_OFFSET : 0));
+        if (isShared()) {
+            out.putVarint(sharedOffset);
+        }
+        return out.putVarint(usage.messageCount())
                 .putVarint(usage.messageIdXor())
                 .putVarint(usage.releasePosition())
                 .putBoolean(usage.discarded())

@@ -178,7 +178,11 @@ final class CommandApplier {
                 PackedBody packed = command.hasPackedChunk()
                         ? PackedBodies.fromProto(command.getPackedChunk())
                         : PackedBody.wrap(chunk.getData());
-                EmailCommands.putUploadChunk(mailbox, chunk.getUploadId(), chunk.getIndex(), packed);
+                if (chunk.getShared()) {
+                    EmailCommands.putSharedChunk(shard, chunk.getUploadId(), chunk.getIndex(), packed);
+                } else {
+                    EmailCommands.putUploadChunk(mailbox, chunk.getUploadId(), chunk.getIndex(), packed);
+                }
                 yield MailboxResponse.getDefaultInstance();
             }
             case DELIVER -> new EmailCommands(log).deliver(command);

@@ -46,9 +46,18 @@ public final class EmailCommands {
     }
 
     static void putUploadChunk(MailboxWriter mailbox, long uploadId, int index, PackedBody chunk) {
+        checkChunk(index, chunk);
+        mailbox.putUploadChunk(uploadId, index, chunk);
+    }
+
+    static void putSharedChunk(ShardWriter shard, long uploadId, int index, PackedBody chunk) {
+        checkChunk(index, chunk);
+        shard.putSharedChunk(uploadId, index, chunk);
+    }
+
+    private static void checkChunk(int index, PackedBody chunk) {
         Refusals.checkLimit(Integer.toUnsignedLong(index) + 1, MAX_UPLOAD_CHUNK_COUNT, "chunks of an upload");
         Refusals.checkLimit(chunk.getSizeBytes(), EmailUploader.CHUNK_SIZE_BYTES, "bytes of a chunk");
-        mailbox.putUploadChunk(uploadId, index, chunk);
     }
 
     /** Returns a {@link MailboxResponse} or a {@link Retry}. */

@@ -21,6 +21,7 @@ import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.StoredEmail;
+import org.mailrewind.store.UploadTable;
 
 /** An email that is not stored yet: inline bytes, or an upload. */
 public final class IncomingEmail {
@@ -84,13 +85,15 @@ public final class IncomingEmail {
                         : 0);
     }
 
-    /** Returns whether the content is inline, or an upload that has all its bytes and belongs to no email. */
+    /** Returns whether the content is inline, or an upload that has all its bytes and is shared or unused. */
     public static boolean isComplete(EmailContent content, EmailTable emails) {
         if (!content.hasUploadId()) {
             return true;
         }
-        EmailTable.Upload upload = emails.findUpload(content.getUploadId());
-        return upload != null && !upload.published() && upload.sizeBytes() == content.getSizeBytes();
+        UploadTable.Upload upload = emails.getUploads(content.getShared()).find(content.getUploadId());
+        return upload != null
+                && (content.getShared() || !upload.isPublished())
+                && content.getPrefix().size() + upload.sizeBytes() == content.getSizeBytes();
     }
 
     /** Returns the header block as the store will keep it. The caller must not modify it. */
@@ -100,7 +103,13 @@ public final class IncomingEmail {
 
     public EmailSource openSource() {
         return content.hasUploadId()
-                ? emails.get().createReader().openUpload(content.getUploadId(), content.getSizeBytes())
+                ? emails.get()
+                        .createReader()
+                        .openUpload(
+                                content.getPrefix().asReadOnlyByteBuffer(),
+                                getUploads(),
+                                content.getUploadId(),
+                                content.getSizeBytes())
                 : () -> ByteBuffer.wrap(getInlineBytes());
     }
 
@@ -132,7 +141,8 @@ public final class IncomingEmail {
         if (!isComplete(content, mailbox.getEmails())) {
             throw createIncompleteRefusal();
         }
-        ByteString data = content.getData();
+        checkPrefix(content, summary);
+        ByteString data = content.getShared() ? content.getPrefix() : content.getData();
         int inlineHeaderBytes = Math.min(data.size(), summary.getHeaderSizeBytes());
         PackedBody body = summary.hasPackedBody()
                 ? PackedBodies.fromProto(summary.getPackedBody())
@@ -144,9 +154,19 @@ public final class IncomingEmail {
                 summary.getMessageIdHash(),
                 content.hasUploadId() ? CHUNK_SIZE_BYTES : 0,
                 content.getUploadId(),
+                content.getShared() ? data.size() : StoredEmail.NOT_SHARED,
                 !body.attachmentRow().isEmpty(),
                 StoredEmail.Usage.NONE);
         mailbox.createEmail(id, email, data.substring(0, inlineHeaderBytes), body);
+    }
+
+    /** Only the stored header block holds the prefix. */
+    private static void checkPrefix(EmailContent content, EmailSummary summary) {
+        int maxBytes = content.getShared() ? Math.min(summary.getHeaderSizeBytes(), CHUNK_SIZE_BYTES) : 0;
+        if (content.getPrefix().size() > maxBytes || (content.getShared() && !content.hasUploadId())) {
+            throw new IllegalArgumentException("a prefix of "
+                    + content.getPrefix().size() + " bytes is not part of the header block of a shared upload");
+        }
     }
 
     /** Stores the notice that the mailbox's next verb files. */
@@ -165,9 +185,19 @@ public final class IncomingEmail {
     }
 
     private ByteString read(int start, int end) {
-        return content.hasUploadId()
-                ? emails.get().readUpload(content.getUploadId(), CHUNK_SIZE_BYTES, start, end)
-                : content.getData().substring(start, end);
+        if (!content.hasUploadId()) {
+            return content.getData().substring(start, end);
+        }
+        int offset = content.getPrefix().size();
+        ByteString uploaded = getUploads()
+                .read(content.getUploadId(), CHUNK_SIZE_BYTES, Math.max(0, start - offset), Math.max(0, end - offset));
+        return content.getPrefix()
+                .substring(Math.min(start, offset), Math.min(end, offset))
+                .concat(uploaded);
+    }
+
+    private UploadTable getUploads() {
+        return emails.get().getUploads(content.getShared());
     }
 
     private static long hashText(String text) {

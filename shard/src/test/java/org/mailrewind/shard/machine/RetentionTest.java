@@ -17,10 +17,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.DeleteMailboxRequest;
+import org.mailrewind.client.proto.Delivered;
+import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.UploadChunk;
 import org.mailrewind.model.EmailId;
@@ -102,8 +106,8 @@ class RetentionTest extends ShardFixture {
         uploadChunk(ByteString.copyFromUtf8("x"));
 
         assertThat(shard.dumpRows(Family.ATTACHMENTS)).isEmpty();
-        long sizeBytes =
-                shard.readMailbox(mailbox -> mailbox.getEmails().findUpload(5).sizeBytes());
+        long sizeBytes = shard.readMailbox(
+                mailbox -> mailbox.getEmails().getUploads(false).find(5).sizeBytes());
         assertThat(sizeBytes).isEqualTo(1);
     }
 
@@ -213,6 +217,56 @@ class RetentionTest extends ShardFixture {
                         .getFailure()
                         .getMessage())
                 .contains("since the session logged in");
+    }
+
+    @Test
+    void sharedUploadIsStoredOnceAndLivesUntilItsLastEmailExpires() {
+        String body = "Subject: shared\r\n\r\nText\r\n";
+        shard.createMailbox("bea@example.org");
+        uploadSharedChunk(7, body);
+        uploadSharedChunk(8, "Used by no email");
+        deliverShared("bea@example.org", body);
+        long emailId = deliverShared(Requests.ADDRESS, body, "Trash").getEmailId();
+        assertThat(deliverShared(Requests.ADDRESS, body, "Trash").getDuplicate())
+                .isTrue();
+        uploadSharedChunk(7, "A late chunk changes nothing");
+        assertThat(shard.dumpRows(Family.BODIES)).hasSize(2);
+
+        expireAfter(WINDOW_MS + 1);
+        assertThat(shard.dumpRows(Family.HEADERS)).hasSize(1);
+        assertThat(shard.dumpRows(Family.BODIES)).hasSize(1);
+        shard.write(addFlags(select(TRASH, UidSet.ALL), "\\Deleted"));
+        shard.write(expunge(select(TRASH, UidSet.ALL)));
+        expireAfter(WINDOW_MS / 2);
+        assertThat(readEmail(emailId)).isEqualTo("Delivered-To: " + Requests.ADDRESS + "\r\n" + body);
+
+        expireAfter(WINDOW_MS);
+        assertThat(shard.dumpRows(Family.BODIES)).isEmpty();
+        assertThat(shard.dumpRows(Family.META)).noneMatch(row -> row.startsWith(Integer.toHexString('u')));
+    }
+
+    private void uploadSharedChunk(long uploadId, String data) {
+        shard.write(Requests.start()
+                .setUploadChunk(UploadChunk.newBuilder()
+                        .setUploadId(uploadId)
+                        .setShared(true)
+                        .setData(ByteString.copyFromUtf8(data))));
+    }
+
+    private Delivered deliverShared(String address, String body, String... folders) {
+        String prefix = "Delivered-To: " + address + "\r\n";
+        EmailContent shared = EmailContent.newBuilder()
+                .setUploadId(7)
+                .setShared(true)
+                .setSizeBytes(body.length())
+                .build();
+        Command.Builder command = TestShard.prepare(deliver("shared").setAddress(address), folders);
+        command.getMailboxBuilder().getEmailBuilder().setHeaderSizeBytes((prefix + body).indexOf("Text"));
+        command.getMailboxBuilder()
+                .getRequestBuilder()
+                .getDeliverBuilder()
+                .setContent(EmailUploader.addTraceHeaders(shared, ByteString.copyFromUtf8(prefix)));
+        return ((MailboxResponse) shard.apply(command)).getDelivered();
     }
 
     private void uploadChunk(ByteString data) {
