@@ -24,6 +24,7 @@ public final class VerbApiService implements MailService {
     private final NettyTransport transport;
     private final ShardClient client;
     private final ShardMapPoller poller;
+    private final RequestIds requestIds = new RequestIds();
     private final Map<String, long[]> permanentFolderIds = new ConcurrentHashMap<>();
 
     /** Starts connecting. Until a shard map has arrived, requests are retried like any temporary failure. */
@@ -52,12 +53,12 @@ public final class VerbApiService implements MailService {
     @Override
     public MailboxSession openMailbox(String address, CommandRunner runner) {
         long[] folderIds = permanentFolderIds.computeIfAbsent(address, _ -> new long[Folder.values().length]);
-        return new VerbApiSession(client, address, folderIds, runner);
+        return new VerbApiSession(client, requestIds, address, folderIds, runner);
     }
 
     @Override
     public DeliverySession openDelivery(CommandRunner runner) {
-        return new VerbApiSession(client, "", new long[0], runner);
+        return new VerbApiSession(client, requestIds, "", new long[0], runner);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.mailrewind.bench.session;
 
+import org.mailrewind.client.proto.RequestId;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
@@ -59,6 +60,7 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
     private static final String CLIENT_ADDRESS = "192.0.2.1";
 
     private final MailboxClient client;
+private final RequestIds requestIds;
     private final String address;
     private final long[] permanentFolderIds;
     private final CommandRunner runner;
@@ -71,10 +73,11 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
      *
      * @param permanentFolderIds a cache by folder code, with 0 for unknown, that the mailbox's successive sessions share
      */
-    VerbApiSession(MailboxClient client, String address, long[] permanentFolderIds, CommandRunner runner) {
-        this.permanentFolderIds = permanentFolderIds;
+    VerbApiSession(MailboxClient client, RequestIds requestIds, String address, long[] permanentFolderIds, CommandRunner runner) {
         this.client = client;
+this.requestIds = requestIds;
         this.address = address;
+this.permanentFolderIds = permanentFolderIds;
         this.runner = runner;
     }
 
@@ -184,12 +187,12 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
 
     @Override
     public int move(Folder folder, int uid, String destination) throws IOException {
-        return callForNewUid(newRequest().setMove(buildTransfer(folder, uid, destination)));
+        return getNewUid(call(CommandType.WRITE, newRequest().setMove(buildTransfer(folder, uid, destination))));
     }
 
     @Override
     public int copy(Folder folder, int uid, String destination) throws IOException {
-        return callForNewUid(newRequest().setCopy(buildTransfer(folder, uid, destination)));
+        return getNewUid(writeOnce(newRequest().setCopy(buildTransfer(folder, uid, destination))));
     }
 
     @Override
@@ -198,7 +201,7 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
                 .setFolder(folder.getImapName())
                 .setFlags(FlagSet.newBuilder().setSystem(Flag.SEEN.getBit()))
                 .setContent(wrapContent(content));
-        return callForNewUid(newRequest().setAppend(append));
+        return getNewUid(writeOnce(newRequest().setAppend(append)));
     }
 
     private TransferMessages.Builder buildTransfer(Folder folder, int uid, String destination) throws IOException {
@@ -207,8 +210,8 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
                 .setDestination(destination);
     }
 
-    private int callForNewUid(MailboxRequest.Builder request) throws IOException {
-        Placed placed = call(CommandType.WRITE, request).getPlaced();
+    private static int getNewUid(MailboxResponse response) {
+        Placed placed = response.getPlaced();
         return placed.getUidsCount() == 0 ? 0 : placed.getUids(0);
     }
 
@@ -220,23 +223,19 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
 
     @Override
     public void createFolder(String name) throws IOException {
-        call(
-                CommandType.WRITE,
-                newRequest().setCreateFolder(CreateFolderRequest.newBuilder().setName(name)));
+        writeOnce(newRequest().setCreateFolder(CreateFolderRequest.newBuilder().setName(name)));
     }
 
     @Override
     public void renameFolder(String name, String newName) throws IOException {
         RenameFolderRequest.Builder rename =
                 RenameFolderRequest.newBuilder().setSource(name).setDestination(newName);
-        call(CommandType.WRITE, newRequest().setRenameFolder(rename));
+        writeOnce(newRequest().setRenameFolder(rename));
     }
 
     @Override
     public void deleteFolder(String name) throws IOException {
-        call(
-                CommandType.WRITE,
-                newRequest().setDeleteFolder(DeleteFolderRequest.newBuilder().setName(name)));
+        writeOnce(newRequest().setDeleteFolder(DeleteFolderRequest.newBuilder().setName(name)));
     }
 
     @Override
@@ -313,6 +312,16 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
 
     private MailboxRequest.Builder newRequest() {
         return MailboxRequest.newBuilder().setAddress(address).setClientAddress(CLIENT_ADDRESS);
+    }
+
+    /** Sends a write that is not idempotent. */
+    private MailboxResponse writeOnce(MailboxRequest.Builder builder) throws IOException {
+        RequestId id = requestIds.allocateId();
+        try {
+            return call(CommandType.WRITE, builder.setRequestId(id));
+        } finally {
+            requestIds.releaseId(id);
+        }
     }
 
     private MailboxResponse call(CommandType type, MailboxRequest.Builder builder) throws IOException {
