@@ -1,8 +1,8 @@
 package org.mailrewind.bench.session;
 
 import java.security.SecureRandom;
-import java.util.SequencedSet;
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.mailrewind.client.proto.RequestId;
 
 /**
@@ -16,7 +16,11 @@ final class RequestIds {
 
     synchronized RequestId allocateId() {
         pendingSequences.add(++lastSequence);
-        return RequestId.newBuilder().setClient(clientId).setSequence(lastSequence).setCompletedBelow(pendingSequences.getFirst()).build();
+        return RequestId.newBuilder()
+                .setClient(clientId)
+                .setSequence(lastSequence)
+                .setCompletedBelow(pendingSequences.getFirst())
+                .build();
     }
 
     synchronized void releaseId(RequestId id) {

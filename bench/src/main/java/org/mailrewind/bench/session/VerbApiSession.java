@@ -1,6 +1,5 @@
 package org.mailrewind.bench.session;
 
-import org.mailrewind.client.proto.RequestId;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
@@ -43,6 +42,7 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.client.proto.Placed;
 import org.mailrewind.client.proto.RenameFolderRequest;
+import org.mailrewind.client.proto.RequestId;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.StoreFlags;
 import org.mailrewind.client.proto.SubscribeRequest;
@@ -60,7 +60,7 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
     private static final String CLIENT_ADDRESS = "192.0.2.1";
 
     private final MailboxClient client;
-private final RequestIds requestIds;
+    private final RequestIds requestIds;
     private final String address;
     private final long[] permanentFolderIds;
     private final CommandRunner runner;
@@ -73,11 +73,16 @@ private final RequestIds requestIds;
      *
      * @param permanentFolderIds a cache by folder code, with 0 for unknown, that the mailbox's successive sessions share
      */
-    VerbApiSession(MailboxClient client, RequestIds requestIds, String address, long[] permanentFolderIds, CommandRunner runner) {
+    VerbApiSession(
+            MailboxClient client,
+            RequestIds requestIds,
+            String address,
+            long[] permanentFolderIds,
+            CommandRunner runner) {
         this.client = client;
-this.requestIds = requestIds;
+        this.requestIds = requestIds;
         this.address = address;
-this.permanentFolderIds = permanentFolderIds;
+        this.permanentFolderIds = permanentFolderIds;
         this.runner = runner;
     }
 
