@@ -1,5 +1,7 @@
 package org.mailrewind.imap;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,6 +69,21 @@ class ResourceLimitTest {
         String pattern = "*a".repeat(400) + "b";
         checkAbandonedCommandEnds(
                 "LIST (SUBSCRIBED) \"\" (" + String.join(" ", Collections.nCopies(1000, pattern)) + ")");
+    }
+
+    @Test
+    void sessionAnnouncesABoundedNumberOfKeywords() throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            client.appendMessages("INBOX", 9);
+            client.run("SELECT INBOX");
+            for (int number = 1; number <= 9; number++) {
+                String keywords = IntStream.range(256 * number, 256 * (number + 1)).mapToObj(index -> "k" + index).collect(Collectors.joining(" "));
+                assertThat(client.run("STORE " + number + " FLAGS (" + keywords + ")"))
+                        .anyMatch(line -> line.contains(" FETCH ") && line.contains(" k"))
+                        .filteredOn(line -> line.startsWith("* FLAGS"))
+                        .hasSize(number <= 8 ? 1 : 0);
+            }
+        }
     }
 
     @ParameterizedTest

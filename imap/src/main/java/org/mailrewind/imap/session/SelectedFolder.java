@@ -42,6 +42,9 @@ public final class SelectedFolder {
 
     private static final int MAX_FLAG_ROUNDS = 3;
 
+    /** A folder can have 256 keywords per message. Further ones appear in FETCH responses, but not in FLAGS. */
+    private static final int MAX_ANNOUNCED_KEYWORD_COUNT = 2048;
+
     private final Session session;
     private final ResponseWriter writer;
     private final FolderView view;
@@ -148,7 +151,7 @@ public final class SelectedFolder {
 
     /** Sends FLAGS if {@code flags} has a keyword that the client has not been told exists. */
     public void announceKeywords(FlagSet flags) {
-        if (keywords.addAll(flags.getKeywordsList())) {
+        if (keywords.size() < MAX_ANNOUNCED_KEYWORD_COUNT && keywords.addAll(flags.getKeywordsList())) {
             writeFlagList();
         }
     }
