@@ -57,11 +57,9 @@ class RulesUpgradeIT {
     @Test
     void storedUndosKeepTheirResultsAndUnrepairedHistoriesGetVersion2() throws Exception {
         ApiOperator operator = new ApiOperator(cluster);
-        List<String> repairedBefore = cluster.createMailboxes(HISTORIES.size());
-        List<String> repairedAfter = cluster.createMailboxes(HISTORIES.size());
         String incident = operator.setFilter(FAULTY_FILTER);
-        playHistories(repairedBefore);
-        playHistories(repairedAfter);
+        List<String> repairedBefore = playHistories();
+        List<String> repairedAfter = playHistories();
         operator.runUndo(Map.of("to", incident, "mailboxes", repairedBefore, "filter", INBOX));
         String secondIncident = playStaleWrites(operator);
 
@@ -85,15 +83,25 @@ class RulesUpgradeIT {
         cluster.run("undo", "verify");
     }
 
-    private void playHistories(List<String> addresses) throws Exception {
+    /** Returns the mailbox of each history. */
+    private List<String> playHistories() throws Exception {
+        List<String> addresses = new ArrayList<>(cluster.createMailboxes(HISTORIES.size()));
         for (int index = 0; index < HISTORIES.size(); index++) {
-            History history = HISTORIES.get(index);
-            for (int count = 0; count < history.emailCount(); count++) {
-                cluster.deliver(addresses.get(index), history.subject());
+            for (int attempt = 1; !playHistory(HISTORIES.get(index), addresses.get(index)); attempt++) {
+                assertThat(attempt).as("stalled attempts").isLessThan(ImapUser.MAX_TIMED_ATTEMPT_COUNT);
+                addresses.set(index, cluster.createMailboxes(1).getFirst());
             }
-            try (ImapUser user = new ImapUser(cluster, addresses.get(index))) {
-                runCommands(user, history.commands());
-            }
+        }
+        return addresses;
+    }
+
+    /** Returns false if a stall may have changed the result. Time matters only once a body has been shown. */
+    private boolean playHistory(History history, String address) throws Exception {
+        for (int count = 0; count < history.emailCount(); count++) {
+            cluster.deliver(address, history.subject());
+        }
+        try (ImapUser user = new ImapUser(cluster, address)) {
+            return user.runWithinReadingTime(history.commands().split(";", -1)) || !history.commands().contains("BODY");
         }
     }
 

@@ -219,12 +219,15 @@ class UndoRulesIT extends UserFixture {
 
     @Test
     void example21MarkingDownloadedMailWhileDeletingIsNotReading() throws Exception {
-        deliverWithFilter(JUNK);
-        runAsOtherClient("SELECT Junk", FETCH_BODY);
-        user.runCommands("SELECT Junk");
-        user.session.sendLine("seen " + ADD_SEEN);
-        user.runCommands("MOVE 1 Trash");
-        user.runCommands("SELECT Trash", ADD_DELETED, EXPUNGE);
+        // Each attempt has its own email and rewind point.
+        boolean isImmediate = false;
+        for (int attempt = 0; attempt < ImapUser.MAX_TIMED_ATTEMPT_COUNT && !isImmediate; attempt++) {
+            deliverWithFilter(JUNK);
+            runAsOtherClient("SELECT Junk", FETCH_BODY);
+            user.runCommands("SELECT Junk");
+            isImmediate = user.runWithinReadingTime(ADD_SEEN, "MOVE 1 Trash");
+            user.runCommands("SELECT Trash", ADD_DELETED, EXPUNGE);
+        }
         repairFilter(INBOX);
         checkResult(List.of("INBOX mail"), RESTORED);
     }
