@@ -333,3 +333,30 @@ use, for the methods that the product relies on. The third review's assumptions 
 - An interrupted export leaves its unsynced group in `tmp`. The next run overwrites those files, unless their flags have
   changed.
 - Cancelling a watch frees the session, but the shard keeps the watch until its timeout of 2 minutes.
+
+# Seventh review: the tests of rules version 2, and resource limits
+
+A model that wrote none of the changes read the changed assertions since release 0.1.0, and searched IMAP, SMTP's delivery,
+the admin API and the shard's queries for unbounded work. The sizes are computed from the limits, not measured.
+
+## Fixed, most harmful first
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| A trace copied whole Subject, From and Message-ID fields, which a sender decides: 500 MB per call. | They are cut to 1,000 characters. | `ShardHostTest` |
+| A trace could have 2 million events and a history page 5,000, each with 64 KiB of keywords. | 50,000 events in all, and short flag lists. | `ShardHostTest` |
+| Each session cached 4,096 flag changes of any size (300 MB), and every keyword that it met. | 1 MiB and about 2,048 keywords. | `SessionMemoryTest`, `ResourceLimitTest` |
+| `LIST` stored 63 ancestors for each of 20,000 names (1 GB), never yielded, and outlived its client. | Ancestors are generated in order from the sorted names. | `NameHierarchyTest`, `ResourceLimitTest`; none under a capped heap |
+| Each `$` of a search copied the saved result. | The keys share one copy. | `SessionMemoryTest` |
+| An exported email was outside the budget, also while its client stalled. | It is reserved until it has been sent. | `AdminServerTest` |
+| A `FETCH` did not yield between its 1,000 sections, or probe a departed client inside a response. | It yields, and flushes the partial response. | None |
+
+## Left
+
+- The fault tests no longer upgrade during a replay. That needs a checker for version 1 of the rules.
+- Their checker accepts both results after any single `\Seen` on misfiled mail, however soon the deletion follows.
+- An admin request continues after its client has left, and control scans have no deadline in the shard's queue.
+- A shard returns a mailbox's folders and subscriptions in one response of up to 40 MB, outside its budget.
+- JSON responses of the admin API are bounded one by one, but are not in the budget.
+- Spool files of `APPEND` and chunked downloads are bounded only by the number of sessions.
+- SMTP hashes an email with a per-attempt header field a second time, in one step on the event loop.

@@ -1,7 +1,5 @@
 package org.mailrewind.imap;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,8 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,7 +77,9 @@ class ResourceLimitTest {
             client.appendMessages("INBOX", 9);
             client.run("SELECT INBOX");
             for (int number = 1; number <= 9; number++) {
-                String keywords = IntStream.range(256 * number, 256 * (number + 1)).mapToObj(index -> "k" + index).collect(Collectors.joining(" "));
+                String keywords = IntStream.range(256 * number, 256 * (number + 1))
+                        .mapToObj(index -> "k" + index)
+                        .collect(Collectors.joining(" "));
                 assertThat(client.run("STORE " + number + " FLAGS (" + keywords + ")"))
                         .anyMatch(line -> line.contains(" FETCH ") && line.contains(" k"))
                         .filteredOn(line -> line.startsWith("* FLAGS"))

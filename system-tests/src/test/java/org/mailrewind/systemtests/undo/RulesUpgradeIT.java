@@ -101,7 +101,8 @@ class RulesUpgradeIT {
             cluster.deliver(address, history.subject());
         }
         try (ImapUser user = new ImapUser(cluster, address)) {
-            return user.runWithinReadingTime(history.commands().split(";", -1)) || !history.commands().contains("BODY");
+            return user.runWithinReadingTime(history.commands().split(";", -1))
+                    || !history.commands().contains("BODY");
         }
     }
 
