@@ -50,7 +50,7 @@ final class TestServer implements AutoCloseable {
     private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
     private final LoginVerifier loginVerifier = new LoginVerifier(1, registry);
     private final List<MailboxRequest> requests = new ArrayList<>();
-    private final CutoverExtension cutovers = new CutoverExtension();
+    private final ManualCutovers cutovers = new ManualCutovers();
     private final EmbeddedShard shards;
     private final Listener listener;
     private volatile Fault fault = new Fault(_ -> false, new IllegalStateException());

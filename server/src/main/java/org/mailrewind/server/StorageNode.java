@@ -28,8 +28,8 @@ import org.mailrewind.server.config.NodeConfiguration;
 import org.mailrewind.server.config.StorageSettings;
 import org.mailrewind.shard.ShardHost;
 import org.mailrewind.shard.ShardOptions;
-import org.mailrewind.shard.undo.UndoOptions;
 import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.undo.worker.UndoOptions;
 
 /** Assembles a storage node. Stopping a replica hands over its leadership, so the transport is closed last. */
 final class StorageNode {

@@ -11,11 +11,11 @@ import org.mailrewind.client.proto.CreateMailboxes;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.LogRecords;
-import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.query.ControlQueries;
 import org.mailrewind.shard.query.PurgeQuery;
+import org.mailrewind.shard.undo.ShardUndo;
 import org.mailrewind.store.ShardView;
 
 /** Serves the control API on a shard's leader. It never blocks its caller: scans run on the scan pool. */
@@ -23,21 +23,21 @@ final class ControlService {
     private static final int MAX_COMMAND_ACCOUNT_COUNT = 250;
 
     private final ShardReplica replica;
-    private final ShardExtension<?> extension;
+    private final ShardUndo undo;
     private final WorkerPool pool;
 
-    ControlService(ShardReplica replica, ShardExtension<?> extension, WorkerPool pool) {
+    ControlService(ShardReplica replica, ShardUndo undo, WorkerPool pool) {
         this.replica = replica;
-        this.extension = extension;
+        this.undo = undo;
         this.pool = pool;
     }
 
     CompletableFuture<ControlResponse> handle(ControlRequest request) {
-        // The proposer cannot check what the extension copies into its commands.
+        // The proposer cannot check what the undo engine copies into its commands.
         LogRecords.checkRequest(request);
         return switch (request.getOperationCase()) {
             case CONFIRM_LEADER -> replica.readBarrier().thenApply(_ -> ControlResponse.getDefaultInstance());
-            case DIRECT_UNDO, INSPECT_UNDO -> extension.handle(request);
+            case DIRECT_UNDO, INSPECT_UNDO -> undo.handle(request);
             // A script that does not compile would fail every delivery.
             case ACTIVATE_FILTER ->
                 CompletableFuture.runAsync(

@@ -8,7 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
-import org.mailrewind.shard.extension.BackgroundThreads;
+import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 import org.mailrewind.store.kv.StorageEngine;
 
 /** The memory, threads and meters that the replicas of a node share. */

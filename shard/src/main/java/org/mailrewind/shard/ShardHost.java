@@ -33,9 +33,9 @@ import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
-import org.mailrewind.shard.extension.BackgroundThreads;
-import org.mailrewind.shard.extension.ShardExtension;
-import org.mailrewind.shard.proto.ExtensionMessage;
+import org.mailrewind.shard.proto.FollowerMessage;
+import org.mailrewind.shard.undo.ShardUndo;
+import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 import org.mailrewind.store.kv.Database;
 
 /**
@@ -48,7 +48,7 @@ public final class ShardHost implements AutoCloseable {
 
     private final NodeResources resources;
     private final RaftNode raftNode;
-    private final ShardExtension.Factory<?> extensionFactory;
+    private final ShardUndo.Factory undoFactory;
     private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("shard-timer").daemon().factory());
@@ -66,15 +66,15 @@ public final class ShardHost implements AutoCloseable {
             RaftNode raftNode,
             RpcServer rpcServer,
             RpcClient rpcClient,
-            ShardExtension.Factory<?> extensionFactory,
+            ShardUndo.Factory undoFactory,
             MeterRegistry registry) {
         this.raftNode = raftNode;
         requestTimer = getRequestTimer(registry);
-        this.extensionFactory = extensionFactory;
+        this.undoFactory = undoFactory;
         resources = new NodeResources(options, rpcServer, rpcClient, registry);
         rpcServer.register(ShardMethods.MAILBOX, this::handle);
         rpcServer.register(ShardMethods.CONTROL, this::handle);
-        rpcServer.register(ExtensionContext.CALL_FOLLOWER, this::handle);
+        rpcServer.register(ReplicaContext.CALL_FOLLOWER, this::handle);
         Gauge.builder("mailrewind.shard.over.budget", replicas, ShardHost::countShardsOverBudget)
                 .description("Led shards whose byte budget has shortened the retention window")
                 .register(registry);
@@ -132,7 +132,7 @@ public final class ShardHost implements AutoCloseable {
         }
         ShardReplica replica = replicas.get(shard);
         if (replica == null) {
-            replica = new ShardReplica(shard, getDirectory(shard), resources, raftNode, extensionFactory);
+            replica = new ShardReplica(shard, getDirectory(shard), resources, raftNode, undoFactory);
             try {
                 replica.start(initialVoters);
             } catch (IOException | RuntimeException e) {
@@ -201,15 +201,14 @@ public final class ShardHost implements AutoCloseable {
     }
 
     /** A node without the replica gives an empty payload. */
-    private CompletableFuture<ExtensionMessage> handle(ExtensionMessage request) {
+    private CompletableFuture<FollowerMessage> handle(FollowerMessage request) {
         ShardReplica replica = replicas.get(request.getShard());
         return replica == null
-                ? CompletableFuture.completedFuture(ExtensionMessage.getDefaultInstance())
-                : replica.getExtension()
+                ? CompletableFuture.completedFuture(FollowerMessage.getDefaultInstance())
+                : replica.getUndo()
                         .handleLeaderCall(request.getPayload())
-                        .thenApply(payload -> ExtensionMessage.newBuilder()
-                                .setPayload(payload)
-                                .build());
+                        .thenApply(payload ->
+                                FollowerMessage.newBuilder().setPayload(payload).build());
     }
 
     private <R> CompletableFuture<R> serve(

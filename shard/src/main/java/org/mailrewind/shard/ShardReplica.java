@@ -15,12 +15,12 @@ import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
-import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.machine.ShardStateMachine;
 import org.mailrewind.shard.proto.DigestRange;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.query.ChangeQuery;
+import org.mailrewind.shard.undo.ShardUndo;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.ShardWriter;
@@ -40,7 +40,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     private final Proposer proposer;
     private final Watches watches = new Watches();
     private final CompletableFuture<RaftGroup<Entry, List<Object>>> group = new CompletableFuture<>();
-    private final ShardExtension<?> extension;
+    private final ShardUndo undo;
     private final ShardStateMachine stateMachine;
     private final MailboxService mailboxService;
     private final ControlService controlService;
@@ -54,8 +54,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     private volatile boolean rebuilding;
 
     /** Opens the database. The replica serves nothing before {@link #start}. */
-    ShardReplica(
-            int shard, Path directory, NodeResources resources, RaftNode raftNode, ShardExtension.Factory<?> factory)
+    ShardReplica(int shard, Path directory, NodeResources resources, RaftNode raftNode, ShardUndo.Factory factory)
             throws IOException {
         this.shard = shard;
         this.resources = resources;
@@ -63,21 +62,17 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         database = new Database(resources.engine, directory);
         proposer = new Proposer(
                 this::getGroup, resources.options.clock(), this::getFeatureLevel, resources.availableWriteBytes);
-        extension = createExtension(factory);
-        stateMachine = openStateMachine(extension);
+        undo = factory.create(new ReplicaContext(this, raftNode.getAddress(), resources.rpcClient));
+        stateMachine = openStateMachine();
         mailboxService = new MailboxService(this, resources);
-        controlService = new ControlService(this, extension, resources.scanPool);
+        controlService = new ControlService(this, undo, resources.scanPool);
         maintenance = new Maintenance(this, resources);
         digests = new ReplicaDigests(this, resources.digestThread);
     }
 
-    private <R> ShardExtension<R> createExtension(ShardExtension.Factory<R> factory) {
-        return factory.create(new ExtensionContext<>(this, raftNode.getAddress(), resources.rpcClient));
-    }
-
-    private ShardStateMachine openStateMachine(ShardExtension<?> extension) throws IOException {
+    private ShardStateMachine openStateMachine() throws IOException {
         try {
-            return new ShardStateMachine(database, extension, new MachineListener(), resources.checkpointPool);
+            return new ShardStateMachine(database, undo::apply, new MachineListener(), resources.checkpointPool);
         } catch (RuntimeException e) {
             if (Failures.findCorruption(e).isEmpty()) {
                 database.close();
@@ -86,7 +81,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
             LOG.error("Shard {} is corrupt; rebuilding it from a checkpoint and the log", shard, e);
             resources.corruptions.increment();
             database.clear();
-            return new ShardStateMachine(database, extension, new MachineListener(), resources.checkpointPool);
+            return new ShardStateMachine(database, undo::apply, new MachineListener(), resources.checkpointPool);
         }
     }
 
@@ -222,8 +217,8 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         return controlService;
     }
 
-    ShardExtension<?> getExtension() {
-        return extension;
+    ShardUndo getUndo() {
+        return undo;
     }
 
     ReplicaDigests getDigests() {
@@ -242,7 +237,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         if (leading) {
             stateMachine.onLeaderStop();
         }
-        extension.close();
+        undo.close();
         stateMachine.close();
         database.close();
     }
@@ -286,13 +281,14 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         }
 
         @Override
-        public void onLeaderStart(ShardWriter state) {
+        public void onLeaderStart(ShardWriter state, long term) {
             updateFilter(state);
             countedPosition = state.getPosition();
             adoptFeatureLevel(state.getFeatureLevel());
             watches.open();
             rebuilding = false;
             leading = true;
+            undo.onLeaderStart(term);
         }
 
         @Override
@@ -300,6 +296,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
             leading = false;
             changes.clear();
             watches.close();
+            undo.onLeaderStop();
         }
 
         @Override

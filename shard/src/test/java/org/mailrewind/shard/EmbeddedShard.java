@@ -26,7 +26,7 @@ import org.mailrewind.raft.StateMachine;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
-import org.mailrewind.shard.extension.ShardExtension;
+import org.mailrewind.shard.undo.ShardUndo;
 
 /**
  * A real shard in this process, without replication or sockets, for the tests of the modules above. It owns every
@@ -40,11 +40,11 @@ public final class EmbeddedShard implements MailboxClient, ControlClient, AutoCl
     private final RpcClient rpc;
     private final ShardHost host;
 
-    public EmbeddedShard(ShardOptions options, ShardExtension.Factory<?> extensionFactory) throws IOException {
+    public EmbeddedShard(ShardOptions options, ShardUndo.Factory undoFactory) throws IOException {
         InMemoryNetwork network = new InMemoryNetwork();
         rpc = network.newClient(ADDRESS);
         host = new ShardHost(
-                options, raftNode, network.newServer(ADDRESS), rpc, extensionFactory, new SimpleMeterRegistry());
+                options, raftNode, network.newServer(ADDRESS), rpc, undoFactory, new SimpleMeterRegistry());
         host.startReplica(0, List.of(ADDRESS)).forceRecover().join();
     }
 

@@ -130,7 +130,7 @@ class ProposerTest {
     private CompletableFuture<Object> submit(int sizeBytes, Priority priority) {
         return proposer.submit(
                 Command.newBuilder()
-                        .setExtension(ByteString.copyFrom(new byte[sizeBytes]))
+                        .setUndo(ByteString.copyFrom(new byte[sizeBytes]))
                         .build(),
                 priority,
                 MAILBOX);

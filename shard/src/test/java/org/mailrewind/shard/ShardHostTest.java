@@ -70,8 +70,8 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
-import org.mailrewind.shard.undo.UndoOptions;
 import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.undo.worker.UndoOptions;
 
 class ShardHostTest {
     private static final long INBOX = 1;

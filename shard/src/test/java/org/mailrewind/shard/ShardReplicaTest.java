@@ -26,8 +26,8 @@ import org.mailrewind.raft.StateMachine;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
-import org.mailrewind.shard.undo.UndoOptions;
 import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.undo.worker.UndoOptions;
 
 class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
     private static final int MAX_REQUEST_THREAD_COUNT = 32;

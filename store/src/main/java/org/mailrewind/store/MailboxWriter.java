@@ -156,10 +156,6 @@ public final class MailboxWriter extends StoredMailbox {
         }
     }
 
-    private boolean hasOpenStage() {
-        return head.stageState == MailboxHead.STAGE_OPEN;
-    }
-
     private HistoryRecord finishVerb(HistoryRecord.Builder record) {
         Verb verb = record.getVerb();
         cutoverUndo = verb.getCutover().getUndo();

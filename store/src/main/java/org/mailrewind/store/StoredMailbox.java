@@ -53,6 +53,11 @@ public sealed class StoredMailbox permits MailboxWriter {
         return head.deleted;
     }
 
+    /** Returns whether a cutover has written staged rows that it has not published. */
+    public boolean hasOpenStage() {
+        return head.stageState == MailboxHead.STAGE_OPEN;
+    }
+
     /** Returns the number of the last undo that cut this mailbox over, or zero. */
     public long getLastUndo() {
         return head.lastUndo;

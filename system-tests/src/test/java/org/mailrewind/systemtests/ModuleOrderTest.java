@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Checks the dependencies between modules against the table in docs/architecture.md. */
@@ -73,6 +74,31 @@ class ModuleOrderTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "io.netty..", "org.rocksdb..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void undoPackagesUseOnlyLowerLayers() {
+        allowShardDependencies("machine");
+        allowShardDependencies("undo.pacing");
+        allowShardDependencies("undo.state", "machine");
+        allowShardDependencies("undo.worker", "machine", "undo.state", "undo.pacing");
+        allowShardDependencies("undo.leader", "machine", "undo.state", "undo.pacing", "undo.worker");
+    }
+
+    /** Forbids {@code source} to use the shard's root package, and any of its layers but {@code targets}. */
+    private static void allowShardDependencies(String source, String... targets) {
+        String root = "org.mailrewind.shard";
+        Stream<String> forbidden = Stream.of(
+                        "machine", "undo", "undo.pacing", "undo.state", "undo.worker", "undo.leader")
+                .filter(layer -> !layer.equals(source) && !List.of(targets).contains(layer))
+                .map(layer -> root + "." + layer);
+        noClasses()
+                .that()
+                .resideInAPackage(root + "." + source)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(Stream.concat(Stream.of(root), forbidden).toArray(String[]::new))
                 .check(CLASSES);
     }
 

@@ -26,20 +26,20 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.rpc.NodeAddress;
-import org.mailrewind.shard.extension.ShardContext;
-import org.mailrewind.shard.extension.ShardExtension;
-import org.mailrewind.shard.machine.ExtensionResult;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.IncomingEmail;
 import org.mailrewind.shard.machine.ShardStateMachine;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
-import org.mailrewind.shard.undo.CutoverOutcome;
-import org.mailrewind.shard.undo.UndoOptions;
+import org.mailrewind.shard.undo.ShardUndo;
 import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.undo.state.CutoverOutcome;
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.ShardView;
+import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.kv.Database;
 
 /** The real shard state machine, store and undo engine. A crash loses everything that is not in the store. */
@@ -70,7 +70,7 @@ final class SimulatedShard implements AutoCloseable {
             return term.log(Command.newBuilder().setControl(request)).thenApply(ControlResponse.class::cast);
         }
         // The engine's long poll uses real time.
-        return term.extension.handle(request.toBuilder()
+        return term.engine.handle(request.toBuilder()
                 .setDirectUndo(request.getDirectUndo().toBuilder().clearWaitMs())
                 .build());
     }
@@ -115,11 +115,11 @@ final class SimulatedShard implements AutoCloseable {
         term.stop();
     }
 
-    private final class Term implements ShardContext<List<CutoverOutcome>> {
+    private final class Term implements ShardContext, ShardStateMachine.Listener {
         final Map<MailboxId, Long> holdEndsMs = new HashMap<>();
-        final ShardExtension<List<CutoverOutcome>> extension;
+        final ShardUndo engine;
         /** Reads the leader's own store. */
-        final ShardExtension<List<CutoverOutcome>> follower;
+        final ShardUndo follower;
 
         final ShardStateMachine machine;
         final CrashingLeader<Entry, List<Object>> leader;
@@ -129,9 +129,9 @@ final class SimulatedShard implements AutoCloseable {
             Random random = events.getRandom();
             Executor workers = events.createUnorderedExecutor(MAX_WORKER_DELAY_MS);
             UndoOptions options = new UndoOptions(2, random.nextBoolean() ? CACHE_BYTES : 0);
-            extension = new UndoService(options, workers, new SimpleMeterRegistry()).create(this);
+            engine = new UndoService(options, workers, new SimpleMeterRegistry()).create(this);
             follower = new UndoService(options, workers, new SimpleMeterRegistry()).create(this);
-            machine = new ShardStateMachine(database, extension, (_, _) -> {}, Runnable::run);
+            machine = new ShardStateMachine(database, engine::apply, this, Runnable::run);
             leader = new CrashingLeader<>(
                     events,
                     machine,
@@ -141,6 +141,19 @@ final class SimulatedShard implements AutoCloseable {
                         stop();
                         events.schedule(random.nextInt(MAX_ELECTION_MS), () -> term = new Term());
                     });
+        }
+
+        @Override
+        public void onFolderChanged(MailboxId mailbox, long folderId) {}
+
+        @Override
+        public void onLeaderStart(ShardWriter shard, long number) {
+            engine.onLeaderStart(number);
+        }
+
+        @Override
+        public void onLeaderStop() {
+            engine.onLeaderStop();
         }
 
         void stop() {
@@ -165,10 +178,9 @@ final class SimulatedShard implements AutoCloseable {
         }
 
         @Override
-        @SuppressWarnings("unchecked") // The result is what this term's own extension returned.
+        @SuppressWarnings("unchecked") // The result is what ShardUndo.apply returned.
         public CompletableFuture<List<CutoverOutcome>> propose(ByteString command) {
-            return log(Command.newBuilder().setExtension(command))
-                    .thenApply(result -> (List<CutoverOutcome>) ((ExtensionResult) result).value());
+            return log(Command.newBuilder().setUndo(command)).thenApply(result -> (List<CutoverOutcome>) result);
         }
 
         @Override

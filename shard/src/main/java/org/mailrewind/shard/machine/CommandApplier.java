@@ -20,7 +20,6 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.OverloadedException;
 import org.mailrewind.raft.HaltException;
-import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
@@ -41,13 +40,14 @@ final class CommandApplier {
     private static final Duration CLIENT_TIMEOUT = Duration.ofHours(24);
 
     private final ShardWriter shard;
-    private final ShardExtension<?> extension;
+    private final ShardStateMachine.UndoApplier undoApplier;
     private final ReplyTable replies;
     private final Consumer<RuntimeException> failureListener;
 
-    CommandApplier(ShardWriter shard, ShardExtension<?> extension, Consumer<RuntimeException> failureListener) {
+    CommandApplier(
+            ShardWriter shard, ShardStateMachine.UndoApplier undoApplier, Consumer<RuntimeException> failureListener) {
         this.shard = shard;
-        this.extension = extension;
+        this.undoApplier = undoApplier;
         this.failureListener = failureListener;
         this.replies = new ReplyTable(shard);
     }
@@ -78,7 +78,7 @@ final class CommandApplier {
         return switch (command.getKindCase()) {
             case MAILBOX -> applyMailboxCommand(command.getMailbox());
             case CONTROL -> applyControlRequest(command.getControl());
-            case EXTENSION -> new ExtensionResult(extension.apply(command.getExtension(), new Transaction(shard)));
+            case UNDO -> undoApplier.apply(command.getUndo(), new ShardTransaction(shard));
             case PURGE -> new ControlCommands(shard).purge(command.getPurge());
             case START_PURGE -> new ControlCommands(shard).startPurge(command.getStartPurge());
             case FINISH_PURGE -> new ControlCommands(shard).finishPurge(command.getFinishPurge());

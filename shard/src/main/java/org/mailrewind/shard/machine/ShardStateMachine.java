@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.StateMachine;
-import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.DigestRange;
 import org.mailrewind.shard.proto.Entry;
@@ -48,7 +47,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         /** A view that is opened during this call holds exactly the entries up to the one with {@code range}. */
         default void onDigestRange(DigestRange range) {}
 
-        default void onLeaderStart(ShardWriter shard) {}
+        default void onLeaderStart(ShardWriter shard, long term) {}
 
         default void onLeaderStop() {}
 
@@ -56,21 +55,27 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         default void onStateReplacement() {}
     }
 
+    /** Applies an encoded undo command, deterministically. An exception rolls the command back. */
+    @FunctionalInterface
+    public interface UndoApplier {
+        Object apply(ByteString command, ShardTransaction transaction);
+    }
+
     private final Database database;
-    private final ShardExtension<?> extension;
+    private final UndoApplier undoApplier;
     private final Listener listener;
     private final Executor checkpointExecutor;
     private ShardWriter shard;
     private CommandApplier applier;
 
     public ShardStateMachine(
-            Database database, ShardExtension<?> extension, Listener listener, Executor checkpointExecutor) {
+            Database database, UndoApplier undoApplier, Listener listener, Executor checkpointExecutor) {
         this.database = database;
-        this.extension = extension;
+        this.undoApplier = undoApplier;
         this.listener = listener;
         this.checkpointExecutor = checkpointExecutor;
         shard = new ShardWriter(database.openWriteBuffer(), listener);
-        applier = new CommandApplier(shard, extension, listener::onCommandFailure);
+        applier = new CommandApplier(shard, undoApplier, listener::onCommandFailure);
     }
 
     @Override
@@ -125,14 +130,12 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     @Override
     public void onLeaderStart(long term) {
-        listener.onLeaderStart(shard);
-        extension.onLeaderStart(term);
+        listener.onLeaderStart(shard, term);
     }
 
     @Override
     public void onLeaderStop() {
         listener.onLeaderStop();
-        extension.onLeaderStop();
     }
 
     @Override
@@ -170,7 +173,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     private void reopen() {
         shard = new ShardWriter(database.openWriteBuffer(), listener);
-        applier = new CommandApplier(shard, extension, listener::onCommandFailure);
+        applier = new CommandApplier(shard, undoApplier, listener::onCommandFailure);
     }
 
     /** Call it after the Raft group has stopped, and before closing the database. */

@@ -13,20 +13,35 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.LogRecords;
-import org.mailrewind.shard.extension.ShardContext;
-import org.mailrewind.shard.extension.ShardExtension;
-import org.mailrewind.shard.extension.ShardTransaction;
+import org.mailrewind.shard.machine.ShardTransaction;
 import org.mailrewind.shard.proto.FollowerResult;
 import org.mailrewind.shard.proto.FollowerTask;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.leader.FollowerWorker;
+import org.mailrewind.shard.undo.leader.ReplayCache;
+import org.mailrewind.shard.undo.leader.StepJob;
+import org.mailrewind.shard.undo.pacing.ApplyTimer;
+import org.mailrewind.shard.undo.state.CutoverApplier;
+import org.mailrewind.shard.undo.state.CutoverOutcome;
+import org.mailrewind.shard.undo.state.DirectiveApplier;
+import org.mailrewind.shard.undo.state.UndoRows;
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.shard.undo.worker.UndoInspector;
+import org.mailrewind.shard.undo.worker.UndoResources;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 
 /** One replica's undo engine. It applies undo commands and, while it leads, keeps a job running for the logged step. */
-final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
-    private final ShardContext<List<CutoverOutcome>> shard;
+public final class ShardUndo {
+    /** Creates the engine of one replica. It does not call {@code context} before it has been called itself. */
+    @FunctionalInterface
+    public interface Factory {
+        ShardUndo create(ShardContext context);
+    }
+
+    private final ShardContext shard;
     private final UndoResources resources;
     private final FollowerWorker followerWorker;
     private final ApplyTimer applyTimer;
@@ -38,14 +53,13 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
     private @Nullable ReplayCache cache;
     private CompletableFuture<Void> jobEnd = CompletableFuture.completedFuture(null);
 
-    ShardUndo(ShardContext<List<CutoverOutcome>> shard, UndoResources resources) {
+    ShardUndo(ShardContext shard, UndoResources resources) {
         this.shard = shard;
         this.resources = resources;
         applyTimer = new ApplyTimer(resources.threadCpuClock());
         followerWorker = new FollowerWorker(shard, resources);
     }
 
-    @Override
     public List<CutoverOutcome> apply(ByteString bytes, ShardTransaction transaction) {
         resources.applyBudget().recordCommand(bytes.size());
         return applyTimer.measure(() -> apply(LogRecords.parseRecord(UndoCommand.parser(), bytes), transaction));
@@ -69,7 +83,6 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
         };
     }
 
-    @Override
     public CompletableFuture<ControlResponse> handle(ControlRequest request) {
         if (request.hasInspectUndo()) {
             CompletableFuture<ControlResponse> result =
@@ -98,19 +111,16 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
                 : CompletableFuture.completedFuture(progress);
     }
 
-    @Override
     public CompletableFuture<ByteString> handleLeaderCall(ByteString request) {
         return followerWorker
                 .run(UndoRows.parse(FollowerTask.parser(), request))
                 .thenApply(FollowerResult::toByteString);
     }
 
-    @Override
     public void close() {
         followerWorker.close();
     }
 
-    @Override
     public void onLeaderStart(long newTerm) {
         followerWorker.release();
         synchronized (this) {
@@ -120,7 +130,6 @@ final class ShardUndo implements ShardExtension<List<CutoverOutcome>> {
         resources.urgent().execute(this::reconcileJob);
     }
 
-    @Override
     public synchronized void onLeaderStop() {
         leading = false;
         stopJob();

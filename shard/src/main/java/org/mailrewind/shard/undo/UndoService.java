@@ -11,12 +11,15 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.mailrewind.shard.ShardHost;
-import org.mailrewind.shard.extension.BackgroundThreads;
-import org.mailrewind.shard.extension.ShardContext;
-import org.mailrewind.shard.extension.ShardExtension;
+import org.mailrewind.shard.undo.pacing.BackgroundThreads;
+import org.mailrewind.shard.undo.pacing.ThrottleTask;
+import org.mailrewind.shard.undo.pacing.UndoThrottle;
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.shard.undo.worker.UndoOptions;
+import org.mailrewind.shard.undo.worker.UndoResources;
 
 /** Gives each replica of a node its undo engine, and owns the threads and the cache budget that they share. */
-public final class UndoService implements ShardExtension.Factory<List<CutoverOutcome>>, AutoCloseable {
+public final class UndoService implements ShardUndo.Factory, AutoCloseable {
     private static final int URGENT_THREAD_COUNT = 2;
 
     private final List<ExecutorService> ownedExecutors;
@@ -56,7 +59,7 @@ public final class UndoService implements ShardExtension.Factory<List<CutoverOut
     }
 
     @Override
-    public ShardExtension<List<CutoverOutcome>> create(ShardContext<List<CutoverOutcome>> context) {
+    public ShardUndo create(ShardContext context) {
         return new ShardUndo(context, resources);
     }
 

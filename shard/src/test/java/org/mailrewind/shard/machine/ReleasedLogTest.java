@@ -20,8 +20,8 @@ import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.mailrewind.shard.undo.UndoOptions;
 import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.kv.Family;
 
 /**
@@ -49,7 +49,7 @@ class ReleasedLogTest {
         try (UndoService undo = new UndoService(UndoOptions.defaults(), new SimpleMeterRegistry());
                 TestShard shard = new TestShard(directory, 32 << 20)) {
             // Applying a command does not use the context.
-            shard.extension = undo.create(null);
+            shard.undoApplier = undo.create(null)::apply;
             shard.restart();
             ByteBuffer log = ByteBuffer.wrap(decompressFile(logFile));
             while (log.hasRemaining()) {

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.mailrewind.client.proto.Account;
@@ -27,8 +26,6 @@ import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verdict;
-import org.mailrewind.shard.extension.ShardExtension;
-import org.mailrewind.shard.extension.ShardTransaction;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
@@ -54,14 +51,14 @@ final class TestShard implements AutoCloseable {
     long timeMs = START_TIME_MS;
     FeatureLevel featureLevel = FeatureLevel.LATEST;
     boolean keepsLog = true;
-    ShardExtension<?> extension = new Extension();
+    ShardStateMachine.UndoApplier undoApplier = (_, transaction) -> this.undoCommand.apply(transaction);
     ShardStateMachine.Listener listener = (_, _) -> {};
 
     private final StorageEngine engine;
     private final Path directory;
     private Database database;
     private ShardStateMachine machine;
-    private Function<ShardTransaction, Object> extensionCommand;
+    private Function<ShardTransaction, Object> undoCommand;
 
     TestShard(Path directory) throws IOException {
         this(directory, 32 << 20);
@@ -77,7 +74,7 @@ final class TestShard implements AutoCloseable {
 
     private void open() throws IOException {
         database = new Database(engine, directory);
-        machine = new ShardStateMachine(database, extension, listener, Runnable::run);
+        machine = new ShardStateMachine(database, undoApplier, listener, Runnable::run);
     }
 
     void restart() throws IOException {
@@ -173,8 +170,8 @@ final class TestShard implements AutoCloseable {
 
     @SuppressWarnings("unchecked") // The result is what the function returned.
     <T> T transact(Function<ShardTransaction, T> command) {
-        extensionCommand = command::apply;
-        return (T) ((ExtensionResult) apply(Command.newBuilder().setExtension(ByteString.EMPTY))).value();
+        undoCommand = command::apply;
+        return (T) apply(Command.newBuilder().setUndo(ByteString.EMPTY));
     }
 
     void execute(Consumer<ShardTransaction> command) {
@@ -248,31 +245,5 @@ final class TestShard implements AutoCloseable {
         machine.close();
         database.close();
         engine.close();
-    }
-
-    private final class Extension implements ShardExtension<Object> {
-        @Override
-        public Object apply(ByteString command, ShardTransaction transaction) {
-            return extensionCommand.apply(transaction);
-        }
-
-        @Override
-        public CompletableFuture<ControlResponse> handle(ControlRequest request) {
-            throw new UnsupportedOperationException("the state machine handles no request");
-        }
-
-        @Override
-        public CompletableFuture<ByteString> handleLeaderCall(ByteString request) {
-            throw new UnsupportedOperationException("the state machine handles no request");
-        }
-
-        @Override
-        public void close() {}
-
-        @Override
-        public void onLeaderStart(long term) {}
-
-        @Override
-        public void onLeaderStop() {}
     }
 }

@@ -25,8 +25,8 @@ import org.mailrewind.raft.HaltException;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.UndoCommand;
-import org.mailrewind.shard.undo.UndoOptions;
 import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.kv.Family;
 
 class UnknownRecordTest extends ShardFixture {
@@ -53,7 +53,7 @@ class UnknownRecordTest extends ShardFixture {
                         "value 99 of mailrewind.model.FlagOperation", encodeEntry(TestShard.prepare(unknownEnumValue))),
                 Arguments.of(
                         "field 999 of mailrewind.shard.UndoCommand",
-                        encodeEntry(Command.newBuilder().setExtension(undoCommand.toByteString()))),
+                        encodeEntry(Command.newBuilder().setUndo(undoCommand.toByteString()))),
                 Arguments.of(
                         "feature level 99",
                         Entry.newBuilder().setFeatureLevel(99).build().toByteString()),
@@ -73,7 +73,7 @@ class UnknownRecordTest extends ShardFixture {
     void unknownRecordHaltsTheReplicaAndItsEntryLeavesNoTrace(String expectedCause, ByteString entry)
             throws IOException {
         try (UndoService undo = new UndoService(UndoOptions.defaults(), new SimpleMeterRegistry())) {
-            shard.extension = undo.create(null);
+            shard.undoApplier = undo.create(null)::apply;
             shard.restart();
             List<String> rowsBefore = shard.dumpRows(Family.META);
 

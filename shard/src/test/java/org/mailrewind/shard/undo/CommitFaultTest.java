@@ -21,12 +21,12 @@ import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
-import org.mailrewind.model.MessageId;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftException.Reason;
 import org.mailrewind.shard.EmbeddedShard;
 import org.mailrewind.shard.ShardOptions;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.undo.worker.UndoOptions;
 
 /** The commit of a replayed undo that moves one message, in a staged cutover. */
 class CommitFaultTest {
@@ -38,17 +38,12 @@ class CommitFaultTest {
             .setRepair(Repair.newBuilder().setFilterSource("require \"fileinto\"; fileinto \"Junk\";"))
             .setWaitMs(20);
     private EmbeddedShard shard;
-    private MessageId messageId;
 
     @BeforeEach
     void replayUndo(@TempDir Path directory) throws IOException {
         shard = new EmbeddedShard(ShardOptions.defaults(directory), engine);
         shard.createMailbox(ADDRESS, "", 0);
-        long emailId = shard.call(Requests.deliver("offer").build())
-                .join()
-                .getDelivered()
-                .getEmailId();
-        messageId = MessageId.of(emailId, 0);
+        shard.call(Requests.deliver("offer").build()).join();
         assertThat(runStep(UndoStep.UNDO_STEP_REPLAY).getTotals().getChanges()).isEqualTo(1);
     }
 
@@ -81,8 +76,8 @@ class CommitFaultTest {
     @Test
     void skippingAFailedMailboxDiscardsItsStage() {
         AtomicBoolean staged = new AtomicBoolean();
-        engine.observer =
-                transaction -> staged.set(transaction.isStaged(MailboxId.of(new Address(ADDRESS)), messageId.value()));
+        engine.observer = view ->
+                staged.set(view.findMailbox(MailboxId.of(new Address(ADDRESS))).hasOpenStage());
         engine.cutoverFailure = new IllegalStateException("injected failure");
         assertThat(runStep(UndoStep.UNDO_STEP_COMMIT).getBlocked()).isTrue();
         assertThat(staged).isTrue();

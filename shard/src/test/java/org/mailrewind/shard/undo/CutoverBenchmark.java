@@ -26,6 +26,7 @@ import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.EmbeddedShard;
 import org.mailrewind.shard.ShardOptions;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.kv.Database;
 
 /**

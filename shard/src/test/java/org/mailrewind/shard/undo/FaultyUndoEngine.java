@@ -8,18 +8,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.mailrewind.client.proto.ControlRequest;
-import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
-import org.mailrewind.shard.extension.ShardContext;
-import org.mailrewind.shard.extension.ShardExtension;
-import org.mailrewind.shard.extension.ShardTransaction;
 import org.mailrewind.shard.proto.UndoCommand;
+import org.mailrewind.shard.undo.state.CutoverOutcome;
+import org.mailrewind.shard.undo.state.UndoRows;
+import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.store.ShardView;
 
 /** The real undo engine, on a replica whose calls fail on demand. */
-final class FaultyUndoEngine implements ShardExtension.Factory<List<CutoverOutcome>> {
+final class FaultyUndoEngine implements ShardUndo.Factory {
     /** Each fails one hold. */
     final Queue<RuntimeException> holdFailures = new ConcurrentLinkedQueue<>();
 
@@ -31,8 +29,8 @@ final class FaultyUndoEngine implements ShardExtension.Factory<List<CutoverOutco
     /** If set, it fails every read barrier. */
     volatile RuntimeException barrierFailure;
 
-    /** Runs after each undo command, on the apply thread. */
-    volatile Consumer<ShardTransaction> observer = _ -> {};
+    /** Runs after each undo command, before the engine learns its outcome. */
+    volatile Consumer<ShardView> observer = _ -> {};
 
     private final UndoService service;
 
@@ -41,48 +39,14 @@ final class FaultyUndoEngine implements ShardExtension.Factory<List<CutoverOutco
     }
 
     @Override
-    public ShardExtension<List<CutoverOutcome>> create(ShardContext<List<CutoverOutcome>> context) {
-        ShardExtension<List<CutoverOutcome>> engine = service.create(new Context(context));
-        return new ShardExtension<>() {
-            @Override
-            public List<CutoverOutcome> apply(ByteString command, ShardTransaction transaction) {
-                appliedBytes.addAndGet(command.size());
-                List<CutoverOutcome> outcomes = engine.apply(command, transaction);
-                observer.accept(transaction);
-                return outcomes;
-            }
-
-            @Override
-            public CompletableFuture<ControlResponse> handle(ControlRequest request) {
-                return engine.handle(request);
-            }
-
-            @Override
-            public CompletableFuture<ByteString> handleLeaderCall(ByteString request) {
-                return engine.handleLeaderCall(request);
-            }
-
-            @Override
-            public void close() {
-                engine.close();
-            }
-
-            @Override
-            public void onLeaderStart(long term) {
-                engine.onLeaderStart(term);
-            }
-
-            @Override
-            public void onLeaderStop() {
-                engine.onLeaderStop();
-            }
-        };
+    public ShardUndo create(ShardContext context) {
+        return service.create(new Context(context));
     }
 
-    private final class Context implements ShardContext<List<CutoverOutcome>> {
-        private final ShardContext<List<CutoverOutcome>> replica;
+    private final class Context implements ShardContext {
+        private final ShardContext replica;
 
-        Context(ShardContext<List<CutoverOutcome>> replica) {
+        Context(ShardContext replica) {
             this.replica = replica;
         }
 
@@ -92,7 +56,13 @@ final class FaultyUndoEngine implements ShardExtension.Factory<List<CutoverOutco
             return failure != null
                             && UndoRows.parse(UndoCommand.parser(), command).hasCutovers()
                     ? CompletableFuture.failedFuture(failure)
-                    : replica.propose(command);
+                    : replica.propose(command).thenApply(outcomes -> {
+                        appliedBytes.addAndGet(command.size());
+                        try (ShardView view = replica.openView()) {
+                            observer.accept(view);
+                        }
+                        return outcomes;
+                    });
         }
 
         @Override

@@ -22,7 +22,7 @@ import org.mailrewind.client.proto.GetHistory;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.shard.undo.UndoOptions;
+import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.systemtests.property.MailboxActions.Email;
 import org.mailrewind.systemtests.property.UndoPlan.KnownPoint;
 import org.mailrewind.systemtests.reference.Contents;

@@ -29,12 +29,12 @@ import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.shard.ShardHost;
 import org.mailrewind.shard.ShardOptions;
-import org.mailrewind.shard.extension.ShardContext;
-import org.mailrewind.shard.extension.ShardExtension;
 import org.mailrewind.shard.proto.UndoCommand;
-import org.mailrewind.shard.undo.CutoverOutcome;
-import org.mailrewind.shard.undo.UndoOptions;
+import org.mailrewind.shard.undo.ShardUndo;
 import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.undo.state.CutoverOutcome;
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.ShardView;
 
 /**
@@ -57,12 +57,12 @@ final class SteppedShard implements AutoCloseable {
     private final ShardHost host;
     private final LocalRaftGroup<?, ?> group;
     /** Reads the leader's own store. */
-    private final ShardExtension<?> follower;
+    private final ShardUndo follower;
 
     /** Every second replay has the follower. */
     private int replayCount;
 
-    private ShardContext<?> context;
+    private ShardContext context;
     private long requestCount;
     private volatile List<MailboxId> proposedMailboxes = List.of();
 
@@ -85,7 +85,7 @@ final class SteppedShard implements AutoCloseable {
                 interceptContext(new UndoService(undoOptions, undoTasks::add, registry)),
                 registry);
         group = (LocalRaftGroup<?, ?>) host.startReplica(0, List.of(ADDRESS));
-        follower = createFollower(new UndoService(undoOptions, undoTasks::add, new SimpleMeterRegistry()));
+        follower = new UndoService(undoOptions, undoTasks::add, new SimpleMeterRegistry()).create(context);
         group.startLeadership().join();
     }
 
@@ -188,15 +188,10 @@ final class SteppedShard implements AutoCloseable {
         return response;
     }
 
-    @SuppressWarnings("unchecked") // The leader's extension has the same type.
-    private <R> ShardExtension<R> createFollower(ShardExtension.Factory<R> factory) {
-        return factory.create((ShardContext<R>) context);
-    }
-
-    private <R> ShardExtension.Factory<R> interceptContext(ShardExtension.Factory<R> factory) {
+    private ShardUndo.Factory interceptContext(ShardUndo.Factory factory) {
         return realContext -> {
             context = realContext;
-            return factory.create(new SteppedContext<>(realContext));
+            return factory.create(new SteppedContext(realContext));
         };
     }
 
@@ -205,23 +200,23 @@ final class SteppedShard implements AutoCloseable {
         host.close();
     }
 
-    private final class SteppedContext<R> implements ShardContext<R> {
-        private final ShardContext<R> delegate;
+    private final class SteppedContext implements ShardContext {
+        private final ShardContext delegate;
 
-        SteppedContext(ShardContext<R> delegate) {
+        SteppedContext(ShardContext delegate) {
             this.delegate = delegate;
         }
 
         @Override
-        public CompletableFuture<R> propose(ByteString command) {
+        public CompletableFuture<List<CutoverOutcome>> propose(ByteString command) {
             noteProposal(command);
             return CompletableFuture.supplyAsync(() -> proposeUntilAccepted(command), undoTasks::add);
         }
 
         /** A mailbox is busy until a timer has settled its previous stage. Waiting here keeps a seed repeatable. */
-        private R proposeUntilAccepted(ByteString command) {
+        private List<CutoverOutcome> proposeUntilAccepted(ByteString command) {
             long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-            R outcomes = delegate.propose(command).join();
+            List<CutoverOutcome> outcomes = delegate.propose(command).join();
             while (outcomes.equals(List.of(CutoverOutcome.BUSY)) && System.nanoTime() - deadlineNanos < 0) {
                 LockSupport.parkNanos(BUSY_DELAY.toNanos());
                 outcomes = delegate.propose(command).join();

@@ -1,0 +1,205 @@
+package org.mailrewind.shard.undo.state;
+
+import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_ABORT;
+import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_COMMIT;
+import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REPLAY;
+import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REWIND;
+
+import java.time.Instant;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.RulesVersion;
+import org.mailrewind.replay.Diffs;
+import org.mailrewind.shard.machine.ShardTransaction;
+import org.mailrewind.shard.proto.FinishStep;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.proto.StepResults;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.ShardReader;
+
+/** The transitions of a shard's {@link UndoState}. Deterministic; runs on the apply thread of every replica. */
+public final class DirectiveApplier {
+    /** Keys the history pin of the step in progress. A committed undo's pin has the undo's number. */
+    private static final long STEP_PIN = 0;
+
+    private DirectiveApplier() {}
+
+    public static void applyDirective(UndoDirective directive, ShardTransaction transaction) {
+        UndoState current = UndoRows.readState(transaction.getReader());
+        if (directive.getSequence() <= current.getSequence()) {
+            return;
+        }
+        boolean sameUndo = directive.getUndo() == current.getRepair().getUndo();
+        boolean sameStep = sameUndo && directive.getStep() == current.getStep();
+        if (current.getStep() == UNDO_STEP_COMMIT && !current.getDone() && !sameStep) {
+            throw refuse(current.getRepair().getUndo(), "is still committing; finish it with `undo commit`");
+        }
+        transaction.activateFilter(directive.getActiveFilter());
+
+        ResolvedRepair repair = switch (directive.getStep()) {
+            case UNDO_STEP_REWIND, UNDO_STEP_REPLAY -> resolveRepair(directive, current, transaction);
+            case UNDO_STEP_COMMIT -> sameStep ? current.getRepair() : getReplayedRepair(directive, current);
+            case UNDO_STEP_ABORT -> {
+                checkNotCommitted(directive.getUndo(), transaction.getReader());
+                yield ResolvedRepair.newBuilder().setUndo(directive.getUndo()).build();
+            }
+            case UNDO_STEP_VERIFY -> getCommittedRepair(directive.getUndo(), transaction.getReader());
+            case UNRECOGNIZED -> throw new IllegalArgumentException("unknown undo step " + directive.getStepValue());
+        };
+        UndoState.Builder next = current.toBuilder()
+                .setSequence(directive.getSequence())
+                .setPaused(directive.getPaused())
+                .clearSkippedAddresses()
+                .addAllSkippedAddresses(directive.getSkippedAddressesList());
+        boolean repeatsVerification = current.getDone() && directive.getStep() == UndoStep.UNDO_STEP_VERIFY;
+        if (!sameStep || !repair.equals(current.getRepair()) || repeatsVerification) {
+            beginStep(directive, repair, next, transaction);
+        }
+        UndoRows.writeState(transaction, next.build());
+    }
+
+    public static void applyFinish(FinishStep finish, ShardTransaction transaction) {
+        ShardReader reader = transaction.getReader();
+        UndoState state = UndoRows.readState(reader);
+        if (state.getStepId() != finish.getStepId() || state.getDone()) {
+            return;
+        }
+        if (state.getStep() == UNDO_STEP_COMMIT) {
+            long endPosition = reader.getPosition();
+            transaction.pinHistory(
+                    state.getRepair().getUndo(), ShardPlan.create(reader, state).getStartPosition(), endPosition);
+            UndoRows.writeCommitted(
+                    transaction,
+                    state.getRepair().toBuilder()
+                            .setCutoverEndPosition(endPosition)
+                            .build());
+            deleteExpiredRepairs(transaction);
+            discardSkippedStages(state, transaction);
+        } else {
+            UndoRows.writeResults(transaction, finish.getResults());
+        }
+        if (state.getStep() != UNDO_STEP_REPLAY) {
+            transaction.unpinHistory(STEP_PIN);
+        }
+        UndoRows.writeState(transaction, state.toBuilder().setDone(true).build());
+    }
+
+    private static void beginStep(
+            UndoDirective directive, ResolvedRepair repair, UndoState.Builder next, ShardTransaction transaction) {
+        UndoStep step = directive.getStep();
+        next.setStep(step)
+                .setRepair(repair)
+                .setStepId(directive.getSequence())
+                .setDone(step == UNDO_STEP_REWIND || step == UNDO_STEP_ABORT);
+        UndoRows.writeResults(transaction, StepResults.getDefaultInstance());
+        if (step == UNDO_STEP_ABORT) {
+            transaction.unpinHistory(STEP_PIN);
+            return;
+        }
+        ShardReader reader = transaction.getReader();
+        long startPosition = ShardPlan.create(reader, next.build()).getStartPosition();
+        if (startPosition < reader.getHorizonPosition()) {
+            throw createExpiredRefusal(repair.getUndo(), reader);
+        }
+        transaction.pinHistory(STEP_PIN, startPosition, Long.MAX_VALUE);
+    }
+
+    /** Resolves each point once, so that a repeated directive cannot move it. */
+    private static ResolvedRepair resolveRepair(
+            UndoDirective directive, UndoState current, ShardTransaction transaction) {
+        ShardReader reader = transaction.getReader();
+        checkNotCommitted(directive.getUndo(), reader);
+        Repair repair = directive.getRepair().toBuilder()
+                .clearSupersedingFilterVersion()
+                .build();
+        boolean isOpen = current.getRepair().getUndo() == directive.getUndo() && current.getStep() != UNDO_STEP_ABORT;
+        ResolvedRepair.Builder resolved = current.getRepair().toBuilder();
+        if (!isOpen) {
+            resolved.clear()
+                    .setUndo(directive.getUndo())
+                    .setRewindPosition(transaction.resolvePoint(directive.getRewindPoint()));
+        }
+        boolean isNewRepair = !isOpen || !repair.equals(resolved.getRepair());
+        if (isNewRepair || current.getStep() != UNDO_STEP_REPLAY) {
+            resolved.setRulesVersion(
+                    RulesVersion.forFeatureLevel(reader.getFeatureLevel()).getStoredNumber());
+        }
+        if (isNewRepair) {
+            resolved.setRepair(repair)
+                    .setSincePosition(repair.hasSince() ? transaction.resolvePoint(repair.getSince()) : 0)
+                    .clearUntilPosition();
+            if (repair.hasUntil()) {
+                resolved.setUntilPosition(transaction.resolvePoint(repair.getUntil()));
+            }
+            repair.getRevertedUndosList().forEach(undo -> getCommittedRepair(undo, reader));
+        }
+        long supersedingVersion = directive.getRepair().getSupersedingFilterVersion();
+        return resolved.setScope(directive.getScope())
+                .setLastFilterVersion(
+                        supersedingVersion != 0
+                                ? supersedingVersion - 1
+                                : directive.getActiveFilter().getVersion())
+                .build();
+    }
+
+    /** A coordinator that lost the commit in a forced recovery can ask for an earlier step, or an abort. */
+    private static void checkNotCommitted(long undo, ShardReader reader) {
+        if (UndoRows.findCommitted(reader, undo) != null) {
+            throw refuse(undo, "is already committed; start a new one with `undo rewind`");
+        }
+    }
+
+    /** A commit applies the repair that was previewed, whatever else its directive says. */
+    private static ResolvedRepair getReplayedRepair(UndoDirective directive, UndoState current) {
+        if (current.getRepair().getUndo() != directive.getUndo() || current.getStep() != UNDO_STEP_REPLAY) {
+            throw refuse(directive.getUndo(), "has not been replayed; run `undo replay` first");
+        }
+        return current.getRepair();
+    }
+
+    private static ResolvedRepair getCommittedRepair(long undo, ShardReader reader) {
+        ResolvedRepair repair = UndoRows.findCommitted(reader, undo);
+        if (repair == null || repair.getRewindPosition() < reader.getHorizonPosition()) {
+            throw createExpiredRefusal(undo, reader);
+        }
+        return repair;
+    }
+
+    /** An open stage would keep retention from reclaiming the mailbox's emails. */
+    private static void discardSkippedStages(UndoState state, ShardTransaction transaction) {
+        for (String address : state.getSkippedAddressesList()) {
+            MailboxId id = MailboxId.of(new Address(address));
+            if (transaction.getReader().findMailbox(id) != null) {
+                transaction.discardStage(id);
+            }
+        }
+    }
+
+    private static void deleteExpiredRepairs(ShardTransaction transaction) {
+        ShardReader reader = transaction.getReader();
+        for (ResolvedRepair repair : UndoRows.listCommitted(reader)) {
+            if (repair.getCutoverEndPosition() < reader.getHorizonPosition()) {
+                UndoRows.deleteCommitted(transaction, repair.getUndo());
+                transaction.unpinHistory(repair.getUndo());
+            }
+        }
+    }
+
+    private static RefusedException createExpiredRefusal(long undo, ShardReader reader) {
+        return new RefusedException(
+                FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
+                "the history of undo " + Diffs.formatUndoId(undo)
+                        + " has been reclaimed; the oldest possible rewind point is "
+                        + Instant.ofEpochMilli(reader.getHorizonMs()));
+    }
+
+    private static RefusedException refuse(long undo, String reason) {
+        return new RefusedException(
+                FailureCode.FAILURE_CODE_NOT_PERMITTED, "undo " + Diffs.formatUndoId(undo) + " " + reason);
+    }
+}

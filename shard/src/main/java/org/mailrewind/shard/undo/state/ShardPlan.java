@@ -1,0 +1,105 @@
+package org.mailrewind.shard.undo.state;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.RulesVersion;
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.replay.PositionRange;
+import org.mailrewind.replay.Repair;
+import org.mailrewind.replay.ReplayPlan;
+import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.sieve.SieveScript;
+import org.mailrewind.store.ShardReader;
+
+/** Everything that a step's replays have in common: the repairs and their compiled filters. Thread-safe. */
+public final class ShardPlan {
+    private final ReplayPlan replayPlan;
+    private final Map<Long, ResolvedRepair> repairsByUndo = new HashMap<>();
+    private final Map<Long, SieveScript> filtersByUndo = new ConcurrentHashMap<>();
+
+    private ShardPlan(List<ResolvedRepair> committed, ResolvedRepair open) {
+        committed.forEach(repair -> repairsByUndo.put(repair.getUndo(), repair));
+        repairsByUndo.put(open.getUndo(), open);
+        replayPlan = new ReplayPlan(
+                committed.stream().map(ShardPlan::toRepair).toList(),
+                toRepair(open),
+                RulesVersion.fromStoredNumber(open.getRulesVersion()));
+    }
+
+    public static ShardPlan create(ShardReader reader, UndoState state) {
+        List<ResolvedRepair> committed = UndoRows.listCommitted(reader);
+        ResolvedRepair repair = state.getRepair();
+        if (state.getStep() != UndoStep.UNDO_STEP_VERIFY) {
+            return new ShardPlan(committed, repair);
+        }
+        // An empty repair changes nothing, so any difference that it finds is a fault.
+        ResolvedRepair emptyRepair = ResolvedRepair.newBuilder()
+                .setUndo(committed.getLast().getUndo() + 1)
+                .setRewindPosition(repair.getRewindPosition())
+                .setRulesVersion(RulesVersion.LATEST.getStoredNumber())
+                .build();
+        return new ShardPlan(committed, emptyRepair);
+    }
+
+    /** Returns the plan of an open undo, or the one that a committed undo had. */
+    public static ShardPlan createForRepair(ShardReader reader, ResolvedRepair repair) {
+        return new ShardPlan(
+                UndoRows.listCommitted(reader).stream()
+                        .filter(earlier -> earlier.getUndo() < repair.getUndo())
+                        .toList(),
+                repair);
+    }
+
+    public ReplayPlan getReplayPlan() {
+        return replayPlan;
+    }
+
+    public long getUndo() {
+        return replayPlan.getOpenRepair().undo();
+    }
+
+    public long getStartPosition() {
+        return replayPlan.getStartPosition();
+    }
+
+    /** Returns whether a filter that was activated after the undo's repair was set decided the delivery. */
+    public boolean isSuperseded(long undo, Deliver deliver) {
+        return deliver.getFilterVersion() > getRepair(undo).getLastFilterVersion();
+    }
+
+    public SieveScript getFilter(long undo) {
+        return filtersByUndo.computeIfAbsent(
+                undo, _ -> FilterEvaluator.compile(getRepair(undo).getRepair().getFilterSource()));
+    }
+
+    private ResolvedRepair getRepair(long undo) {
+        return Objects.requireNonNull(repairsByUndo.get(undo));
+    }
+
+    private static Repair toRepair(ResolvedRepair resolved) {
+        var requested = resolved.getRepair();
+        PositionRange range = new PositionRange(
+                resolved.getSincePosition(),
+                resolved.hasUntilPosition() ? resolved.getUntilPosition() : Long.MAX_VALUE);
+        return new Repair(
+                resolved.getUndo(),
+                resolved.getRewindPosition(),
+                resolved.hasCutoverEndPosition() ? resolved.getCutoverEndPosition() : Repair.OPEN,
+                requested.hasFilterSource() ? range : null,
+                Set.copyOf(requested.getCancelledOperationsList()),
+                requested.getCancelledClientsList().stream()
+                        .map(ClientAddresses::encode)
+                        .collect(Collectors.toSet()),
+                range,
+                Set.copyOf(requested.getRevertedUndosList()));
+    }
+}

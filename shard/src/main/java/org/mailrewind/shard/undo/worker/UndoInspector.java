@@ -1,0 +1,173 @@
+package org.mailrewind.shard.undo.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.InspectUndo;
+import org.mailrewind.client.proto.TimelineFolder;
+import org.mailrewind.client.proto.TimelineMessage;
+import org.mailrewind.client.proto.UndoMailboxView;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.DiffApplier;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.InMemoryMailbox;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.replay.ChangesJson;
+import org.mailrewind.replay.LiveMailboxView;
+import org.mailrewind.replay.MailboxTimelines;
+import org.mailrewind.replay.SampledMailbox;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.store.HistoryCursor;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
+
+/** Shows an operator what an undo will do to one mailbox, or did. */
+public final class UndoInspector {
+    private static final int MAX_LISTED_MESSAGE_COUNT = 500;
+
+    private final ShardView view;
+    private final InspectUndo request;
+    private final StoredMailbox mailbox;
+    private final LiveMailboxView live;
+    private final Map<EmailId, String> subjects = new HashMap<>();
+
+    private UndoInspector(ShardView view, InspectUndo request, StoredMailbox mailbox) {
+        this.view = view;
+        this.request = request;
+        this.mailbox = mailbox;
+        this.live = new LiveMailboxAdapter(mailbox);
+    }
+
+    public static ControlResponse inspect(ShardView view, InspectUndo request, ByteString page) {
+        if (request.getAddress().isEmpty()) {
+            return UnchangedEmails.listPage(view, request, page);
+        }
+        StoredMailbox mailbox = view.findMailbox(MailboxId.of(new Address(request.getAddress())));
+        if (mailbox == null) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX, "mailbox " + request.getAddress() + " does not exist");
+        }
+        return ControlResponse.newBuilder()
+                .setUndoMailbox(new UndoInspector(view, request, mailbox).describe())
+                .build();
+    }
+
+    private UndoMailboxView describe() {
+        InspectedUndo undo = InspectedUndo.read(view, request.getUndo());
+        ResolvedRepair repair = undo.repair();
+        long cutoverPosition = undo.findCutoverPosition(mailbox);
+        HistoryRecord cutover =
+                cutoverPosition == 0 ? null : mailbox.getHistory().find(cutoverPosition);
+        MailboxDiff diff = cutover == null
+                ? MailboxDiff.getDefaultInstance()
+                : cutover.getVerb().getCutover().getDiff();
+        UndoMailboxView.Builder result = UndoMailboxView.newBuilder();
+        if (cutover == null
+                ? undo.willCutOver(request.getAddress())
+                : repair.getRepair().hasFilterSource()) {
+            MailboxReplayer replayer = undo.replayMailbox(request.getAddress(), mailbox);
+            if (cutover == null) {
+                diff = replayer.computeDiff(mailbox);
+            }
+            replayer.listUnchangedEmails()
+                    .forEach(email ->
+                            result.addUnchanged(UnchangedEmails.describeEmail(email, request.getAddress(), mailbox)));
+        }
+        result.setChangesJson(formatChanges(diff));
+        if (request.getIncludeTimelines()) {
+            // Once the mailbox is cut over, its live timeline is the one that the cutover ended.
+            long livePosition = cutover != null ? cutover.getPosition() - 1 : mailbox.getVersion();
+            Set<EmailId> changed = diff.getChangesList().stream()
+                    .map(change -> new EmailId(change.getEmailId()))
+                    .collect(Collectors.toSet());
+            List<HistoryRecord> records = readRecordsAfter(Math.min(repair.getRewindPosition(), livePosition));
+            SampledMailbox sample = new SampledMailbox(live, records, diff, MAX_LISTED_MESSAGE_COUNT);
+            result.addAllSnapshot(listFolders(rewindTo(sample, records, repair.getRewindPosition()), sample, changed));
+            InMemoryMailbox timeline = rewindTo(sample, records, livePosition);
+            result.addAllLive(listFolders(timeline, sample, changed));
+            DiffApplier.apply(timeline, diff);
+            result.addAllRepaired(listFolders(timeline, sample, changed));
+        }
+        return result.build();
+    }
+
+    private List<HistoryRecord> readRecordsAfter(long position) {
+        List<HistoryRecord> laterRecords = new ArrayList<>();
+        try (HistoryCursor history = mailbox.getHistory().open(position)) {
+            history.forEachRemaining(laterRecords::add);
+        }
+        return laterRecords;
+    }
+
+    private static InMemoryMailbox rewindTo(SampledMailbox sample, List<HistoryRecord> records, long position) {
+        return MailboxTimelines.rewind(
+                sample,
+                records.stream()
+                        .filter(record -> record.getPosition() > position)
+                        .toList());
+    }
+
+    private List<TimelineFolder> listFolders(InMemoryMailbox timeline, SampledMailbox sample, Set<EmailId> changed) {
+        if (timeline.isDeleted()) {
+            return List.of();
+        }
+        Map<String, List<Message>> messagesByFolder = new TreeMap<>();
+        timeline.getFolderNames().forEach(name -> messagesByFolder.put(name, List.of()));
+        messagesByFolder.putAll(timeline.listMessages().stream().collect(Collectors.groupingBy(Message::folder)));
+        Comparator<Message> changedThenNewest = Comparator.comparing(
+                        (Message message) -> changed.contains(message.emailId()))
+                .thenComparing(Message::emailId)
+                .reversed();
+        List<TimelineFolder> folders = new ArrayList<>();
+        messagesByFolder.forEach((name, messages) -> folders.add(TimelineFolder.newBuilder()
+                .setName(name)
+                .setMessageCount(sample.countMessages(messages))
+                .addAllMessages(messages.stream()
+                        .sorted(changedThenNewest)
+                        .limit(MAX_LISTED_MESSAGE_COUNT)
+                        .map(this::describeMessage)
+                        .toList())
+                .build()));
+        return folders;
+    }
+
+    private TimelineMessage describeMessage(Message message) {
+        return TimelineMessage.newBuilder()
+                .setEmailId(message.emailId().value())
+                .setSubject(getSubject(message.emailId()))
+                .addAllFlags(Flags.toNames(message.flags()))
+                .build();
+    }
+
+    private String formatChanges(MailboxDiff diff) {
+        ByteArrayOutputStream json = new ByteArrayOutputStream();
+        try {
+            ChangesJson.write(request.getUndo(), diff, this::getSubject, json);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return json.toString(UTF_8);
+    }
+
+    private String getSubject(EmailId emailId) {
+        return subjects.computeIfAbsent(emailId, id -> MailboxReplayer.readSubject(mailbox, id));
+    }
+}

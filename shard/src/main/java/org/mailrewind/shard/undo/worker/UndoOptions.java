@@ -1,0 +1,29 @@
+package org.mailrewind.shard.undo.worker;
+
+/**
+ * The resources that one node gives to undos.
+ *
+ * @param workerCount the threads that replay mailboxes, for all shards together
+ * @param cacheBytes the heap for replays that are kept for the commit; a mailbox that does not fit is replayed again
+ * @param maxInlineChangeCount a cutover with more changes is staged
+ */
+public record UndoOptions(int workerCount, long cacheBytes, int maxInlineChangeCount) {
+    /** Applying this many changes takes a few milliseconds. */
+    private static final int DEFAULT_MAX_INLINE_CHANGE_COUNT = 256;
+
+    public UndoOptions {
+        if (workerCount < 1 || cacheBytes < 0) {
+            throw new IllegalArgumentException(
+                    "workerCount " + workerCount + " must be positive and cacheBytes " + cacheBytes + " not negative");
+        }
+    }
+
+    public UndoOptions(int workerCount, long cacheBytes) {
+        this(workerCount, cacheBytes, DEFAULT_MAX_INLINE_CHANGE_COUNT);
+    }
+
+    public static UndoOptions defaults() {
+        Runtime runtime = Runtime.getRuntime();
+        return new UndoOptions(runtime.availableProcessors(), runtime.maxMemory() / 4);
+    }
+}

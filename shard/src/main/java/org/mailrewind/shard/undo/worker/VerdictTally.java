@@ -1,0 +1,53 @@
+package org.mailrewind.shard.undo.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.client.proto.VerdictChange;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.shard.machine.FilterEvaluator;
+
+/** Counts one mailbox's deliveries by old and new verdict. A mailbox has few pairs, so a list is the smallest form. */
+final class VerdictTally {
+    private static final class Row {
+        final String oldFolder;
+        final String newFolder;
+        long count;
+
+        Row(String oldFolder, String newFolder) {
+            this.oldFolder = oldFolder;
+            this.newFolder = newFolder;
+        }
+    }
+
+    private final List<Row> rows = new ArrayList<>();
+
+    void add(Verdict oldVerdict, Verdict newVerdict) {
+        findRow(FilterEvaluator.getFirstFolder(oldVerdict), FilterEvaluator.getFirstFolder(newVerdict)).count++;
+    }
+
+    void addTo(UndoTotals.Builder totals) {
+        for (Row row : rows) {
+            totals.addVerdictChanges(VerdictChange.newBuilder()
+                    .setOldFolder(row.oldFolder)
+                    .setNewFolder(row.newFolder)
+                    .setCount(row.count));
+        }
+    }
+
+    private Row findRow(String oldFolder, String newFolder) {
+        for (Row row : rows) {
+            if (row.oldFolder.equals(oldFolder) && row.newFolder.equals(newFolder)) {
+                return row;
+            }
+        }
+        rows.add(new Row(sharePermanentName(oldFolder), sharePermanentName(newFolder)));
+        return rows.getLast();
+    }
+
+    private static String sharePermanentName(String folder) {
+        int index = FolderNames.PERMANENT.indexOf(folder);
+        return index < 0 ? folder : FolderNames.PERMANENT.get(index);
+    }
+}
