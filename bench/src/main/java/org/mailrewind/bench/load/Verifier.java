@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -143,7 +144,10 @@ public final class Verifier {
             }
             Set<String> names = folders.stream().map(expected::getFolderName).collect(Collectors.toSet());
             FolderNames actual = session.listFolders();
-            if (!actual.equals(new FolderNames(names, names))) {
+            // Release 0.1.0 does not subscribe a new mailbox to its permanent folders.
+            Set<String> userNames = new HashSet<>(names);
+            Folder.PERMANENT.forEach(folder -> userNames.remove(folder.getImapName()));
+            if (!actual.existing().equals(names) || !List.of(names, userNames).contains(actual.subscribed())) {
                 expected.reportViolation("expected the subscribed folders " + names + ", found " + actual);
             }
             folders.removeIf(folder -> !actual.existing().contains(expected.getFolderName(folder)));
