@@ -25,7 +25,7 @@ final class HeaderTemplates {
     private final Map<MailKind, List<Template>> pools = new EnumMap<>(MailKind.class);
 
     HeaderTemplates(SplittableRandom random, Vocabulary words) {
-        for (MailKind kind : MailKind.values()) {
+        for (MailKind kind : MailKind.DELIVERED) {
             pools.put(
                     kind,
                     Stream.generate(() -> buildTemplate(kind, random, words))

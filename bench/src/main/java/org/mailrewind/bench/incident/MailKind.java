@@ -2,6 +2,7 @@ package org.mailrewind.bench.incident;
 
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** The kinds of generated mail, with each one's share of the deliveries and the folder that each filter gives it. */
@@ -17,6 +18,9 @@ public enum MailKind {
     SENT(0, Folder.SENT, Folder.SENT),
     /** Appended by the user. */
     DRAFT(0, Folder.DRAFTS, Folder.DRAFTS);
+
+    static final List<MailKind> DELIVERED =
+            Arrays.stream(values()).filter(kind -> kind.percent > 0).toList();
 
     /** The share of the kinds to which the two filters give different verdicts. */
     static final int CHANGED_PERCENT = MISFILED.percent + DROPPED.percent + PHISHING.percent;

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.bench.incident.Email;
 import org.mailrewind.bench.incident.Filter;
 import org.mailrewind.bench.incident.Flag;
 import org.mailrewind.bench.incident.Folder;
@@ -45,6 +46,28 @@ class ExpectedMailboxTest {
         mailbox.finishUndo();
         mailbox.observeNoticeCount(noticeCount);
         assertThat(mailbox.getViolation() == null).isEqualTo(legal);
+    }
+
+    @Test
+    void aKeyNamesOnlyItsOwnMessage() {
+        long sharedKey = Email.buildSharedKey(4, 0);
+        int sharedIndex = mailbox.addMessage(MailKind.NEWSLETTER, _ -> sharedKey);
+        assertThat(mailbox.findKey(index)).isEqualTo(index);
+        assertThat(mailbox.findKey(sharedKey)).isEqualTo(sharedIndex);
+        assertThat(mailbox.findKey(sharedIndex)).isEqualTo(-1);
+        assertThat(mailbox.findKey(Email.buildSharedKey(5, 0))).isEqualTo(-1);
+    }
+
+    @Test
+    void deletingTheProjectFolderRemovesItsMessagesOnBothTimelines() {
+        int filedIndex = mailbox.addMessage(MailKind.PHISHING);
+        mailbox.assignProjectName();
+        mailbox.apply(filedIndex, state -> state.move(Folder.INBOX, Folder.PROJECT));
+        mailbox.deleteProjectFolder();
+        mailbox.openUndo();
+        mailbox.finishUndo();
+        assertThat(mailbox.getState(filedIndex).getLive().folder()).isEqualTo(Folder.NONE);
+        assertThat(mailbox.getState(index).getLive().folder()).isEqualTo(Folder.INBOX);
     }
 
     @Test

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import java.util.EnumSet;
+import java.io.IOException;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -39,7 +41,7 @@ class IncidentTest {
     void eachKindOfMailGetsItsDeclaredVerdict(EmailGenerator emails, Filter filter, ScriptForm form) throws Exception {
         SieveScript script = SieveScript.compile(filter.buildScript(emails.getIncident(), form));
         assertThat(script.readsBody()).isEqualTo(emails.getIncident().testsBody());
-        for (MailKind kind : EnumSet.complementOf(EnumSet.of(MailKind.SENT, MailKind.DRAFT))) {
+        for (MailKind kind : MailKind.DELIVERED) {
             Folder folder = kind.getFolder(filter);
             for (int index = 0; index < 300; index++) {
                 Email email = emails.generate(0, index, kind);
@@ -77,6 +79,64 @@ class IncidentTest {
         assertThat(headerSizes.getMin()).isGreaterThanOrEqualTo(2048);
         assertThat(headerSizes.getAverage()).isCloseTo(EmailGenerator.MEAN_HEADER_BYTES, withinPercentage(2));
         assertThat(bodySizes.getAverage()).isCloseTo(bodyBytes, withinPercentage(8));
+    }
+
+    /** The checksums come from the generator of release 0.1.0, with whose figures later ones are compared. */
+    @ParameterizedTest
+    @CsvSource({"false, 200, 4014548633", "true, 72750, 1805993020"})
+    void theStandardIncidentKeepsItsMailAndScripts(boolean testsBody, int bodyBytes, long expectedChecksum)
+            throws IOException {
+        Incident incident = new Incident(1, 0, 1, bodyBytes, testsBody);
+        EmailGenerator emails = new EmailGenerator(incident);
+        SplittableRandom random = new SplittableRandom(1);
+        CRC32 checksum = new CRC32();
+        for (int index = 0; index < 500; index++) {
+            checksum.update(emails.generate(index % 7, index, incident.sampleKind(index % 7, random))
+                    .content());
+        }
+        for (Filter filter : Filter.values()) {
+            checksum.update(filter.buildScript(incident, ScriptForm.EDITED).getBytes(US_ASCII));
+        }
+        assertThat(checksum.getValue()).isEqualTo(expectedChecksum);
+    }
+
+    @Test
+    void theRealisticIncidentHasDormantMailboxesAndUnevenChanges() {
+        Incident incident = new Incident(1, 1_000_000, 8000, 4000, false, Variant.REALISTIC);
+        LongSummaryStatistics activeCounts = IntStream.range(0, 8000)
+                .mapToLong(incident::getVerbCount)
+                .filter(count -> count > 0)
+                .summaryStatistics();
+        assertThat(activeCounts.getCount()).isEqualTo(4000);
+        assertThat(activeCounts.getSum()).isEqualTo(1_000_000);
+        DoubleSummaryStatistics shares = IntStream.range(0, 4000)
+                .mapToDouble(incident::getChangeProbability)
+                .summaryStatistics();
+        assertThat(shares.getMin()).isBetween(0.01, 0.011);
+        assertThat(shares.getMax()).isBetween(0.59, 0.6);
+    }
+
+    @Test
+    void aSharedEmailHasTheSameBytesInEveryMailbox() {
+        EmailGenerator emails = new EmailGenerator(new Incident(1, 0, 10, 4000, false, Variant.REALISTIC));
+        long key = Email.buildSharedKey(3, 8);
+        assertThat(emails.generate(5, key, MailKind.PERSONAL)).isEqualTo(emails.generate(3, key, MailKind.PERSONAL));
+    }
+
+    @Test
+    void htmlBodiesAreHalfAttachment() {
+        EmailGenerator emails = new EmailGenerator(new Incident(1, 0, 1, 72_750, true, Variant.REALISTIC));
+        double bodyBytes = 0;
+        double attachmentBytes = 0;
+        for (int index = 0; index < 300; index++) {
+            String text = US_ASCII.decode(
+                            emails.generate(0, index, MailKind.PERSONAL).content())
+                    .toString();
+            assertThat(text).contains("text/html").doesNotContain("\n.");
+            bodyBytes += text.length() - text.indexOf("\r\n\r\n");
+            attachmentBytes += text.contains("application/pdf") ? text.length() - text.indexOf("application/pdf") : 0;
+        }
+        assertThat(attachmentBytes / bodyBytes).isCloseTo(0.5, withinPercentage(2));
     }
 
     @Test
