@@ -31,6 +31,11 @@ public interface MailboxClient {
         return call(request);
     }
 
+    /** Returns the cluster's number of shards. It is known once any call has succeeded, and never changes. */
+    default int getShardCount() {
+        return 1;
+    }
+
     /** Returns the cluster's level as this node knows it. A later call executes at this level or a higher one. */
     default FeatureLevel getFeatureLevel() {
         return FeatureLevel.LATEST;

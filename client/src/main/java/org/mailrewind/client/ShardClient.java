@@ -83,6 +83,11 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     }
 
     @Override
+    public int getShardCount() {
+        return routes.size();
+    }
+
+    @Override
     public FeatureLevel getFeatureLevel() {
         return featureLevel;
     }

@@ -1,6 +1,13 @@
 package org.mailrewind.smtp;
 
+import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.MailboxClient;
+import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.model.FeatureLevel;
 import io.netty.util.NetUtil;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -38,8 +45,15 @@ import org.slf4j.LoggerFactory;
  */
 final class Delivery {
     private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
-    private static final int MAX_INLINE_COPIES_IN_FLIGHT = 32;
-    private static final int MAX_UPLOADS_IN_FLIGHT = 2;
+    private static final int MAX_REQUESTS_IN_FLIGHT = 128;
+
+    /** Bounds the heap that one transaction's inline copies take. Uploads reserve theirs from the memory budget. */
+    private static final int MAX_INLINE_BYTES_IN_FLIGHT = 6 << 20;
+
+    private static final int MAX_UPLOADS_IN_FLIGHT = 32;
+
+    /** Below this size, a copy per mailbox costs less than the additional round trip of a shared upload. */
+    private static final int MIN_SHARED_BYTES = 16 * 1024;
 
     /**
      * How the session ends the transaction.
@@ -54,6 +68,10 @@ final class Delivery {
         final Set<String> tags = new LinkedHashSet<>();
         DeliveryOutcome outcome = DeliveryOutcome.NOT_STORED;
         long emailId;
+
+        /** Null if this copy has its own body. */
+        @Nullable
+        CompletableFuture<EmailContent> sharedUpload;
 
         Copy(Recipient recipient) {
             this.recipient = recipient;
@@ -104,10 +122,11 @@ final class Delivery {
 
     CompletableFuture<Result> run() {
         long startNanos = System.nanoTime();
-        boolean isInline = content.remaining() <= EmailUploader.CHUNK_SIZE_BYTES;
-        return runConcurrently(copies, isInline ? MAX_INLINE_COPIES_IN_FLIGHT : MAX_UPLOADS_IN_FLIGHT, this::storeCopy)
-                .thenCompose(
-                        _ -> runConcurrently(listCopiesToComplete(), MAX_INLINE_COPIES_IN_FLIGHT, this::completeCopy))
+        int maxGroupsInFlight = content.remaining() > EmailUploader.CHUNK_SIZE_BYTES
+                ? MAX_UPLOADS_IN_FLIGHT
+                : Math.min(MAX_REQUESTS_IN_FLIGHT, MAX_INLINE_BYTES_IN_FLIGHT / Math.max(1, content.remaining()));
+        return runConcurrently(groupCopiesByUpload(), maxGroupsInFlight, this::storeGroup)
+                .thenCompose(_ -> runConcurrently(listCopiesToComplete(), MAX_REQUESTS_IN_FLIGHT, this::completeCopy))
                 .thenApply(_ -> {
                     copies.forEach(
                             copy -> server.metrics().recordDelivery(copy.outcome, System.nanoTime() - startNanos));
@@ -115,9 +134,36 @@ final class Delivery {
                 });
     }
 
+    /** Returns one group per shard if its mailboxes can share the email's body, and otherwise one per copy. */
+    private Collection<List<Copy>> groupCopiesByUpload() {
+        MailboxClient client = server.client();
+        if (content.remaining() < MIN_SHARED_BYTES || !client.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            return copies.stream().map(List::of).toList();
+        }
+        return copies.stream()
+                .collect(Collectors.groupingBy(
+                        copy -> copy.recipient.getMailboxId().getShardIndex(client.getShardCount()),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values();
+    }
+
+    private CompletableFuture<?> storeGroup(List<Copy> group) {
+        if (group.size() > 1 && !isAbandoned()) {
+            CompletableFuture<EmailContent> upload =
+                    EmailUploader.uploadShared(server.client(), group.getFirst().recipient.mailbox(), content);
+            group.forEach(copy -> copy.sharedUpload = upload);
+        }
+        return runConcurrently(group, MAX_REQUESTS_IN_FLIGHT, this::storeCopy);
+    }
+
+    /** Returns whether the sender will repeat the whole transaction, whatever happens to the remaining copies. */
+    private boolean isAbandoned() {
+        return !channel.isActive() || (hasFailed && server.dialect() == SmtpDialect.SMTP);
+    }
+
     private CompletableFuture<?> storeCopy(Copy copy) {
-        // The sender will repeat the whole transaction anyway.
-        if (!channel.isActive() || (hasFailed && server.dialect() == SmtpDialect.SMTP)) {
+        if (isAbandoned()) {
             return CompletableFuture.completedFuture(null);
         }
         return sendCopy(
@@ -130,8 +176,7 @@ final class Delivery {
 
     private CompletableFuture<?> sendCopy(Copy copy, DeliverEmail.Builder deliver) {
         deliver.getEnvelopeBuilder().setSender(sender).setRecipient(copy.recipient.envelopeAddress());
-        return EmailUploader.upload(
-                        server.client(), copy.recipient.mailbox(), traceHeaders.format(copy.recipient), content)
+        return uploadContent(copy)
                 .thenCompose(uploaded -> {
                     copy.outcome = DeliveryOutcome.UNKNOWN;
                     return server.client()
@@ -144,6 +189,14 @@ final class Delivery {
                                 ? recordSuccess(copy, response.getDelivered())
                                 : recordFailure(copy, failure),
                         channel.eventLoop());
+    }
+
+    private CompletableFuture<EmailContent> uploadContent(Copy copy) {
+        ByteBuffer headers = traceHeaders.format(copy.recipient);
+        return copy.sharedUpload == null
+                ? EmailUploader.upload(server.client(), copy.recipient.mailbox(), headers, content)
+                : copy.sharedUpload.thenApply(
+                        shared -> EmailUploader.addTraceHeaders(shared, ByteString.copyFrom(headers)));
     }
 
     private Copy recordSuccess(Copy copy, Delivered delivered) {
@@ -174,7 +227,7 @@ final class Delivery {
             channel.close();
             return List.of();
         }
-        if (identity.relayed() || !channel.isActive() || (hasFailed && server.dialect() == SmtpDialect.SMTP)) {
+        if (identity.relayed() || isAbandoned()) {
             return List.of();
         }
         return copies.stream()
@@ -244,19 +297,19 @@ final class Delivery {
         return MailboxRequest.newBuilder().setAddress(copy.recipient.mailbox()).setClientAddress(clientAddress);
     }
 
-    /** Runs {@code step} on each copy, at most {@code maxInFlight} at a time. Steps complete on the event loop. */
-    private static CompletableFuture<Void> runConcurrently(
-            List<Copy> copies, int maxInFlight, Function<Copy, CompletableFuture<?>> step) {
-        Iterator<Copy> pending = copies.iterator();
-        CompletableFuture<?>[] workers = new CompletableFuture<?>[Math.min(maxInFlight, copies.size())];
+    /** Runs {@code step} on each item, at most {@code maxInFlight} at a time. Steps complete on the event loop. */
+    private static <T> CompletableFuture<Void> runConcurrently(
+            Collection<T> items, int maxInFlight, Function<T, CompletableFuture<?>> step) {
+        Iterator<T> pending = items.iterator();
+        CompletableFuture<?>[] workers = new CompletableFuture<?>[Math.min(maxInFlight, items.size())];
         for (int index = 0; index < workers.length; index++) {
             workers[index] = runRemaining(pending, step);
         }
         return CompletableFuture.allOf(workers);
     }
 
-    private static CompletableFuture<Void> runRemaining(
-            Iterator<Copy> pending, Function<Copy, CompletableFuture<?>> step) {
+    private static <T> CompletableFuture<Void> runRemaining(
+            Iterator<T> pending, Function<T, CompletableFuture<?>> step) {
         while (pending.hasNext()) {
             CompletableFuture<?> running = step.apply(pending.next());
             if (!running.isDone()) {

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Frames one connection's input and applies flow control; {@link SmtpSession} gives the commands their meaning.
- * Pipelined commands run one at a time, in order. Everything runs on the channel's event loop.
+ * Pipelined commands are answered in order, and only consecutive RCPTs run concurrently. Everything
+ * runs on the channel's event loop.
  */
 final class SmtpHandler extends ChannelInboundHandlerAdapter {
     static final int MAX_LINE_BYTES = 4096;
@@ -178,6 +179,21 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
         if (state != Phase.CLOSED) {
             state = new ReadingContent(reader, onEnd);
         }
+    }
+
+    /** Consumes the next line and returns its argument, if the line has arrived and is the command {@code name}. */
+    @Nullable
+    String pollCommandArgument(String name) {
+        int lineBytes = input.bytesBefore((byte) '\n') + 1;
+        if (lineBytes > MAX_LINE_BYTES) {
+            return null;
+        }
+        String line = input.toString(input.readerIndex(), lineBytes, UTF_8);
+        if (!line.regionMatches(true, 0, name + " ", 0, name.length() + 1)) {
+            return null;
+        }
+        input.skipBytes(lineBytes);
+        return line.substring(name.length()).strip();
     }
 
     /** Reads no command until {@code future} completes, and then runs {@code continuation} unless closed. */

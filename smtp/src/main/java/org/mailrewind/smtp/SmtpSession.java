@@ -1,5 +1,7 @@
 package org.mailrewind.smtp;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -9,11 +11,15 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.security.Connection;
 import org.mailrewind.smtp.RecipientResolver.Recipient;
 import org.mailrewind.smtp.RecipientResolver.Refusal;
+import org.mailrewind.smtp.RecipientResolver.Resolution;
 
 /** The commands of one SMTP (RFC 5321) or LMTP (RFC 2033) connection. Runs on the channel's event loop. */
 final class SmtpSession {
     static final int MAX_RECIPIENT_COUNT = 1000;
 
+    private static final int MAX_CONCURRENT_RECIPIENT_CHECKS = 128;
+    private static final Refusal TOO_MANY_RECIPIENTS = new Refusal(
+            new Reply(452, "4.5.3 At most " + MAX_RECIPIENT_COUNT + " recipients; send the rest in a new transaction"));
     private static final int MAX_CLIENT_NAME_LENGTH = 255;
     private static final Pattern UNSAFE_NAME_CHARACTER = Pattern.compile("[^A-Za-z0-9._:\\[\\]-]");
     private static final Pattern SIZE_VALUE = Pattern.compile("[0-9]{1,20}");
@@ -47,7 +53,7 @@ final class SmtpSession {
                 case "EHLO", "HELO", "LHLO" -> handleHello(name, argument);
                 case "STARTTLS" -> handleStartTls(argument);
                 case "MAIL" -> handleMail(argument);
-                case "RCPT" -> handleRecipient(argument);
+                case "RCPT" -> handleRecipients(argument);
                 case "DATA" -> handleData(argument);
                 case "BDAT" -> handleChunk(argument);
                 case "RSET" -> {
@@ -142,34 +148,52 @@ final class SmtpSession {
         }
     }
 
-    private void handleRecipient(String argument) throws CommandException {
+    /** Checks this RCPT concurrently with those that are pipelined directly after it. */
+    private void handleRecipients(String firstArgument) throws CommandException {
         MailTransaction current = getTransaction();
         checkNotChunked(current);
-        PathArgument path = PathArgument.parse(argument, "TO:");
-        checkParameter(path.parameters().isEmpty());
-        if (current.getRecipients().size() == MAX_RECIPIENT_COUNT) {
-            throw new CommandException(new Reply(
-                    452, "4.5.3 At most " + MAX_RECIPIENT_COUNT + " recipients; send the rest in a new transaction"));
+        // Even if every check succeeds, the transaction stays within MAX_RECIPIENT_COUNT.
+        int maxCheckCount = Math.min(
+                MAX_CONCURRENT_RECIPIENT_CHECKS, MAX_RECIPIENT_COUNT - current.getRecipients().size());
+        List<CompletableFuture<Resolution>> checks = new ArrayList<>();
+        String argument = firstArgument;
+        while (argument != null) {
+            checks.add(checkRecipient(current, argument));
+            argument = checks.size() < maxCheckCount ? handler.pollCommandArgument("RCPT") : null;
         }
-        // Without SIZE, asking for one byte refuses only a full mailbox.
-        long sizeBytes = Math.max(1, current.getDeclaredSizeBytes());
-        handler.await(RecipientResolver.resolve(server, path.address(), sizeBytes), resolution -> {
-            switch (resolution) {
-                case Recipient recipient
-                when !handler.tryAdmitEmail(recipient.getMailboxId()) -> {
-                    current.recordRecipientRefusal(Reply.UNAVAILABLE);
-                    handler.send(Reply.UNAVAILABLE);
-                }
-                case Recipient recipient -> {
-                    current.addRecipient(recipient);
-                    handler.send(Reply.RECIPIENT_OK);
-                }
-                case Refusal refusal -> {
-                    current.recordRecipientRefusal(refusal.reply());
-                    handler.send(refusal.reply());
-                }
+        handler.await(
+                CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new)),
+                _ -> checks.forEach(check -> answerRecipient(current, check.join())));
+    }
+
+    private CompletableFuture<Resolution> checkRecipient(MailTransaction current, String argument) {
+        try {
+            PathArgument path = PathArgument.parse(argument, "TO:");
+            checkParameter(path.parameters().isEmpty());
+            if (current.getRecipients().size() == MAX_RECIPIENT_COUNT) {
+                return CompletableFuture.completedFuture(TOO_MANY_RECIPIENTS);
             }
-        });
+            // Without SIZE, asking for one byte refuses only a full mailbox.
+            return RecipientResolver.resolve(server, path.address(), Math.max(1, current.getDeclaredSizeBytes()));
+        } catch (CommandException e) {
+            return CompletableFuture.completedFuture(new Refusal(e.getReply()));
+        }
+    }
+
+    private void answerRecipient(MailTransaction current, Resolution resolution) {
+        switch (resolution) {
+            case Recipient recipient
+            when !handler.tryAdmitEmail(recipient.getMailboxId()) ->
+                answerRecipient(current, new Refusal(Reply.UNAVAILABLE));
+            case Recipient recipient -> {
+                current.addRecipient(recipient);
+                handler.send(Reply.RECIPIENT_OK);
+            }
+            case Refusal refusal -> {
+                current.recordRecipientRefusal(refusal.reply());
+                handler.send(refusal.reply());
+            }
+        }
     }
 
     private void handleData(String argument) throws CommandException {

@@ -1,5 +1,8 @@
 package org.mailrewind.smtp;
 
+import org.mailrewind.model.FeatureLevel;
+import java.util.concurrent.TimeUnit;
+import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -30,6 +33,9 @@ final class FakeMailboxClient implements MailboxClient {
     private final List<Interception> interceptions = new CopyOnWriteArrayList<>();
     private final Map<Long, SortedMap<Integer, ByteString>> uploads = new ConcurrentHashMap<>();
 
+    volatile int shardCount = 1;
+    volatile FeatureLevel featureLevel = FeatureLevel.LATEST;
+
     /** Answers the matching requests with the returned future, which the test completes. */
     CompletableFuture<MailboxResponse> intercept(OperationCase operation, String localPart) {
         CompletableFuture<MailboxResponse> response = new CompletableFuture<>();
@@ -55,7 +61,25 @@ final class FakeMailboxClient implements MailboxClient {
     private ByteString readContent(EmailContent content) {
         return content.hasData()
                 ? content.getData()
-                : ByteString.copyFrom(uploads.get(content.getUploadId()).values());
+                : content.getPrefix().concat(ByteString.copyFrom(uploads.get(content.getUploadId()).values()));
+    }
+
+    void awaitRequestCount(OperationCase operation, int count) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        while (listRequests(operation).size() < count && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(5);
+        }
+        assertThat(listRequests(operation)).hasSize(count);
+    }
+
+    @Override
+    public int getShardCount() {
+        return shardCount;
+    }
+
+    @Override
+    public FeatureLevel getFeatureLevel() {
+        return featureLevel;
     }
 
     @Override
