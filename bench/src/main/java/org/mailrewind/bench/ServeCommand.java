@@ -25,10 +25,11 @@ final class ServeCommand extends ServerCommand {
     enum Workload {
         LMTP,
         IMAP,
+        READS,
         IDLE
     }
 
-    @Parameters(paramLabel = "WORKLOAD", description = "lmtp, imap or idle.")
+    @Parameters(paramLabel = "WORKLOAD", description = "lmtp, imap, reads or idle.")
     private Workload workload = Workload.LMTP;
 
     @Option(
@@ -52,7 +53,7 @@ final class ServeCommand extends ServerCommand {
     @Option(
             names = "--messages",
             paramLabel = "N",
-            description = "imap: messages per mailbox at the start (default: ${DEFAULT-VALUE}).")
+            description = "imap and reads: messages per mailbox at the start (default: ${DEFAULT-VALUE}).")
     private int messageCount = 500;
 
     @Option(
@@ -84,6 +85,9 @@ final class ServeCommand extends ServerCommand {
         checkUsage(
                 messageBytes > EmailGenerator.MEAN_HEADER_BYTES,
                 "--message-bytes must exceed the header's " + EmailGenerator.MEAN_HEADER_BYTES + " bytes");
+        checkUsage(
+                workload != Workload.READS || (messageCount > 0 && mailboxCount >= connectionCount),
+                "The reads workload needs a positive --messages, and at least as many --mailboxes as --connections");
         return new Incident(seed, 0, mailboxCount, messageBytes - EmailGenerator.MEAN_HEADER_BYTES, false);
     }
 
@@ -104,9 +108,11 @@ final class ServeCommand extends ServerCommand {
                 connectionCount,
                 Duration.ofSeconds(warmupSeconds),
                 Duration.ofSeconds(seconds));
-        LatencySummary summary = workload == Workload.LMTP
-                ? benchmark.measureDeliveries(getProgress())
-                : benchmark.measureImap(messageCount, getProgress());
+        LatencySummary summary = switch (workload) {
+            case IMAP -> benchmark.measureImap(messageCount, getProgress());
+            case READS -> benchmark.measureImapReads(messageCount, getProgress());
+            default -> benchmark.measureDeliveries(getProgress());
+        };
         Verification verification =
                 new Verifier(server.service(), incident, connectionCount).verify(server.mailboxes(), getProgress());
         printResult(

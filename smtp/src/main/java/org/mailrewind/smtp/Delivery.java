@@ -2,15 +2,10 @@ package org.mailrewind.smtp;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import org.mailrewind.client.MailboxClient;
-import org.mailrewind.client.proto.EmailContent;
-import org.mailrewind.model.FeatureLevel;
 import io.netty.util.NetUtil;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,15 +16,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailUploader;
+import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.CompleteDelivery;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
 import org.mailrewind.client.proto.DeliveryIdentity;
+import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.security.Connection;
 import org.mailrewind.smtp.RecipientResolver.Recipient;
 import org.slf4j.Logger;
@@ -150,8 +150,8 @@ final class Delivery {
 
     private CompletableFuture<?> storeGroup(List<Copy> group) {
         if (group.size() > 1 && !isAbandoned()) {
-            CompletableFuture<EmailContent> upload =
-                    EmailUploader.uploadShared(server.client(), group.getFirst().recipient.mailbox(), content);
+            CompletableFuture<EmailContent> upload = EmailUploader.uploadShared(
+                    server.client(), group.getFirst().recipient.mailbox(), content);
             group.forEach(copy -> copy.sharedUpload = upload);
         }
         return runConcurrently(group, MAX_REQUESTS_IN_FLIGHT, this::storeCopy);

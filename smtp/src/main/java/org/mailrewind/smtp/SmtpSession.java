@@ -154,7 +154,8 @@ final class SmtpSession {
         checkNotChunked(current);
         // Even if every check succeeds, the transaction stays within MAX_RECIPIENT_COUNT.
         int maxCheckCount = Math.min(
-                MAX_CONCURRENT_RECIPIENT_CHECKS, MAX_RECIPIENT_COUNT - current.getRecipients().size());
+                MAX_CONCURRENT_RECIPIENT_CHECKS,
+                MAX_RECIPIENT_COUNT - current.getRecipients().size());
         List<CompletableFuture<Resolution>> checks = new ArrayList<>();
         String argument = firstArgument;
         while (argument != null) {

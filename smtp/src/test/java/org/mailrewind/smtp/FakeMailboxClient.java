@@ -1,9 +1,7 @@
 package org.mailrewind.smtp;
 
-import org.mailrewind.model.FeatureLevel;
-import java.util.concurrent.TimeUnit;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -13,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
@@ -21,6 +20,7 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxRequest.OperationCase;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.FeatureLevel;
 
 /**
  * Records requests. Every address at example.com without a tag is a mailbox, as is c++@example.com; sales@example.org
@@ -61,7 +61,9 @@ final class FakeMailboxClient implements MailboxClient {
     private ByteString readContent(EmailContent content) {
         return content.hasData()
                 ? content.getData()
-                : content.getPrefix().concat(ByteString.copyFrom(uploads.get(content.getUploadId()).values()));
+                : content.getPrefix()
+                        .concat(ByteString.copyFrom(
+                                uploads.get(content.getUploadId()).values()));
     }
 
     void awaitRequestCount(OperationCase operation, int count) throws InterruptedException {

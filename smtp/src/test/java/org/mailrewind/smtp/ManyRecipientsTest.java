@@ -45,7 +45,9 @@ class ManyRecipientsTest extends SmtpFixture {
         shards.awaitRequestCount(CHECK_RECIPIENT, 4);
         slowCheck.completeExceptionally(new UnavailableException("no leader", false));
 
-        client.expect("250", "451", "250", "501", "550", "250", "354").send(EMAIL, ".").expect("250", "250");
+        client.expect("250", "451", "250", "501", "550", "250", "354")
+                .send(EMAIL, ".")
+                .expect("250", "250");
         assertThat(shards.listRequests(DELIVER))
                 .extracting(MailboxRequest::getAddress)
                 .containsExactly("alice@example.com", "bob@example.com");
@@ -59,7 +61,9 @@ class ManyRecipientsTest extends SmtpFixture {
         SmtpTestClient client = startData(openSession(SMTP), LOCAL_PARTS).send(EMAIL, ".");
 
         shards.awaitRequestCount(DELIVER, LOCAL_PARTS.length);
-        responses.forEach(response -> response.complete(MailboxResponse.newBuilder().setDelivered(Delivered.newBuilder().setEmailId(1)).build()));
+        responses.forEach(response -> response.complete(MailboxResponse.newBuilder()
+                .setDelivered(Delivered.newBuilder().setEmailId(1))
+                .build()));
         client.expect("250");
     }
 
@@ -71,17 +75,26 @@ class ManyRecipientsTest extends SmtpFixture {
         startData(openSession(SMTP), LOCAL_PARTS).send(email, ".").expect("250");
 
         List<MailboxRequest> chunks = shards.listRequests(UPLOAD_CHUNK);
-        assertThat(chunks.stream().mapToInt(chunk -> chunk.getUploadChunk().getData().size()).sum())
+        assertThat(chunks.stream()
+                        .mapToInt(chunk -> chunk.getUploadChunk().getData().size())
+                        .sum())
                 .isEqualTo(3 * (email.length() + 2));
         Map<Integer, Long> uploadIdsByShard = chunks.stream()
                 .filter(chunk -> chunk.getUploadChunk().getIndex() == 0)
-                .collect(Collectors.toMap(this::getShard, chunk -> chunk.getUploadChunk().getUploadId()));
+                .collect(Collectors.toMap(
+                        this::getShard, chunk -> chunk.getUploadChunk().getUploadId()));
         List<MailboxRequest> deliveries = shards.listRequests(DELIVER);
         List<String> emails = shards.listDeliveredEmails();
-        assertThat(deliveries).extracting(MailboxRequest::getAddress).doesNotHaveDuplicates().hasSize(100);
+        assertThat(deliveries)
+                .extracting(MailboxRequest::getAddress)
+                .doesNotHaveDuplicates()
+                .hasSize(100);
         for (int index = 0; index < deliveries.size(); index++) {
             MailboxRequest delivery = deliveries.get(index);
-            assertThat(uploadIdsByShard).containsEntry(getShard(delivery), delivery.getDeliver().getContent().getUploadId());
+            assertThat(uploadIdsByShard)
+                    .containsEntry(
+                            getShard(delivery),
+                            delivery.getDeliver().getContent().getUploadId());
             assertThat(emails.get(index))
                     .startsWith("Return-Path: <sender@example.net>\r\nDelivered-To: " + delivery.getAddress() + "\r\n")
                     .endsWith(email + "\r\n");
@@ -92,7 +105,9 @@ class ManyRecipientsTest extends SmtpFixture {
     @CsvSource({"RELEASE_0_1, 20000", "RELEASE_0_2, 4000"})
     void bodyIsSentInlineIfSmallOrDuringUpgrade(FeatureLevel level, int textBytes) throws Exception {
         shards.featureLevel = level;
-        startData(openSession(SMTP), "alice", "bob").send(EMAIL + "x".repeat(textBytes), ".").expect("250");
+        startData(openSession(SMTP), "alice", "bob")
+                .send(EMAIL + "x".repeat(textBytes), ".")
+                .expect("250");
 
         assertThat(shards.listRequests(UPLOAD_CHUNK)).isEmpty();
         assertThat(shards.listDeliveredEmails()).hasSize(2);
@@ -101,7 +116,9 @@ class ManyRecipientsTest extends SmtpFixture {
     @Test
     void failedSharedUploadDefersEachOfItsRecipients() throws Exception {
         shards.intercept(UPLOAD_CHUNK, "alice").completeExceptionally(new UnavailableException("timeout", true));
-        startData(openSession(LMTP), "alice", "bob").send(EMAIL + "x".repeat(20_000), ".").expect("451", "451");
+        startData(openSession(LMTP), "alice", "bob")
+                .send(EMAIL + "x".repeat(20_000), ".")
+                .expect("451", "451");
 
         assertThat(shards.listRequests(DELIVER)).isEmpty();
     }

@@ -94,6 +94,10 @@ class BenchIT {
                         .at("/verification/mailboxes_verified")
                         .asInt())
                 .isEqualTo(8);
+        assertThat(run("bench serve reads --seed 17" + size)
+                        .at("/verification/mailboxes_verified")
+                        .asInt())
+                .isEqualTo(8);
         assertThat(run("bench re-execute --seed 6 --verbs 1000")
                         .at("/load/verbs")
                         .asInt())

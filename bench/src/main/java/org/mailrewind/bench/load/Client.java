@@ -10,8 +10,10 @@ import org.mailrewind.bench.incident.Folder;
 import org.mailrewind.bench.incident.Incident;
 import org.mailrewind.bench.report.LatencyRecorder;
 import org.mailrewind.bench.session.CommandRunner;
+import org.mailrewind.bench.session.ImapSession;
 import org.mailrewind.bench.session.MailService;
 import org.mailrewind.bench.session.MailboxSession;
+import org.mailrewind.bench.session.ProtocolService;
 
 /** One connection that performs one action at a time. Not thread-safe. */
 public abstract sealed class Client implements Closeable {
@@ -76,6 +78,30 @@ public abstract sealed class Client implements Closeable {
         @Override
         public void close() throws IOException {
             sender.close();
+        }
+    }
+
+    /** The IMAP connection of a {@link ReadingUser}. */
+    public static final class Reading extends Client {
+        private final ImapSession session;
+        private final ReadingUser user;
+
+        public Reading(ProtocolService service, Context context, SplittableRandom random) {
+            super(context, random);
+            MailboxRecord mailbox = context.mailboxes.apply(random);
+            session = service.openMailbox(context.emails.getIncident().getAddress(mailbox.index()), runner);
+            user = new ReadingUser(mailbox, session, context.emails, random);
+        }
+
+        @Override
+        long act() throws IOException {
+            user.runCommand();
+            return 1;
+        }
+
+        @Override
+        public void close() throws IOException {
+            session.close();
         }
     }
 

@@ -19,11 +19,11 @@ import org.mailrewind.bench.report.Interval;
 import org.mailrewind.bench.report.LatencyRecorder;
 import org.mailrewind.bench.report.LatencySummary;
 import org.mailrewind.bench.report.Progress;
-import org.mailrewind.bench.session.MailService;
+import org.mailrewind.bench.session.ProtocolService;
 
 /** Closed-loop load: each connection sends its next command as soon as the previous one is answered. */
 public record ThroughputBenchmark(
-        MailService service,
+        ProtocolService service,
         EmailGenerator emails,
         List<MailboxRecord> mailboxes,
         int connectionCount,
@@ -34,14 +34,18 @@ public record ThroughputBenchmark(
         return measure(_ -> random -> mailboxes.get(random.nextInt(mailboxes.size())), Client.Delivery::new, progress);
     }
 
+    /** Gives each connection its own mailbox, filled with {@code messageCount} emails, which it mostly reads. */
+    public LatencySummary measureImapReads(int messageCount, Progress progress) throws IOException {
+        List<MailboxRecord> used = fillMailboxes(messageCount, progress);
+        return measure(
+                connectionIndex -> _ -> used.get(connectionIndex),
+                (context, random) -> new Client.Reading(service, context, random),
+                progress);
+    }
+
     /** Gives each connection its own mailbox, as far as there are enough, filled with {@code messageCount} emails. */
     public LatencySummary measureImap(int messageCount, Progress progress) throws IOException {
-        List<MailboxRecord> used = mailboxes.subList(0, Math.min(connectionCount, mailboxes.size()));
-        HistoryPlayer player = new HistoryPlayer(service, emails, connectionCount);
-        player.measure(
-                (long) messageCount * used.size(),
-                progress,
-                () -> player.deliverBulk(used, messageCount, MailKind.PERSONAL));
+        List<MailboxRecord> used = fillMailboxes(messageCount, progress);
         LatencySummary summary = measure(
                 connectionIndex -> _ -> used.get(connectionIndex % used.size()),
                 (context, random) -> new Client.Imap(context, random, 0),
@@ -56,6 +60,16 @@ public record ThroughputBenchmark(
                     "The users deleted all their mail before the end. Raise --messages above " + messageCount + ".");
         }
         return summary;
+    }
+
+    private List<MailboxRecord> fillMailboxes(int messageCount, Progress progress) throws IOException {
+        List<MailboxRecord> used = mailboxes.subList(0, Math.min(connectionCount, mailboxes.size()));
+        HistoryPlayer player = new HistoryPlayer(service, emails, connectionCount);
+        player.measure(
+                (long) messageCount * used.size(),
+                progress,
+                () -> player.deliverBulk(used, messageCount, MailKind.PERSONAL));
+        return used;
     }
 
     private LatencySummary measure(

@@ -23,7 +23,7 @@ import org.mailrewind.bench.report.LatencyRecorder.CommandType;
 import org.mailrewind.bench.session.ImapConnection.Response;
 
 /** A mailbox session over IMAP. After a disconnect it logs in to the next server and repeats the command. */
-final class ImapSession implements MailboxSession {
+public final class ImapSession implements MailboxSession {
     /** The server forgets a body fetch after this time (docs/undo-rules.md, rule 6). */
     private static final Duration MAX_BODY_FETCH_AGE = Duration.ofMinutes(1);
 
@@ -220,7 +220,8 @@ final class ImapSession implements MailboxSession {
         return listing;
     }
 
-    private static Listed parseListed(Response response) {
+    /** Parses a response to UID FETCH. */
+    public static Listed parseListed(Response response) {
         String text = response.text();
         int flags = 0;
         for (Flag flag : FLAGS) {
@@ -258,7 +259,8 @@ final class ImapSession implements MailboxSession {
         }
     }
 
-    private List<Response> execute(CommandType type, String folderName, String command) throws IOException {
+    /** Runs {@code command} with the folder {@code folderName} selected, and returns its responses. */
+    public List<Response> execute(CommandType type, String folderName, String command) throws IOException {
         select(folderName);
         return runner.run(
                 type, () -> closeOnFailure(() -> prepareConnection(folderName).execute(command)));

@@ -70,7 +70,7 @@ public final class ProtocolService implements MailService {
     }
 
     @Override
-    public MailboxSession openMailbox(String address, CommandRunner runner) {
+    public ImapSession openMailbox(String address, CommandRunner runner) {
         return new ImapSession(this, address, runner);
     }
 
