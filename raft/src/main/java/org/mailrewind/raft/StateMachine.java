@@ -54,7 +54,8 @@ public interface StateMachine<A, R> {
      * Writes the state into {@code directory}, which does not exist yet and is on the same file system as the log.
      *
      * <p>The checkpoint consists of regular files directly in the directory, and they must never change afterwards
-     * (hard links to immutable files are ideal). The caller syncs and checksums them. The work may continue on another
+     * (hard links to immutable files are ideal), except that {@link GrowingFiles} may grow.
+     * The caller syncs and checksums them. The work may continue on another
      * thread while entries apply, and may then include later whole batches, provided that {@link #getAppliedIndex()}
      * says so after an install. Once the future completes, the log up to the current entry may be deleted. A failure
      * is logged and the checkpoint is attempted again later.

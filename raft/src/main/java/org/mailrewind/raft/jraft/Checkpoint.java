@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,8 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.GrowingFiles;
 import org.mailrewind.raft.proto.CheckpointManifest;
 import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.raft.wal.DurableFiles;
@@ -30,9 +29,8 @@ import org.mailrewind.raft.wal.DurableFiles;
  * moves these directories into place, and when downloading one it skips the files whose checksums it already has.
  */
 record Checkpoint(Path directory) {
-    private static final String MANIFEST = "manifest";
+    static final String MANIFEST = "manifest";
     private static final String FILE_PREFIX = "state.";
-    private static final int READ_BUFFER_BYTES = 256 << 10;
 
     /** The checkpoint differs from what was written. */
     static final class DamagedException extends IOException {
@@ -44,7 +42,7 @@ record Checkpoint(Path directory) {
     }
 
     /**
-     * Moves the files of {@code staging} into {@code writer}'s directory, syncs them and describes them. Files shared
+     * Moves the files of {@code staging} into {@code writer}'s directory, syncs them and describes them. Bytes shared
      * with {@code previous} through hard links are not read again.
      */
     static void assemble(
@@ -59,36 +57,31 @@ record Checkpoint(Path directory) {
                 previous.map(Checkpoint::listFilesIfIntact).orElse(Map.of());
         CheckpointManifest.Builder manifest =
                 CheckpointManifest.newBuilder().setCommandIndex(commandIndex).setRaftMetadata(metadata.toByteString());
+        Map<String, Long> growingFileSizes = GrowingFiles.takeSizes(staging);
         try (Stream<Path> sources = Files.list(staging)) {
             for (Path source : sources.sorted().toList()) {
                 String name = source.getFileName().toString();
                 Path target = Files.move(source, checkpoint.resolveFile(name));
-                CheckpointManifest.File file = knownFiles.get(name);
-                if (file == null || !previous.orElseThrow().holdsSameFile(name, target)) {
+                long sizeBytes = growingFileSizes.getOrDefault(name, Files.size(target));
+                CheckpointManifest.File known = knownFiles.get(name);
+                boolean shared = known != null
+                        && known.getSize() <= sizeBytes
+                        && previous.orElseThrow().holdsSameFile(name, target);
+                FileChecksum checksum = known != null && shared ? FileChecksum.of(known) : FileChecksum.EMPTY;
+                if (!shared || checksum.sizeBytes() < sizeBytes) {
                     DurableFiles.sync(target);
-                    file = describeFile(name, target);
+                    checksum = checksum.append(FileChecksum.compute(target, checksum.sizeBytes(), sizeBytes));
                 }
-                manifest.addFiles(file);
-                writer.addFile(FILE_PREFIX + name, toLibraryFile(file));
+                if (checksum.sizeBytes() != sizeBytes) {
+                    throw new DamagedException(target + " has fewer than " + sizeBytes + " bytes", null);
+                }
+                manifest.addFilesBuilder().setName(name).setSize(sizeBytes).setCrc32C(checksum.crc());
+                writer.addFile(FILE_PREFIX + name, checksum.toLibraryFile());
             }
         }
         checkpoint.writeManifest(manifest.build());
         writer.addFile(MANIFEST);
         Files.delete(staging);
-    }
-
-    private static LocalFileMeta toLibraryFile(CheckpointManifest.File file) {
-        return LocalFileMeta.newBuilder()
-                .setChecksum(file.getSize() + ":" + Integer.toHexString(file.getCrc32C()))
-                .build();
-    }
-
-    /** Returns the size that {@link #toLibraryFile} has recorded, or 0 for the manifest. */
-    static long getSizeBytes(LocalFileMeta file) {
-        return file.hasChecksum()
-                ? Long.parseLong(
-                        file.getChecksum().substring(0, file.getChecksum().indexOf(':')))
-                : 0;
     }
 
     private Path resolveFile(String name) {
@@ -108,19 +101,11 @@ record Checkpoint(Path directory) {
         }
     }
 
-    private static CheckpointManifest.File describeFile(String name, Path path) throws IOException {
-        CRC32C checksum = new CRC32C();
-        try (FileChannel channel = FileChannel.open(path)) {
-            ByteBuffer buffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
-            while (channel.read(buffer.clear()) >= 0) {
-                checksum.update(buffer.flip());
-            }
-            return CheckpointManifest.File.newBuilder()
-                    .setName(name)
-                    .setSize(channel.position())
-                    .setCrc32C((int) checksum.getValue())
-                    .build();
-        }
+    /** Returns the size of the state machine's files, or zero if the manifest is unreadable. */
+    long readSizeBytes() {
+        return listFilesIfIntact().values().stream()
+                .mapToLong(CheckpointManifest.File::getSize)
+                .sum();
     }
 
     private void writeManifest(CheckpointManifest manifest) throws IOException {
@@ -146,16 +131,16 @@ record Checkpoint(Path directory) {
     void verify() throws IOException {
         verifyLibraryListing();
         for (CheckpointManifest.File expected : readManifest().getFilesList()) {
-            verifyFile(resolveFile(expected.getName()), toLibraryFile(expected));
+            verifyFile(resolveFile(expected.getName()), FileChecksum.of(expected));
         }
     }
 
-    /** Throws {@link DamagedException} if {@code path} is missing, is unreadable or differs from {@code expected}. */
-    static void verifyFile(Path path, LocalFileMeta expected) throws IOException {
+    /** Throws {@link DamagedException} if {@code path} is missing, is unreadable or does not start with {@code expected}. */
+    static void verifyFile(Path path, FileChecksum expected) throws IOException {
         boolean intact;
         try {
             intact = Files.exists(path)
-                    && toLibraryFile(describeFile("", path)).getChecksum().equals(expected.getChecksum());
+                    && FileChecksum.compute(path, 0, expected.sizeBytes()).equals(expected);
         } catch (FileSystemException e) {
             throw e; // A failure to open, as for lack of file descriptors, says nothing about the content.
         } catch (IOException e) {
@@ -193,7 +178,9 @@ record Checkpoint(Path directory) {
     void verifyLibraryListing() throws IOException {
         CheckpointManifest manifest = readManifest();
         Map<String, LocalFileMeta> expectedFiles = new HashMap<>(Map.of(MANIFEST, LocalFileMeta.getDefaultInstance()));
-        manifest.getFilesList().forEach(file -> expectedFiles.put(FILE_PREFIX + file.getName(), toLibraryFile(file)));
+        manifest.getFilesList()
+                .forEach(file -> expectedFiles.put(
+                        FILE_PREFIX + file.getName(), FileChecksum.of(file).toLibraryFile()));
         LocalSnapshotPbMeta listing = readLibraryListing(directory);
         Map<String, LocalFileMeta> listedFiles = new HashMap<>();
         listing.getFilesList().forEach(file -> listedFiles.put(file.getName(), file.getMeta()));

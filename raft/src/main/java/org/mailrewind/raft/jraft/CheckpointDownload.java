@@ -10,22 +10,25 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
-import com.alipay.sofa.jraft.storage.snapshot.remote.RemoteFileCopier;
-import com.alipay.sofa.jraft.storage.snapshot.remote.Session;
-import com.alipay.sofa.jraft.util.ByteBufferCollector;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.jraft.RemoteCheckpoint.TransferException;
+import org.mailrewind.raft.wal.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Downloads the leader's checkpoint. It stops at the first failure and keeps the completed files for the next attempt.
+ * Downloads what the replica lacks of the leader's checkpoint. It stops at the first failure and keeps the completed files for the next attempt.
  * It starts only if the {@link DownloadLimiter} admits it; otherwise the leader repeats its offer. Each file is verified
  * before the checkpoint replaces the local one.
  *
@@ -53,44 +56,44 @@ final class CheckpointDownload extends SnapshotCopier {
         private final Path downloadDirectory;
         private final DownloadLimiter limiter;
         private final Listener listener;
+        private volatile @Nullable SnapshotReader latestDownload;
 
         Storage(Path directory, RaftOptions options, DownloadLimiter limiter, Listener listener) {
             super(directory.toString(), null, options);
             this.limiter = limiter;
             this.listener = listener;
-            downloadDirectory = directory.resolve("temp");
+            downloadDirectory = directory.resolve(GroupDirectory.DOWNLOAD_DIRECTORY);
         }
 
-        private boolean hasPartialDownload() throws IOException {
+        private void deleteListingIfDamaged() throws IOException {
             try {
                 Checkpoint.readLibraryListing(downloadDirectory);
-                return true;
             } catch (Checkpoint.DamagedException _) {
-                return false;
+                Files.deleteIfExists(downloadDirectory.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE));
             }
         }
 
         @Override
-        public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions options) {
-            RemoteFileCopier source = new RemoteFileCopier();
-            if (!source.init(uri, null, options)) {
-                return null;
-            }
+        public SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions options) {
+            RemoteCheckpoint source = new RemoteCheckpoint(uri, options.getRaftClientService());
             CheckpointDownload download = new CheckpointDownload(this, source, options.getRaftOptions());
             download.start();
             return download;
         }
+
+        /** Returns whether {@code checkpoint} is the result of the latest download, and so needs no verification. */
+        boolean isLatestDownload(SnapshotReader checkpoint) {
+            return checkpoint.equals(latestDownload);
+        }
     }
 
     private final Storage storage;
-    private final RemoteFileCopier source;
+    private final RemoteCheckpoint source;
     private final LocalSnapshotMetaTable remoteFiles;
     private final CountDownLatch ended = new CountDownLatch(1);
-    private volatile boolean cancelled;
-    private volatile @Nullable Session session;
     private @Nullable SnapshotReader reader;
 
-    private CheckpointDownload(Storage storage, RemoteFileCopier source, RaftOptions options) {
+    private CheckpointDownload(Storage storage, RemoteCheckpoint source, RaftOptions options) {
         this.storage = storage;
         this.source = source;
         remoteFiles = new LocalSnapshotMetaTable(options);
@@ -105,11 +108,14 @@ final class CheckpointDownload extends SnapshotCopier {
                 } else {
                     downloadCheckpoint(permit);
                 }
+            } catch (TransferException e) {
+                // With the code EIO, which may be the leader's, the library would take this replica out of service.
+                setError(RaftError.EINTERNAL, "%s", e.getMessage());
             } catch (Checkpoint.DamagedException e) {
                 LOG.warn("A downloaded checkpoint is damaged", e);
                 setError(RaftError.EINTERNAL, "%s", e);
                 storage.listener.onDamagedDownload();
-            } catch (IOException | InterruptedException | RuntimeException e) {
+            } catch (IOException | RuntimeException e) {
                 LOG.warn("Failed to store a checkpoint in {}: {}", storage.downloadDirectory, e.toString());
                 FileUtils.deleteQuietly(storage.downloadDirectory.toFile());
                 setError(RaftError.EINTERNAL, "%s", e);
@@ -121,11 +127,7 @@ final class CheckpointDownload extends SnapshotCopier {
 
     @Override
     public void cancel() {
-        cancelled = true;
-        Session current = session;
-        if (current != null) {
-            current.cancel();
-        }
+        source.cancel();
     }
 
     /** Returns only when the download has stopped writing, since the next one uses the same directory. */
@@ -144,41 +146,45 @@ final class CheckpointDownload extends SnapshotCopier {
         cancel();
     }
 
-    private void downloadCheckpoint(DownloadLimiter.Permit permit) throws IOException, InterruptedException {
-        ByteBufferCollector listing = ByteBufferCollector.allocate(0);
-        try (Session copy = source.startCopy2IoBuffer(Snapshot.JRAFT_SNAPSHOT_META_FILE, listing, null)) {
-            if (!awaitCopy(copy)) {
-                return;
-            }
-            if (!remoteFiles.loadFromIoBufferAsRemote(listing.getBuffer()) || !remoteFiles.hasMeta()) {
-                throw new IOException("the leader's list of checkpoint files is unreadable");
-            }
+    private void downloadCheckpoint(DownloadLimiter.Permit permit) throws IOException, TransferException {
+        byte[] listing = source.readFile(Snapshot.JRAFT_SNAPSHOT_META_FILE).toByteArray();
+        if (!remoteFiles.loadFromIoBufferAsRemote(ByteBuffer.wrap(listing)) || !remoteFiles.hasMeta()) {
+            throw new IOException("the leader's list of checkpoint files is unreadable");
         }
         LocalSnapshotWriter writer = openWriter();
-        long localBytes = linkLocalFiles(writer);
-        List<String> missingFiles = remoteFiles.listFiles().stream()
-                .filter(name -> writer.getFileMeta(name) == null)
-                .toList();
-        long missingBytes =
-                missingFiles.stream().mapToLong(this::getRemoteSizeBytes).sum();
-        for (String name : missingFiles) {
-            // Repeated for each file, because the node's other replicas go on writing.
-            if (!permit.tryReserve(missingBytes)) {
-                refuseForSpace(permit.computeShortageBytes(missingBytes), localBytes);
-                return;
+        try (SnapshotReader previous = storage.open()) {
+            adoptUnlistedFiles(writer);
+            long localBytes = previous == null ? 0 : linkLocalFiles(previous, writer);
+            List<String> missingFiles = remoteFiles.listFiles().stream()
+                    .filter(name -> writer.getFileMeta(name) == null)
+                    .toList();
+            long missingBytes = missingFiles.stream()
+                    .mapToLong(name -> getRemoteChecksum(name).sizeBytes())
+                    .sum();
+            for (String name : missingFiles) {
+                // Repeated for each file, because the node's other replicas go on writing.
+                if (!permit.tryReserve(missingBytes)) {
+                    syncListing(writer);
+                    refuseForSpace(permit.computeShortageBytes(missingBytes), localBytes);
+                    return;
+                }
+                fetchFile(name, previous, writer);
+                missingBytes -= getRemoteChecksum(name).sizeBytes();
             }
-            if (!fetchFile(name, writer)) {
-                return;
-            }
-            missingBytes -= getRemoteSizeBytes(name);
+        } catch (TransferException | Checkpoint.DamagedException e) {
+            // The next attempt need not read the listed files.
+            syncListing(writer);
+            throw e;
         }
+        syncListing(writer);
         new Checkpoint(storage.downloadDirectory).verifyLibraryListing();
         writer.close();
         reader = storage.open();
+        storage.latestDownload = reader;
     }
 
-    private long getRemoteSizeBytes(String name) {
-        return Checkpoint.getSizeBytes(remoteFiles.getFileMeta(name));
+    private FileChecksum getRemoteChecksum(String name) {
+        return FileChecksum.of(remoteFiles.getFileMeta(name));
     }
 
     private void refuseForSpace(long shortageBytes, long localBytes) throws IOException {
@@ -189,42 +195,60 @@ final class CheckpointDownload extends SnapshotCopier {
         }
     }
 
-    /** Reuses the intact files that the local checkpoint shares with the remote one. Returns the size of its others. */
-    private long linkLocalFiles(LocalSnapshotWriter writer) throws IOException {
+    /**
+     * Reuses the files that the local checkpoint shares with the remote one, without reading them: the scrub covers them
+     * as before. Returns the size of its other files.
+     */
+    private long linkLocalFiles(SnapshotReader previous, LocalSnapshotWriter writer) throws IOException {
         long unsharedBytes = 0;
-        try (SnapshotReader previous = storage.open()) {
-            if (previous == null) {
-                return 0;
-            }
-            for (String name : previous.listFiles()) {
-                if (!holdsRemoteFile(previous, name)) {
-                    unsharedBytes += Checkpoint.getSizeBytes((LocalFileMeta) previous.getFileMeta(name));
-                } else if (writer.getFileMeta(name) == null) {
-                    linkIfIntact(Path.of(previous.getPath(), name), writer);
-                }
+        for (String name : previous.listFiles()) {
+            if (!holdsRemoteFile(previous, name)) {
+                unsharedBytes += FileChecksum.of((LocalFileMeta) previous.getFileMeta(name))
+                        .sizeBytes();
+            } else if (writer.getFileMeta(name) == null) {
+                Files.createLink(Path.of(writer.getPath(), name), Path.of(previous.getPath(), name));
+                writer.addFile(name, remoteFiles.getFileMeta(name));
             }
         }
         return unsharedBytes;
     }
 
-    private void linkIfIntact(Path file, LocalSnapshotWriter writer) throws IOException {
-        String name = file.getFileName().toString();
-        try {
-            Checkpoint.verifyFile(file, remoteFiles.getFileMeta(name));
-            Files.createLink(Path.of(writer.getPath(), name), file);
-            writer.addFile(name, remoteFiles.getFileMeta(name));
-        } catch (Checkpoint.DamagedException e) {
-            LOG.warn("Downloading {} again", name, e);
+    /** Keeps those files of a crashed download or a discarded checkpoint that prove equal to the remote ones. */
+    private void adoptUnlistedFiles(LocalSnapshotWriter writer) throws IOException, TransferException {
+        try (Stream<Path> files = Files.list(storage.downloadDirectory)) {
+            for (Path file : files.toList()) {
+                source.checkNotCancelled();
+                String name = file.getFileName().toString();
+                if (writer.getFileMeta(name) != null || name.equals(Snapshot.JRAFT_SNAPSHOT_META_FILE)) {
+                    continue;
+                }
+                LocalFileMeta remote = remoteFiles.getFileMeta(name);
+                if (remote != null && remote.hasChecksum() && startsWith(file, FileChecksum.of(remote))) {
+                    DurableFiles.sync(file);
+                    writer.addFile(name, remote);
+                } else {
+                    Files.delete(file);
+                }
+            }
         }
     }
 
-    /** Opens the download directory, which then holds only complete files of the remote checkpoint. */
+    private static boolean startsWith(Path file, FileChecksum expected) throws IOException {
+        try {
+            Checkpoint.verifyFile(file, expected);
+            return true;
+        } catch (Checkpoint.DamagedException _) {
+            return false;
+        }
+    }
+
+    /** Opens the download directory, whose listing then has only complete files of the remote checkpoint. */
     private LocalSnapshotWriter openWriter() throws IOException {
-        LocalSnapshotWriter writer = (LocalSnapshotWriter) storage.create(!storage.hasPartialDownload());
+        storage.deleteListingIfDamaged();
+        LocalSnapshotWriter writer = (LocalSnapshotWriter) storage.create(false);
         if (writer == null) {
             throw new IOException("cannot create the directory for a checkpoint");
         }
-        Path directory = Path.of(writer.getPath());
         for (String name : List.copyOf(writer.listFiles())) {
             if (!holdsRemoteFile(writer, name)) {
                 writer.removeFile(name);
@@ -232,14 +256,6 @@ final class CheckpointDownload extends SnapshotCopier {
         }
         writer.saveMeta(remoteFiles.getMeta());
         syncListing(writer);
-        try (Stream<Path> files = Files.list(directory)) {
-            for (Path file : files.toList()) {
-                String name = file.getFileName().toString();
-                if (writer.getFileMeta(name) == null && !name.equals(Snapshot.JRAFT_SNAPSHOT_META_FILE)) {
-                    Files.delete(file);
-                }
-            }
-        }
         return writer;
     }
 
@@ -249,48 +265,65 @@ final class CheckpointDownload extends SnapshotCopier {
                 && remote.hasChecksum()
                 && local.getFileMeta(name) instanceof LocalFileMeta file
                 && file.getChecksum().equals(remote.getChecksum())
-                && Files.exists(Path.of(local.getPath(), name));
+                && Files.exists(Path.of(local.getPath(), name))
+                && Path.of(local.getPath(), name).toFile().length()
+                        >= FileChecksum.of(remote).sizeBytes();
     }
 
-    /** Returns false, with this download's status set, if the transfer failed or was cancelled. */
-    private boolean fetchFile(String name, LocalSnapshotWriter writer) throws IOException, InterruptedException {
+    private void fetchFile(String name, @Nullable SnapshotReader previous, LocalSnapshotWriter writer)
+            throws IOException, TransferException {
         Path target = Path.of(writer.getPath(), name);
         if (!target.getFileName().toString().equals(name)) {
             throw new IOException("the leader's checkpoint has the invalid file name " + name);
         }
-        try {
-            try (Session copy = source.startCopyToFile(name, target.toString(), null)) {
-                if (!awaitCopy(copy)) {
-                    return false;
-                }
+        try (FileChannel channel = FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            if (name.equals(Checkpoint.MANIFEST)) {
+                source.readFile(name).writeTo(Channels.newOutputStream(channel));
+            } else {
+                fetchContent(name, previous, target, channel);
             }
-            if (remoteFiles.getFileMeta(name).hasChecksum()) {
-                Checkpoint.verifyFile(target, remoteFiles.getFileMeta(name));
-            }
+            channel.force(false);
             writer.addFile(name, remoteFiles.getFileMeta(name));
         } finally {
             if (writer.getFileMeta(name) == null) {
                 Files.deleteIfExists(target);
             }
         }
-        syncListing(writer);
-        return true;
     }
 
-    private boolean awaitCopy(Session copy) throws InterruptedException {
-        session = copy;
-        if (cancelled) {
-            copy.cancel();
+    /** A shorter local file of the same name is copied instead of fetched, if its checksum shows that it is a prefix. */
+    private void fetchContent(String name, @Nullable SnapshotReader previous, Path target, FileChannel channel)
+            throws IOException, TransferException {
+        FileChecksum expected = getRemoteChecksum(name);
+        FileChecksum local = previous != null && previous.getFileMeta(name) instanceof LocalFileMeta file
+                ? FileChecksum.of(file)
+                : FileChecksum.EMPTY;
+        long prefixBytes = local.sizeBytes() < expected.sizeBytes() ? local.sizeBytes() : 0;
+        FileChecksum suffix = source.copyRange(name, prefixBytes, expected.sizeBytes(), channel);
+        boolean copied = previous != null
+                && prefixBytes > 0
+                && local.append(suffix).equals(expected)
+                && tryCopyPrefix(Path.of(previous.getPath(), name), prefixBytes, channel)
+                && startsWith(target, local);
+        if (!copied
+                && !source.copyRange(name, 0, prefixBytes, channel)
+                        .append(suffix)
+                        .equals(expected)) {
+            throw new Checkpoint.DamagedException("the leader's checkpoint file " + name + " fails its checksum", null);
         }
-        copy.join();
-        if (!copy.status().isOk()) {
-            // With the code EIO, which may be the leader's, the library would take this replica out of service.
-            setError(RaftError.EINTERNAL, "%s", copy.status());
+    }
+
+    private static boolean tryCopyPrefix(Path file, long prefixBytes, FileChannel target) {
+        try (FileChannel channel = FileChannel.open(file)) {
+            return target.transferFrom(channel, 0, prefixBytes) == prefixBytes;
+        } catch (IOException e) {
+            LOG.warn("Downloading the content of {} again: {}", file, e.toString());
+            return false;
         }
-        return isOk();
     }
 
     private static void syncListing(LocalSnapshotWriter writer) throws IOException {
+        DurableFiles.sync(Path.of(writer.getPath()));
         if (!writer.sync()) {
             throw new IOException("cannot write the list of files in " + writer.getPath());
         }

@@ -1,5 +1,7 @@
 package org.mailrewind.raft.jraft;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,7 +23,17 @@ final class CheckpointScheduler {
 
     private static final int LOW_DISK_INTERVAL_TICKS = NodeContext.toTicks(Duration.ofSeconds(30));
 
+    /**
+     * Entries are kept for a follower up to this fraction of the checkpoint's size. It is about what a download costs
+     * however little was missed, because only some of a checkpoint's files are equal on all replicas.
+     */
+    private static final int CHECKPOINT_SIZE_DIVISOR = 16;
+
+    /** Bounds one replica's index of those entries, at 44 bytes each, to about 2% of the heap. */
+    private static final long MAX_HELD_ENTRY_COUNT = Runtime.getRuntime().maxMemory() / 2048;
+
     private final NodeContext context;
+    private final GroupDirectory directory;
     private final PatchedNodeImpl node;
     private final GroupLog log;
 
@@ -31,10 +43,13 @@ final class CheckpointScheduler {
     /** How long the log stays whole for a follower that needs the entries after the checkpoint that it downloads. */
     private long transferHoldTicks;
 
+    private long measuredCheckpointIndex;
+    private volatile long checkpointBytes;
     private volatile boolean inProgress;
     private volatile int delayTicks;
 
-    CheckpointScheduler(NodeContext context, PatchedNodeImpl node, GroupLog log) {
+    CheckpointScheduler(NodeContext context, PatchedNodeImpl node, GroupLog log, GroupDirectory directory) {
+        this.directory = directory;
         this.context = context;
         this.node = node;
         this.log = log;
@@ -51,19 +66,49 @@ final class CheckpointScheduler {
         // The follower's backlog is proportional to the duration of the transfer, and so is its time to catch up.
         transferHoldTicks = Math.max(0, transferHoldTicks + (transferInProgress ? 1 : -1));
         long checkpointIndex = node.getCheckpointIndex();
-        boolean followerLags = leadership != null && leadership.getLowestFollowerIndex() < checkpointIndex;
+        long followerIndex = leadership == null ? Long.MAX_VALUE : leadership.getLowestFollowerIndex();
+        boolean followerLags = followerIndex < checkpointIndex;
+        if (checkpointIndex != measuredCheckpointIndex) {
+            measuredCheckpointIndex = checkpointIndex;
+            Workers.runBlocking(this::measureCheckpoint);
+        }
         long limitBytes = context.settings().logBytes();
         long intervalTicks = NodeContext.toTicks(context.settings().checkpointInterval());
         if (context.disk().isLow()) {
             enforceLimits(checkpointIndex, 1, LOW_DISK_INTERVAL_TICKS);
         } else if (!followerLags && !transferInProgress) {
             enforceLimits(checkpointIndex, limitBytes, intervalTicks);
-        } else if (transferHoldTicks == 0) {
+        } else if (!shouldHoldEntries(followerIndex, intervalTicks)) {
             enforceLimits(
                     checkpointIndex,
                     RaftSettings.LAGGING_LOG_FACTOR * limitBytes,
                     RaftSettings.LAGGING_LOG_FACTOR * intervalTicks);
         }
+    }
+
+    private void measureCheckpoint() {
+        try {
+            checkpointBytes = directory
+                    .findLatestCheckpoint()
+                    .map(Checkpoint::readSizeBytes)
+                    .orElse(0L);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns whether this group's entries stay whatever their age, for a follower that downloads or is behind. */
+    private boolean shouldHoldEntries(long followerIndex, long intervalTicks) {
+        long maxBytes = checkpointBytes / CHECKPOINT_SIZE_DIVISOR;
+        if (transferHoldTicks > 0) {
+            maxBytes = Math.max(
+                    maxBytes,
+                    RaftSettings.LAGGING_LOG_FACTOR * context.settings().logBytes());
+        } else if (followerIndex < log.getFirstIndex() - 1
+                || ticksSinceCheckpoint >= ageFraction * RaftSettings.LAGGING_LOG_FACTOR * (double) intervalTicks) {
+            return false;
+        }
+        return log.getSizeBytes() < maxBytes && log.getLastIndex() - log.getFirstIndex() < MAX_HELD_ENTRY_COUNT;
     }
 
     private void enforceLimits(long checkpointIndex, long maxAgeBytes, long maxIntervalTicks) {

@@ -16,6 +16,9 @@ import org.mailrewind.raft.wal.DurableFiles;
 
 /** The files of one replica outside the shared log: its checkpoints, and markers of what its data lacks. */
 final class GroupDirectory {
+    /** The library's name for the directory in which a checkpoint is assembled or downloaded. */
+    static final String DOWNLOAD_DIRECTORY = "temp";
+
     private static final String STARTED_EMPTY_MARKER = "started-empty";
     private static final String DIVERGED_MARKER = "diverged";
 
@@ -47,6 +50,20 @@ final class GroupDirectory {
                     .map(Checkpoint::new)
                     .max(Comparator.comparingLong(Checkpoint::getIndex));
         }
+    }
+
+    /** Like {@link #deleteCheckpoints}, but leaves the latest one's files for the next download to verify and reuse. */
+    void recycleCheckpoints() throws IOException {
+        Optional<Checkpoint> latest = findLatestCheckpoint();
+        if (latest.isEmpty()) {
+            return;
+        }
+        Path staging = Files.move(latest.get().directory(), clearStagingDirectory());
+        deleteCheckpoints();
+        // A download trusts the files that a listing names.
+        Files.deleteIfExists(staging.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE));
+        DurableFiles.sync(staging);
+        Files.move(staging, getCheckpointRoot().resolve(DOWNLOAD_DIRECTORY));
     }
 
     void deleteCheckpoints() throws IOException {

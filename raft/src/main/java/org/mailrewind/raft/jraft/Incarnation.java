@@ -100,7 +100,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         this.proposals = new Proposals<>(node, executor);
         this.membershipChanges = new MembershipChanges(context, node);
         this.applyProbe = context.applyMonitor().new Probe();
-        this.checkpoints = new CheckpointScheduler(context, node, log);
+        this.checkpoints = new CheckpointScheduler(context, node, log, directory);
         this.checkpointStorage = new CheckpointDownload.Storage(
                 directory.getCheckpointRoot(), new RaftOptions(), context.downloadLimiter(), this);
     }
@@ -195,6 +195,11 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     @Nullable
     SnapshotReader openCheckpoint() {
         return checkpointStorage.open();
+    }
+
+    @Override
+    public boolean isLatestDownload(SnapshotReader checkpoint) {
+        return checkpointStorage.isLatestDownload(checkpoint);
     }
 
     boolean isTransferringCheckpoint() {

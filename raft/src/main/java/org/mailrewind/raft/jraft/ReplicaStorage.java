@@ -99,7 +99,7 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
     void discardAll(LogPosition lastEntry) throws IOException {
         directory.markRolledBack(lastEntry);
         stateMachine.reset();
-        directory.deleteCheckpoints();
+        directory.recycleCheckpoints();
         directory.clearStagingDirectory();
         log.reset(1);
         directory.clearDivergedMarker();

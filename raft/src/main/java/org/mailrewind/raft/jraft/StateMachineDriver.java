@@ -31,6 +31,8 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
     interface Listener extends RecoveryAction.Trigger {
         boolean isInService();
 
+        boolean isLatestDownload(SnapshotReader checkpoint);
+
         void onServingStart(long term);
 
         void onServingStop();
@@ -148,7 +150,9 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
                 throw new Checkpoint.DamagedException(checkpoint + " is older than the start of the log", null);
             }
             if (manifest.getCommandIndex() > commandIndex) {
-                checkpoint.verify();
+                if (!listener.isLatestDownload(reader)) {
+                    checkpoint.verify();
+                }
                 Path staging = directory.clearStagingDirectory();
                 checkpoint.linkFilesInto(staging);
                 stateMachine.installCheckpoint(staging);

@@ -131,4 +131,9 @@ public final class GroupLog {
     public synchronized void reset(long nextIndex) throws IOException {
         log.write(index, List.of(index.createRecord(LogRecord.Type.RESET, nextIndex)));
     }
+
+    /** Returns the size of this group's entries. */
+    public long getSizeBytes() {
+        return index.getLiveBytes();
+    }
 }

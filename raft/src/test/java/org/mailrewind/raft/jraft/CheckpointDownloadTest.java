@@ -20,8 +20,11 @@ import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
@@ -29,6 +32,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.raft.GrowingFiles;
 
 class CheckpointDownloadTest implements CheckpointDownload.Listener {
     private static final long RESERVE_BYTES = 1000;
@@ -41,6 +47,7 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
     private final DownloadLimiter limiter = new DownloadLimiter(new DiskMonitor(() -> freeBytes, RESERVE_BYTES));
     private final List<String> events = new CopyOnWriteArrayList<>();
     private final List<String> requestedFiles = new CopyOnWriteArrayList<>();
+    private final List<Long> requestedOffsets = new CopyOnWriteArrayList<>();
     private CheckpointDownload.Storage leader;
     private CheckpointDownload.Storage follower;
 
@@ -82,6 +89,81 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
         writeCheckpoint(2, "state.a", "state.b");
         assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.b");
         assertThat(requestedFiles).containsExactly("state.b");
+    }
+
+    @Test
+    void fetchesOnlyWhatAGrowingFileHasGained() throws Exception {
+        byte[] content = writeGrowingFile(1, 7_000_000);
+        writeGrowingCheckpoint(1, 1_500_000);
+        assertHoldsPrefix(download(Integer.MAX_VALUE), content, 1_500_000);
+
+        writeGrowingCheckpoint(2, 6_900_000);
+        assertHoldsPrefix(download(Integer.MAX_VALUE), content, 6_900_000);
+        assertThat(requestedOffsets).hasSize(6).startsWith(1_500_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fetchesThePrefixTooIfTheLocalOneDiffers(boolean damaged) throws Exception {
+        writeGrowingFile(1, 3000);
+        writeGrowingCheckpoint(1, 1000);
+        download(Integer.MAX_VALUE).getReader().close();
+        if (damaged) {
+            Files.write(root.resolve("follower/snapshot_1/state.growing"), new byte[1000]);
+        }
+
+        byte[] content = writeGrowingFile(damaged ? 1 : 2, 3000);
+        writeGrowingCheckpoint(2, 2000);
+        assertHoldsPrefix(download(Integer.MAX_VALUE), content, 2000);
+        assertThat(requestedOffsets).containsExactly(1000L, 0L);
+    }
+
+    @Test
+    void reusesTheIntactFilesOfADiscardedCheckpoint() throws Exception {
+        GroupDirectory directory = new GroupDirectory(root.resolve("group"));
+        follower = new CheckpointDownload.Storage(directory.getCheckpointRoot(), new RaftOptions(), limiter, this);
+        writeCheckpoint(1, "state.a", "state.b", "state.c");
+        assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.b", "state.c");
+        Files.writeString(directory.getCheckpointRoot().resolve("snapshot_1/state.b"), "damaged");
+
+        directory.recycleCheckpoints();
+        assertThat(directory.findLatestCheckpoint()).isEmpty();
+        follower = new CheckpointDownload.Storage(directory.getCheckpointRoot(), new RaftOptions(), limiter, this);
+        writeCheckpoint(2, "state.a", "state.b");
+        assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.b");
+        assertThat(requestedFiles).containsExactly("state.b");
+    }
+
+    @Test
+    void truncatedFileOfTheLeaderIsDamage() throws Exception {
+        writeCheckpoint(1, "state.a");
+        Files.writeString(root.resolve("leader/snapshot_1/state.a"), "state");
+
+        assertThat(download(Integer.MAX_VALUE).isOk()).isFalse();
+        assertThat(events).containsExactly("damage");
+    }
+
+    private byte[] writeGrowingFile(int seed, int sizeBytes) throws IOException {
+        byte[] content = new byte[sizeBytes];
+        new Random(seed).nextBytes(content);
+        Files.deleteIfExists(root.resolve("growing"));
+        Files.write(root.resolve("growing"), content);
+        return content;
+    }
+
+    private void writeGrowingCheckpoint(long index, long sizeBytes) throws IOException {
+        Path staging = Files.createDirectory(root.resolve("staging"));
+        Files.createLink(staging.resolve("growing"), root.resolve("growing"));
+        GrowingFiles.writeSizes(staging, Map.of("growing", sizeBytes));
+        assembleCheckpoint(index, staging);
+    }
+
+    private static void assertHoldsPrefix(SnapshotCopier download, byte[] content, int sizeBytes) throws IOException {
+        assertThat(download.isOk()).as(download.toString()).isTrue();
+        try (SnapshotReader checkpoint = download.getReader()) {
+            assertThat(Files.readAllBytes(Path.of(checkpoint.getPath(), "state.growing")))
+                    .isEqualTo(Arrays.copyOf(content, sizeBytes));
+        }
     }
 
     @Test
@@ -148,19 +230,25 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
         for (String name : names) {
             Files.writeString(staging.resolve(name.substring("state.".length())), name);
         }
+        assembleCheckpoint(index, staging);
+    }
+
+    private void assembleCheckpoint(long index, Path staging) throws IOException {
+        Checkpoint previous = new Checkpoint(root.resolve("leader/snapshot_" + (index - 1)));
         try (SnapshotWriter writer = leader.create()) {
             SnapshotMeta metadata = SnapshotMeta.newBuilder()
                     .setLastIncludedIndex(index)
                     .setLastIncludedTerm(1)
                     .build();
             writer.saveMeta(metadata);
-            Checkpoint.assemble(staging, writer, metadata, index, Optional.empty());
+            Checkpoint.assemble(staging, writer, metadata, index, Optional.of(previous));
         }
     }
 
     /** Downloads from a leader that fails after serving {@code servedFileCount} state files. */
     private SnapshotCopier download(int servedFileCount) throws IOException, InterruptedException {
         requestedFiles.clear();
+        requestedOffsets.clear();
         SnapshotCopierOptions options = new SnapshotCopierOptions();
         options.setRaftOptions(new RaftOptions());
         options.setRaftClientService(new DefaultRaftClientService(null) {
@@ -177,6 +265,7 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
                     RpcResponseClosure<GetFileResponse> done) {
                 if (request.getFilename().startsWith("state.")) {
                     requestedFiles.add(request.getFilename());
+                    requestedOffsets.add(request.getOffset());
                 }
                 done.setResponse((GetFileResponse) FileService.getInstance().handleGetFile(request, null));
                 done.run(

@@ -2,6 +2,7 @@ package org.mailrewind.raft.jraft;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     final AtomicInteger resetCount = new AtomicInteger();
     volatile boolean failNextApply;
     volatile boolean tracksAppliedIndex = true;
+    /** The size of a sparse file in each checkpoint. */
+    volatile long checkpointPaddingBytes;
+
     private volatile long appliedIndex;
 
     List<String> copyValues() {
@@ -49,6 +53,12 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     public CompletableFuture<Void> writeCheckpoint(Path directory) throws IOException {
         Files.write(Files.createDirectory(directory).resolve("values"), copyValues());
         Files.writeString(directory.resolve("index"), Long.toString(appliedIndex));
+        if (checkpointPaddingBytes > 0) {
+            try (RandomAccessFile padding =
+                    new RandomAccessFile(directory.resolve("padding").toFile(), "rw")) {
+                padding.setLength(checkpointPaddingBytes);
+            }
+        }
         return CompletableFuture.completedFuture(null);
     }
 

@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftSettings;
 import org.mailrewind.raft.jraft.TestCluster.Node;
@@ -51,16 +53,18 @@ class LogLimitTest {
         }
     }
 
-    @Test
-    void leaderKeepsALongerLogForALaggingFollower() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"2, 0", "8, 256"})
+    void leaderKeepsALongerLogForALaggingFollower(int missedLogCount, int checkpointLogCount) throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3, NO_DEMOTION)) {
             cluster.append("a");
             cluster.waitForValues("a");
             Node leader = cluster.waitForLeader();
             long term = leader.group.getStatus().term();
             Node lagging = cluster.listOthers(leader).getFirst();
+            leader.state.checkpointPaddingBytes = (long) checkpointLogCount * LOG_BYTES;
             cluster.network.isolate(lagging.address);
-            String[] values = createValues(2 * LOG_BYTES);
+            String[] values = createValues(missedLogCount * LOG_BYTES);
             cluster.append(values);
             assumeThat(cluster.waitForLeader().group.getStatus().term()).isEqualTo(term);
             waitForLogBytesAtMost(cluster.listOthers(leader).getLast(), LOG_BYTES);
