@@ -11,6 +11,10 @@
   <description>The Sieve filter compiler and evaluator. No I/O.</description>
   <dependencies>
     <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.mailrewind</groupId>
       <artifactId>mailrewind-mime</artifactId>
       <version>${project.version}</version>

@@ -19,8 +19,10 @@ import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.IncomingEmail;
 import org.mailrewind.shard.machine.PackedBodies;
 import org.mailrewind.shard.machine.Retry;
+import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.store.StoredMailbox;
 
 /** Prepares deliveries, appends and chunks on the leader, off the apply thread: it parses the header, runs the filter and packs the body. */
@@ -105,7 +107,7 @@ final class EmailIntake {
         MailboxCommand.Builder command =
                 MailboxCommand.newBuilder().setMailboxId(id.value()).setRequest(request);
         boolean needsStore = getContent(request).hasUploadId()
-                || (request.hasDeliver() && filter.getScript().readsFolders());
+                || (request.hasDeliver() && filter.getScript().readsMailbox());
         if (request.hasUploadChunk()) {
             PackedBodies.packChunk(command);
         } else if (!needsStore) {
@@ -126,7 +128,7 @@ final class EmailIntake {
         return Command.newBuilder().setMailbox(command).build();
     }
 
-    private static void describeEmail(
+    private void describeEmail(
             MailboxCommand.Builder command, ActiveFilter filter, @Nullable StoredMailbox storedMailbox) {
         Supplier<StoredMailbox> mailbox = () -> Objects.requireNonNull(storedMailbox);
         EmailContent content = getContent(command.getRequest());
@@ -134,6 +136,7 @@ final class EmailIntake {
         command.setEmail(email.summarize());
         if (command.getRequest().hasDeliver()) {
             DeliverEmail deliver = command.getRequest().getDeliver();
+            TrackedIds trackedIds = new TrackedIds();
             command.setFilterVersion(filter.getVersion())
                     .setVerdict(FilterEvaluator.evaluateReserved(
                             filter.getScript(),
@@ -141,7 +144,11 @@ final class EmailIntake {
                             IncomingEmail.getSizeBytes(content),
                             ByteBuffer.wrap(email.getHeader()),
                             email.openSource(),
-                            name -> mailbox.get().getFolders().find(FolderNames.normalize(name)) != null));
+                            name -> mailbox.get().getFolders().find(FolderNames.normalize(name)) != null,
+                            storedMailbox == null
+                                    ? DuplicateTracker.EMPTY
+                                    : trackedIds.startLiveDelivery(storedMailbox, replica.getTimeMs())))
+                    .addAllTrackedIdHashes(trackedIds.getPendingHashes());
         }
         PackedBodies.packBody(command, email);
     }

@@ -1,6 +1,7 @@
 package org.mailrewind.sieve;
 
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.FlagSet;
@@ -19,9 +20,15 @@ sealed interface Command {
     /**
      * {@code fileinto} or {@code keep}.
      *
-     * @param flags the {@code :flags} argument, or null for the flags that the script has set so far
+     * @param flags the {@code :flags} argument, or else the flags that the script has set so far
      */
-    record FileInto(String folder, @Nullable FlagSet flags, boolean create, boolean copy) implements Command {}
+    record FileInto(
+            Function<Evaluation, String> folder, Function<Evaluation, FlagSet> flags, boolean create, boolean copy)
+            implements Command {}
 
-    record ChangeFlags(FlagOperation operation, FlagSet flags) implements Command {}
+    /** Changes the flags in {@code variable} or, if that is null, the flags that actions use by default. */
+    record ChangeFlags(FlagOperation operation, @Nullable String variable, Function<Evaluation, FlagSet> flags)
+            implements Command {}
+
+    record SetVariable(String name, Function<Evaluation, String> value) implements Command {}
 }

@@ -1,10 +1,12 @@
 package org.mailrewind.sieve;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.mailrewind.model.Flags;
+import java.util.function.Function;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.FlagSet;
@@ -68,6 +70,7 @@ final class CommandCompiler {
             case "stop" -> new Command.Stop();
             case "discard" -> new Command.Discard();
             case "keep", "fileinto" -> compileFileInto(name);
+            case "set" -> compileSet(name);
             case "setflag" -> compileChangeFlags(name, FlagOperation.FLAG_OPERATION_REPLACE);
             case "addflag" -> compileChangeFlags(name, FlagOperation.FLAG_OPERATION_ADD);
             case "removeflag" -> compileChangeFlags(name, FlagOperation.FLAG_OPERATION_REMOVE);
@@ -78,7 +81,7 @@ final class CommandCompiler {
                         + " is not supported, because Mailrewind sends no mail; use fileinto or discard");
             default ->
                 throw name.createError("unknown command " + name.describe() + "; the commands are if, keep,"
-                        + " fileinto, discard, stop, setflag, addflag and removeflag");
+                        + " fileinto, discard, stop, set, setflag, addflag and removeflag");
         };
     }
 
@@ -88,14 +91,14 @@ final class CommandCompiler {
             reader.checkExtension(name, "fileinto");
         }
         Set<String> tags = new HashSet<>();
-        FlagSet flags = null;
+        Function<Evaluation, FlagSet> flags = Evaluation::getFlags;
         while (reader.peek().kind() == Kind.TAG) {
             Token tag = reader.read(Kind.TAG, "a tag");
             if (!tags.add(tag.text())) {
                 throw tag.createError(tag.describe() + " is given twice");
             } else if (tag.text().equals(":flags")) {
                 reader.checkExtension(tag, "imap4flags");
-                flags = readFlags();
+                flags = reader.bindParser(reader.readStringList("a flag in quotes"), FlagLists::parseFlags);
             } else if (!isKeep && tag.text().equals(":create")) {
                 reader.checkExtension(tag, "mailbox");
             } else if (!isKeep && tag.text().equals(":copy")) {
@@ -104,40 +107,56 @@ final class CommandCompiler {
                 throw tag.createError(name.describe() + " does not take " + tag.describe());
             }
         }
-        String folder = isKeep ? FolderNames.INBOX : readFolder();
+        Function<Evaluation, String> folder = isKeep ? _ -> FolderNames.INBOX : readFolder();
         return new Command.FileInto(folder, flags, tags.contains(":create"), tags.contains(":copy"));
     }
 
-    private String readFolder() throws SieveSyntaxException {
-        Token folder = reader.read(Kind.STRING, "a folder name in quotes");
-        try {
-            return FolderNames.validate(folder.text());
-        } catch (IllegalArgumentException e) {
-            throw folder.createError("invalid folder " + folder.describe() + ": " + e.getMessage());
-        }
+    private Function<Evaluation, String> readFolder() throws SieveSyntaxException {
+        Token folder = reader.peek();
+        return reader.readArgument("a folder name in quotes", name -> {
+            try {
+                return FolderNames.validate(name);
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException("invalid folder " + folder.describe() + ": " + e.getMessage(), e);
+            }
+        });
     }
 
     private Command compileChangeFlags(Token name, FlagOperation operation) throws SieveSyntaxException {
         reader.checkExtension(name, "imap4flags");
-        return new Command.ChangeFlags(operation, readFlags());
-    }
-
-    private FlagSet readFlags() throws SieveSyntaxException {
-        Token first = reader.peek();
-        List<String> names = TestCompiler.splitFlags(reader.readStringList("a flag in quotes")).stream()
-                .filter(CommandCompiler::isSettableFlag)
-                .toList();
-        try {
-            return Flags.parse(names);
-        } catch (IllegalArgumentException e) {
-            throw first.createError("invalid flags: " + e.getMessage());
+        List<Token> flags = reader.readStringList("a flag in quotes");
+        String variable = null;
+        if (flags.size() == 1 && reader.isAtStringList()) {
+            variable = reader.declareVariable(flags.getFirst());
+            flags = reader.readStringList("a flag in quotes");
         }
+        return new Command.ChangeFlags(operation, variable, reader.bindParser(flags, FlagLists::parseFlags));
     }
 
-    /** RFC 5232 section 2 has an interpreter ignore the flags that it cannot set. */
-    private static boolean isSettableFlag(String name) {
-        return Flags.isValidKeyword(name)
-                ? !name.equalsIgnoreCase(Flags.UNDO_NOTICE_KEYWORD)
-                : Flags.SYSTEM_NAMES.stream().anyMatch(name::equalsIgnoreCase);
+    private Command compileSet(Token name) throws SieveSyntaxException {
+        reader.checkExtension(name, "variables");
+        Set<Modifier> modifiers = EnumSet.noneOf(Modifier.class);
+        while (reader.peek().kind() == Kind.TAG) {
+            Token tag = reader.read(Kind.TAG, "a modifier");
+            Modifier modifier = Arrays.stream(Modifier.values())
+                    .filter(candidate -> tag.text().equalsIgnoreCase(":" + candidate.name()))
+                    .findFirst()
+                    .orElseThrow(() -> tag.createError("'set' does not take " + tag.describe()));
+            if (modifiers.stream().anyMatch(other -> other.precedence == modifier.precedence)) {
+                throw tag.createError(tag.describe() + " conflicts with an earlier modifier");
+            }
+            if (modifier == Modifier.QUOTEREGEX) {
+                reader.checkExtension(tag, "regex");
+            }
+            modifiers.add(modifier);
+        }
+        String variable = reader.declareVariable(reader.read(Kind.STRING, "a variable name in quotes"));
+        return new Command.SetVariable(variable, reader.readArgument("a value in quotes", text -> {
+            String value = text;
+            for (Modifier modifier : modifiers) {
+                value = modifier.apply(value);
+            }
+            return value;
+        }));
     }
 }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.mailrewind.mime.ByteRange;
-import org.mailrewind.model.Flags;
 import org.mailrewind.sieve.MatchOptions.MatchType;
 
 /** Builds the conditions for logical operators and match types. */
@@ -81,18 +80,6 @@ final class Conditions {
         return allOf(steps);
     }
 
-    /** {@code hasflag} reads state that commands change, so its values are never cached. */
-    static Condition matchFlags(MatchOptions options, List<String> keys) {
-        Predicate<ByteRange> matcher = createMatcher(options, keys);
-        boolean counts = options.getMatchType() == MatchType.COUNT;
-        return evaluation -> {
-            List<String> flags = Flags.toNames(evaluation.getFlags());
-            return counts
-                    ? matcher.test(ByteRange.of(Integer.toString(flags.size())))
-                    : flags.stream().map(ByteRange::of).anyMatch(matcher);
-        };
-    }
-
     private static Condition matchCount(int[] sourceIds, Predicate<ByteRange> matcher) {
         return evaluation -> {
             long valueCount = 0;
@@ -112,7 +99,8 @@ final class Conditions {
         return false;
     }
 
-    private static Predicate<ByteRange> createMatcher(MatchOptions options, List<String> keyTexts) {
+    /** @throws IllegalArgumentException if a key is not a valid regular expression */
+    static Predicate<ByteRange> createMatcher(MatchOptions options, List<String> keyTexts) {
         Collation collation = options.getCollation();
         ByteRange[] keys =
                 keyTexts.stream().map(ByteRange::of).sorted(collation).toArray(ByteRange[]::new);
@@ -122,10 +110,16 @@ final class Conditions {
             case CONTAINS ->
                 matchPatterns(
                         keyTexts.stream()
-                                .map(key -> "*" + key.replaceAll("[*?\\\\]", "\\\\$0") + "*")
+                                .map(key -> "*" + Modifier.QUOTEWILDCARD.apply(key) + "*")
                                 .toList(),
                         collation);
             case MATCHES -> matchPatterns(keyTexts, collation);
+            case REGEX -> {
+                List<RegexPattern> patterns = keyTexts.stream()
+                        .map(key -> new RegexPattern(key, collation))
+                        .toList();
+                yield value -> patterns.stream().anyMatch(pattern -> pattern.matches(value));
+            }
         };
     }
 

@@ -6,11 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.AbridgedEmail;
 import org.mailrewind.mime.Address;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.mime.HeaderField;
 import org.mailrewind.mime.HeaderIndex;
 import org.mailrewind.mime.MimePart;
 import org.mailrewind.model.Flags;
@@ -32,6 +34,7 @@ final class Evaluation {
     private final long[] searchResults;
     private final boolean[] searchesDone;
     private @Nullable HeaderIndex headers;
+    private @Nullable Variables variables;
     private @Nullable AbridgedEmail abridged;
     private @Nullable ByteBuffer wholeEmail;
     private @Nullable List<MimePart> wholeParts;
@@ -53,6 +56,8 @@ final class Evaluation {
     List<SieveTarget> computeVerdict(List<Command> script) {
         try {
             runBlock(script);
+        } catch (SieveRuntimeException e) {
+            return KEEP_IN_INBOX;
         } finally {
             if (headers != null) {
                 headers.clear();
@@ -64,7 +69,7 @@ final class Evaluation {
             }
             addTarget(FolderNames.INBOX, flags, false);
         }
-        // The one runtime error: RFC 5228 2.10.6 cancels the script's actions and keeps the email.
+        // A runtime error: RFC 5228 2.10.6 cancels the script's actions and keeps the email.
         return targets.size() > SieveScript.MAX_TARGET_COUNT ? KEEP_IN_INBOX : List.copyOf(targets);
     }
 
@@ -78,10 +83,12 @@ final class Evaluation {
                     }
                 }
                 case Command.FileInto action -> {
-                    addTarget(action.folder(), action.flags() == null ? flags : action.flags(), action.create());
+                    addTarget(action.folder().apply(this), action.flags().apply(this), action.create());
                     implicitKeep &= action.copy();
                 }
-                case Command.ChangeFlags action -> flags = Flags.apply(flags, action.operation(), action.flags());
+                case Command.ChangeFlags action -> changeFlags(action);
+                case Command.SetVariable action ->
+                    getVariables().setValue(action.name(), action.value().apply(this));
                 case Command.Discard _ -> implicitKeep = false;
                 case Command.Stop _ -> {
                     return false;
@@ -89,6 +96,19 @@ final class Evaluation {
             }
         }
         return true;
+    }
+
+    private void changeFlags(Command.ChangeFlags action) {
+        String variable = action.variable();
+        FlagSet changed = Flags.apply(
+                variable == null ? flags : getVariables().getFlags(variable),
+                action.operation(),
+                action.flags().apply(this));
+        if (variable == null) {
+            flags = changed;
+        } else {
+            getVariables().setValue(variable, String.join(" ", Flags.toNames(changed)));
+        }
     }
 
     private boolean runFirstMatchingBranch(List<Command.Branch> branches) {
@@ -125,16 +145,36 @@ final class Evaluation {
         return flags;
     }
 
+    Variables getVariables() {
+        if (variables == null) {
+            variables = new Variables();
+        }
+        return variables;
+    }
+
     HeaderIndex getHeaders() {
         if (headers == null) {
-            ByteBuffer block = input.headers();
-            if (block.remaining() > SieveScript.MAX_HEADER_BYTES) {
-                block = block.slice(block.position(), SieveScript.MAX_HEADER_BYTES);
-            }
             headers = HEADER_INDEXES.get();
-            headers.scan(HeaderBlock.of(block), plan.getHeaderNames());
+            headers.scan(getHeaderBlock(), plan.getHeaderNames());
         }
         return headers;
+    }
+
+    /** Finds fields that have no slot. The compiler must have called {@link ScanPlan.Builder#markReadsAnyHeader}. */
+    Stream<HeaderField> streamFields(List<String> names) {
+        return names.stream().flatMap(getHeaderBlock()::streamFields);
+    }
+
+    List<ByteRange> decodeFields(List<String> names) {
+        return streamFields(names).map(HeaderField::decodeValue).toList();
+    }
+
+    private HeaderBlock getHeaderBlock() {
+        ByteBuffer block = input.headers();
+        return HeaderBlock.of(
+                block.remaining() > SieveScript.MAX_HEADER_BYTES
+                        ? block.slice(block.position(), SieveScript.MAX_HEADER_BYTES)
+                        : block);
     }
 
     List<Address.Mailbox> getMailboxes(int slot) {

@@ -13,14 +13,20 @@ final class MatchOptions {
         IS,
         CONTAINS,
         MATCHES,
+        REGEX,
         VALUE,
-        COUNT
+        COUNT;
+
+        boolean hasCaptures() {
+            return this == MATCHES || this == REGEX;
+        }
     }
 
     private MatchType matchType = MatchType.IS;
     private IntPredicate relation = order -> order == 0;
     private Collation collation = Collation.ASCII_CASEMAP;
     private AddressPart addressPart = AddressPart.ALL;
+    private boolean percent;
     private ValueSource bodySource = new BodySource.Text();
 
     /** Reads the tags that follow the name of {@code test}. */
@@ -33,8 +39,7 @@ final class MatchOptions {
                 throw tag.createError(test.describe() + " takes only one " + option);
             }
         }
-        if (collation == Collation.ASCII_NUMERIC
-                && (matchType == MatchType.CONTAINS || matchType == MatchType.MATCHES)) {
+        if (collation == Collation.ASCII_NUMERIC && (matchType == MatchType.CONTAINS || matchType.hasCaptures())) {
             throw test.createError("the comparator i;ascii-numeric works only with :is, :value and :count");
         }
     }
@@ -43,9 +48,11 @@ final class MatchOptions {
     private String readOption(TokenReader reader, Token test, Token tag) throws SieveSyntaxException {
         String constantName = tag.text().substring(1).toUpperCase(Locale.ROOT);
         switch (tag.text()) {
-            case ":is", ":contains", ":matches", ":value", ":count" -> {
+            case ":is", ":contains", ":matches", ":regex", ":value", ":count" -> {
                 matchType = MatchType.valueOf(constantName);
-                if (matchType == MatchType.VALUE || matchType == MatchType.COUNT) {
+                if (matchType == MatchType.REGEX) {
+                    reader.checkExtension(tag, "regex");
+                } else if (matchType == MatchType.VALUE || matchType == MatchType.COUNT) {
                     reader.checkExtension(tag, "relational");
                     relation = parseRelation(reader.read(Kind.STRING, "a relation such as \"ge\""));
                 }
@@ -68,6 +75,13 @@ final class MatchOptions {
                 if (test.text().equals("body")) {
                     bodySource = readBodySource(reader, tag);
                     return "body transform";
+                }
+            }
+            case ":percent" -> {
+                if (test.text().equals("spamtest")) {
+                    reader.checkExtension(tag, "spamtestplus");
+                    percent = true;
+                    return "':percent'";
                 }
             }
             default -> {}
@@ -128,6 +142,10 @@ final class MatchOptions {
 
     AddressPart getAddressPart() {
         return addressPart;
+    }
+
+    boolean isPercent() {
+        return percent;
     }
 
     ValueSource getBodySource() {

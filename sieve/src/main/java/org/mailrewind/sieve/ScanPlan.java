@@ -19,6 +19,8 @@ final class ScanPlan {
     private final List<ValueSource> sources;
     private final List<Search> searches;
     private final boolean readsFolders;
+    private final boolean readsAnyHeader;
+    private final boolean tracksDuplicates;
 
     private ScanPlan(Builder builder) {
         headerNames = new HeaderNames(List.copyOf(builder.headerSlots.keySet()));
@@ -29,6 +31,8 @@ final class ScanPlan {
                         new SubstringSearch(search.keysByTest(), search.scope().collation())))
                 .toList();
         readsFolders = builder.readsFolders;
+        readsAnyHeader = builder.readsAnyHeader;
+        tracksDuplicates = builder.tracksDuplicates;
     }
 
     HeaderNames getHeaderNames() {
@@ -51,6 +55,15 @@ final class ScanPlan {
         return readsFolders;
     }
 
+    /** Whether the script can read header fields that have no slot. */
+    boolean readsAnyHeader() {
+        return readsAnyHeader;
+    }
+
+    boolean tracksDuplicates() {
+        return tracksDuplicates;
+    }
+
     /** Collects the plan while a script compiles. */
     static final class Builder {
         private static final int MAX_PREFILTER_BYTES = 64 * 1024;
@@ -66,6 +79,8 @@ final class ScanPlan {
         private long substringBytes;
         private long prefilterBytes;
         private boolean readsFolders;
+        private boolean readsAnyHeader;
+        private boolean tracksDuplicates;
 
         int addHeader(String lowerCaseName) {
             return headerSlots.computeIfAbsent(lowerCaseName, _ -> headerSlots.size());
@@ -108,6 +123,14 @@ final class ScanPlan {
 
         void markReadsFolders() {
             readsFolders = true;
+        }
+
+        void markReadsAnyHeader() {
+            readsAnyHeader = true;
+        }
+
+        void markTracksDuplicates() {
+            tracksDuplicates = true;
         }
 
         ScanPlan build() {

@@ -14,6 +14,7 @@ import org.mailrewind.mime.EmailSource;
  * @param headers the header block, optionally followed by the body; not copied if it has an accessible array
  * @param email each of its methods is called at most once, and only when a {@code body} test is reached
  * @param folderExists answers {@code mailboxexists}
+ * @param duplicates answers the tests of RFC 7352
  */
 public record SieveInput(
         String sender,
@@ -21,4 +22,16 @@ public record SieveInput(
         long sizeBytes,
         ByteBuffer headers,
         EmailSource email,
-        Predicate<String> folderExists) {}
+        Predicate<String> folderExists,
+        DuplicateTracker duplicates) {
+    /** Describes a delivery that duplicates no other. */
+    public SieveInput(
+            String sender,
+            String recipient,
+            long sizeBytes,
+            ByteBuffer headers,
+            EmailSource email,
+            Predicate<String> folderExists) {
+        this(sender, recipient, sizeBytes, headers, email, folderExists, DuplicateTracker.EMPTY);
+    }
+}

@@ -3,11 +3,12 @@ package org.mailrewind.sieve;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import org.mailrewind.model.FeatureLevel;
 
 /**
  * A compiled Sieve script (RFC 5228). Immutable and thread-safe.
  *
- * <p>Unless {@link #readsFolders} is true, the verdict is a pure function of the email and its envelope, which is what
+ * <p>Unless {@link #readsMailbox} is true, the verdict is a pure function of the email and its envelope, which is what
  * lets an undo compute it again.
  */
 public final class SieveScript {
@@ -23,11 +24,24 @@ public final class SieveScript {
     /** A run that names more folders is a runtime error, which keeps the email in INBOX only. */
     public static final int MAX_TARGET_COUNT = 32;
 
+    public static final int MAX_VARIABLE_COUNT = 255;
+
+    /** A longer value is cut (RFC 5229 section 6). */
+    public static final int MAX_VARIABLE_CHARACTERS = 4096;
+
+    /** Later match variables are empty. */
+    public static final int MAX_CAPTURE_COUNT = 32;
+
+    /** The elements of one regular expression, with its counted repetitions written out. */
+    public static final int MAX_REGEX_SIZE = 4096;
+
     private final List<Command> commands;
     private final ScanPlan plan;
     private final boolean readsBody;
+    private final FeatureLevel requiredLevel;
 
-    private SieveScript(List<Command> commands, ScanPlan plan) {
+    private SieveScript(List<Command> commands, ScanPlan plan, FeatureLevel requiredLevel) {
+        this.requiredLevel = requiredLevel;
         this.commands = commands;
         this.plan = plan;
         this.readsBody = plan.readsBody();
@@ -43,7 +57,7 @@ public final class SieveScript {
         TokenReader reader = new TokenReader(source);
         ScanPlan.Builder plan = new ScanPlan.Builder();
         List<Command> commands = new CommandCompiler(reader, new TestCompiler(reader, plan)).compileScript();
-        return new SieveScript(commands, plan.build());
+        return new SieveScript(commands, plan.build(), reader.getRequiredLevel());
     }
 
     /** Whether the script has a {@code body} test. If not, {@link SieveInput#email} is never called. */
@@ -54,6 +68,16 @@ public final class SieveScript {
     /** Whether the script has a {@code mailboxexists} test. If not, {@link SieveInput#folderExists} is never called. */
     public boolean readsFolders() {
         return plan.readsFolders();
+    }
+
+    /** Whether the script has a {@code mailboxexists} or {@code duplicate} test. */
+    public boolean readsMailbox() {
+        return plan.readsFolders() || plan.tracksDuplicates();
+    }
+
+    /** Returns the lowest level at which every node can compile the script. */
+    public FeatureLevel getRequiredLevel() {
+        return requiredLevel;
     }
 
     /**

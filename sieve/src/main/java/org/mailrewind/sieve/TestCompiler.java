@@ -4,7 +4,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
+import org.mailrewind.mime.ByteRange;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.sieve.MatchOptions.MatchType;
 import org.mailrewind.sieve.Token.Kind;
 
 /** Compiles tests (RFC 5228 section 5) into conditions, and registers what they read in a {@link ScanPlan}. */
@@ -36,9 +41,16 @@ final class TestCompiler {
             case "envelope" -> compileEnvelope(name);
             case "body" -> compileBody(name);
             case "hasflag" -> compileHasFlag(name);
+            case "string" -> compileString(name);
+            case "spamtest" -> compileSpamTest(name);
+            case "duplicate" -> {
+                reader.checkExtension(name, "duplicate");
+                yield DuplicateCompiler.compileTest(reader, plan);
+            }
             default ->
                 throw name.createError("unknown test " + name.describe() + "; the tests are header, address, envelope,"
-                        + " body, exists, size, hasflag, mailboxexists, allof, anyof, not, true and false");
+                        + " body, exists, size, hasflag, mailboxexists, string, spamtest, duplicate, allof, anyof,"
+                        + " not, true and false");
         };
     }
 
@@ -68,8 +80,17 @@ final class TestCompiler {
 
     private Condition compileExists() throws SieveSyntaxException {
         List<Condition> conditions = new ArrayList<>();
-        for (int slot : readHeaderSlots()) {
-            conditions.add(evaluation -> evaluation.getHeaders().getFieldCount(slot) > 0);
+        for (Token field : reader.readStringList("a header name in quotes")) {
+            if (reader.hasVariables(List.of(field))) {
+                Function<Evaluation, List<String>> names = bindFieldNames(List.of(field));
+                conditions.add(evaluation -> evaluation
+                        .streamFields(names.apply(evaluation))
+                        .findAny()
+                        .isPresent());
+            } else {
+                int slot = addHeaderSlot(field);
+                conditions.add(evaluation -> evaluation.getHeaders().getFieldCount(slot) > 0);
+            }
         }
         return Conditions.allOf(conditions);
     }
@@ -77,20 +98,36 @@ final class TestCompiler {
     private Condition compileMailboxExists(Token name) throws SieveSyntaxException {
         reader.checkExtension(name, "mailbox");
         plan.markReadsFolders();
-        List<Condition> conditions = new ArrayList<>();
-        for (Token token : reader.readStringList("a folder name in quotes")) {
-            String folder = FolderNames.normalize(token.text());
-            conditions.add(evaluation -> evaluation.getInput().folderExists().test(folder));
-        }
-        return Conditions.allOf(conditions);
+        Function<Evaluation, List<String>> folders = reader.bindParser(
+                reader.readStringList("a folder name in quotes"),
+                names -> names.stream().map(FolderNames::normalize).toList());
+        return evaluation -> folders.apply(evaluation).stream()
+                .allMatch(evaluation.getInput().folderExists());
     }
 
     private Condition compileHeader(Token name) throws SieveSyntaxException {
         MatchOptions options = new MatchOptions(reader, name);
+        boolean readsText = name.text().equals("header");
+        List<Token> fields = reader.readStringList("a header name in quotes");
+        if (reader.hasVariables(fields)) {
+            Function<Evaluation, List<String>> names = bindFieldNames(fields);
+            return compileComparison(
+                    readsText
+                            ? evaluation -> evaluation.decodeFields(names.apply(evaluation))
+                            : evaluation -> List.of(ValueSource.extractParts(
+                                    options.getAddressPart(),
+                                    evaluation
+                                            .streamFields(names.apply(evaluation))
+                                            .flatMap(field -> field.parseAddresses().stream())
+                                            .flatMap(address -> address.getMailboxes().stream())
+                                            .toList())),
+                    options);
+        }
         List<ValueSource> sources = new ArrayList<>();
-        for (int slot : readHeaderSlots()) {
+        for (Token field : fields) {
+            int slot = addHeaderSlot(field);
             sources.add(
-                    name.text().equals("header")
+                    readsText
                             ? new ValueSource.HeaderText(slot)
                             : new ValueSource.HeaderAddresses(slot, options.getAddressPart()));
         }
@@ -120,23 +157,81 @@ final class TestCompiler {
     private Condition compileHasFlag(Token name) throws SieveSyntaxException {
         reader.checkExtension(name, "imap4flags");
         MatchOptions options = new MatchOptions(reader, name);
-        return Conditions.matchFlags(options, splitFlags(reader.readStringList("a flag in quotes")));
+        List<Token> keys = reader.readStringList("a flag in quotes");
+        List<Function<Evaluation, FlagSet>> flagSets = new ArrayList<>();
+        if (reader.isAtStringList()) {
+            for (Token token : keys) {
+                String variable = reader.declareVariable(token);
+                flagSets.add(evaluation -> evaluation.getVariables().getFlags(variable));
+            }
+            keys = reader.readStringList("a flag in quotes");
+        } else {
+            flagSets.add(Evaluation::getFlags);
+        }
+        return compareValues(
+                evaluation -> flagSets.stream()
+                        .flatMap(flags -> Flags.toNames(flags.apply(evaluation)).stream())
+                        .map(ByteRange::of)
+                        .toList(),
+                reader.bindParser(keys, texts -> KeyMatcher.create(options, FlagLists.splitFlags(texts), true)));
     }
 
-    private List<Integer> readHeaderSlots() throws SieveSyntaxException {
-        List<Integer> slots = new ArrayList<>();
-        for (Token name : reader.readStringList("a header name in quotes")) {
-            if (!name.text().matches("[!-9;-~]+")) {
-                throw name.createError("invalid header name " + name.describe()
-                        + "; a name has only printable ASCII characters, without spaces or a colon");
-            }
-            slots.add(plan.addHeader(name.text().toLowerCase(Locale.ROOT)));
+    private Condition compileString(Token name) throws SieveSyntaxException {
+        reader.checkExtension(name, "variables");
+        MatchOptions options = new MatchOptions(reader, name);
+        // RFC 5229 section 5: an empty string has the count 0.
+        boolean counts = options.getMatchType() == MatchType.COUNT;
+        return compileComparison(
+                reader.bindParser(
+                        reader.readStringList("a string in quotes"),
+                        texts -> texts.stream()
+                                .filter(text -> !counts || !text.isEmpty())
+                                .map(ByteRange::of)
+                                .toList()),
+                options);
+    }
+
+    private Condition compileSpamTest(Token name) throws SieveSyntaxException {
+        reader.checkExtension(name, reader.hasExtension("spamtestplus") ? "spamtestplus" : "spamtest");
+        plan.markReadsAnyHeader();
+        MatchOptions options = new MatchOptions(reader, name);
+        // RFC 5235 3.1: an email that was not scanned has the result 0 and the count 0.
+        List<ByteRange> unscanned = options.getMatchType() == MatchType.COUNT ? List.of() : List.of(ByteRange.of("0"));
+        return compileComparison(
+                evaluation -> {
+                    List<ByteRange> result = SpamScore.readResult(evaluation, options.isPercent());
+                    return result.isEmpty() ? unscanned : result;
+                },
+                options);
+    }
+
+    private Function<Evaluation, List<String>> bindFieldNames(List<Token> fields) throws SieveSyntaxException {
+        plan.markReadsAnyHeader();
+        return reader.bindParser(fields, names -> names);
+    }
+
+    private int addHeaderSlot(Token name) throws SieveSyntaxException {
+        if (!name.text().matches("[!-9;-~]+")) {
+            throw name.createError("invalid header name " + name.describe()
+                    + "; a name has only printable ASCII characters, without spaces or a colon");
         }
-        return slots;
+        return plan.addHeader(name.text().toLowerCase(Locale.ROOT));
     }
 
     private Condition compileKeys(List<ValueSource> sources, MatchOptions options) throws SieveSyntaxException {
         List<Token> keys = reader.readStringList("a key in quotes");
+        // RFC 5173 section 6: a body test sets no match variables.
+        boolean captures = reader.hasExtension("variables")
+                && options.getMatchType().hasCaptures()
+                && !(sources.getFirst() instanceof BodySource);
+        if (captures || reader.hasVariables(keys) || options.getMatchType() == MatchType.REGEX) {
+            List<Integer> sourceIds = sources.stream().map(plan::addSource).toList();
+            return compareValues(
+                    evaluation -> sourceIds.stream()
+                            .flatMap(id -> Arrays.stream(evaluation.getValues(id)))
+                            .toList(),
+                    reader.bindParser(keys, texts -> KeyMatcher.create(options, texts, captures)));
+        }
         Condition condition = Conditions.match(
                 plan, sources, options, keys.stream().map(Token::text).toList());
         if (plan.getSubstringBytes() > SieveScript.MAX_SUBSTRING_KEY_BYTES) {
@@ -147,11 +242,17 @@ final class TestCompiler {
         return condition;
     }
 
-    /** One string may hold several flags, separated by spaces (RFC 5232 section 2). */
-    static List<String> splitFlags(List<Token> strings) {
-        return strings.stream()
-                .flatMap(string -> Arrays.stream(string.text().split(" ")))
-                .filter(flag -> !flag.isEmpty())
-                .toList();
+    /** Reads the keys of a test whose values depend on the evaluation's state, and so are not cached. */
+    private Condition compileComparison(Function<Evaluation, List<ByteRange>> values, MatchOptions options)
+            throws SieveSyntaxException {
+        return compareValues(
+                values,
+                reader.bindParser(
+                        reader.readStringList("a key in quotes"), texts -> KeyMatcher.create(options, texts, true)));
+    }
+
+    private static Condition compareValues(
+            Function<Evaluation, List<ByteRange>> values, Function<Evaluation, KeyMatcher> matcher) {
+        return evaluation -> matcher.apply(evaluation).matchValues(values.apply(evaluation), evaluation);
     }
 }

@@ -3,7 +3,11 @@ package org.mailrewind.sieve;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.sieve.Token.Kind;
 
 /** Reads the grammar elements that commands and tests share, and tracks the script's {@code require} list. */
@@ -14,15 +18,21 @@ final class TokenReader {
             "comparator-i;ascii-numeric",
             "comparator-i;octet",
             "copy",
+            "duplicate",
             "envelope",
             "fileinto",
             "imap4flags",
             "mailbox",
+            "regex",
             "relational",
-            "subaddress");
+            "spamtest",
+            "spamtestplus",
+            "subaddress",
+            "variables");
 
     private final Lexer lexer;
     private final Set<String> extensions = new HashSet<>();
+    private final Set<String> variableNames = new HashSet<>();
     private Token next;
 
     TokenReader(String source) throws SieveSyntaxException {
@@ -68,6 +78,55 @@ final class TokenReader {
         } while (accept(Kind.PUNCTUATION, ","));
         readPunctuation("]");
         return strings;
+    }
+
+    /** Reads a string, which {@code parser} gets with its variables expanded; see {@link Template#bindParser}. */
+    <T> Function<Evaluation, T> readArgument(String expected, Function<String, T> parser) throws SieveSyntaxException {
+        return bindParser(List.of(read(Kind.STRING, expected)), texts -> parser.apply(texts.getFirst()));
+    }
+
+    <T> Function<Evaluation, T> bindParser(List<Token> strings, Function<List<String>, T> parser)
+            throws SieveSyntaxException {
+        return Template.bindParser(toTemplates(strings), strings.getFirst(), parser);
+    }
+
+    boolean hasVariables(List<Token> strings) {
+        return !Template.areConstant(toTemplates(strings));
+    }
+
+    private List<Template> toTemplates(List<Token> strings) {
+        return strings.stream()
+                .map(string -> new Template(string.text(), hasExtension("variables")))
+                .toList();
+    }
+
+    boolean isAtStringList() {
+        return next.kind() == Kind.STRING || next.isPunctuation("[");
+    }
+
+    /** Returns the lower-case name of the variable that a command or test names. */
+    String declareVariable(Token name) throws SieveSyntaxException {
+        checkExtension(name, "variables");
+        if (!name.text().matches("[A-Za-z_]\\w*")) {
+            throw name.createError("invalid variable name " + name.describe()
+                    + "; use ASCII letters, digits and underscores, and do not start with a digit");
+        }
+        String lowerCaseName = name.text().toLowerCase(Locale.ROOT);
+        if (variableNames.add(lowerCaseName) && variableNames.size() > SieveScript.MAX_VARIABLE_COUNT) {
+            throw name.createError("a script must not have more than " + SieveScript.MAX_VARIABLE_COUNT + " variables");
+        }
+        return lowerCaseName;
+    }
+
+    FeatureLevel getRequiredLevel() {
+        return Stream.of("duplicate", "regex", "spamtest", "spamtestplus", "variables")
+                        .anyMatch(this::hasExtension)
+                ? FeatureLevel.RELEASE_0_2
+                : FeatureLevel.RELEASE_0_1;
+    }
+
+    boolean hasExtension(String extension) {
+        return extensions.contains(extension);
     }
 
     void enableExtension(Token name) throws SieveSyntaxException {

@@ -22,17 +22,7 @@ interface ValueSource {
     record HeaderAddresses(int slot, AddressPart part) implements ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
-            List<Address.Mailbox> mailboxes = evaluation.getMailboxes(slot);
-            ByteRange[] values = new ByteRange[mailboxes.size()];
-            int valueCount = 0;
-            for (int index = 0; index < values.length; index++) {
-                Address.Mailbox mailbox = mailboxes.get(index);
-                ByteRange value = extractPart(part, mailbox.localPart(), mailbox.domain());
-                if (value != null) {
-                    values[valueCount++] = value;
-                }
-            }
-            return valueCount == values.length ? values : Arrays.copyOf(values, valueCount);
+            return extractParts(part, evaluation.getMailboxes(slot));
         }
     }
 
@@ -52,6 +42,19 @@ interface ValueSource {
                     : extractPart(part, address.substring(0, separatorIndex), address.substring(separatorIndex + 1));
             return value == null ? new ByteRange[0] : new ByteRange[] {value};
         }
+    }
+
+    static ByteRange[] extractParts(AddressPart part, List<Address.Mailbox> mailboxes) {
+        ByteRange[] values = new ByteRange[mailboxes.size()];
+        int valueCount = 0;
+        for (int index = 0; index < values.length; index++) {
+            Address.Mailbox mailbox = mailboxes.get(index);
+            ByteRange value = extractPart(part, mailbox.localPart(), mailbox.domain());
+            if (value != null) {
+                values[valueCount++] = value;
+            }
+        }
+        return valueCount == values.length ? values : Arrays.copyOf(values, valueCount);
     }
 
     private static @Nullable ByteRange extractPart(AddressPart part, String localPart, String domain) {

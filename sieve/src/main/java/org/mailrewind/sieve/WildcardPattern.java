@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.ByteRange;
 
 /**
@@ -59,6 +60,37 @@ final class WildcardPattern {
             start = findSegment(segments[index], bytes, start, end) + segments[index].length;
         }
         return start <= end;
+    }
+
+    /** Returns {@code value} and the text of each wildcard, each as short as possible, or null if it does not match. */
+    @Nullable
+    List<String> findCaptures(ByteRange value) {
+        if (!matches(value)) {
+            return null;
+        }
+        byte[] bytes = value.getArray();
+        List<ByteRange> captures = new ArrayList<>(List.of(value));
+        int previousEnd = value.getStart();
+        for (int index = 0; index < segments.length; index++) {
+            int[] segment = segments[index];
+            int start = previousEnd;
+            if (index > 0) {
+                start = index == segments.length - 1
+                        ? value.getEnd() - segment.length
+                        : findSegment(segment, bytes, previousEnd, value.getEnd());
+                captures.add(new ByteRange(bytes, previousEnd, start));
+            }
+            for (int offset = 0; offset < segment.length; offset++) {
+                if (segment[offset] == ANY_OCTET) {
+                    captures.add(new ByteRange(bytes, start + offset, start + offset + 1));
+                }
+            }
+            previousEnd = start + segment.length;
+        }
+        return captures.stream()
+                .limit(SieveScript.MAX_CAPTURE_COUNT)
+                .map(ByteRange::toString)
+                .toList();
     }
 
     /** Returns the runs without wildcards, longest first. A value that matches contains all of them. */

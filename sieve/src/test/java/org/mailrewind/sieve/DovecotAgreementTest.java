@@ -44,6 +44,12 @@ class DovecotAgreementTest {
                 mail_location = maildir:%1$s/mail
                 stats_writer_socket_path =
                 ssl = no
+                plugin {
+                  sieve_extensions = +spamtest +spamtestplus
+                  sieve_spamtest_status_type = score
+                  sieve_spamtest_status_header = X-Spam-Status: [[:alnum:]]+, score=(-?[0-9.]+)
+                  sieve_spamtest_max_header = X-Spam-Status: .* required=([0-9.]+)
+                }
                 """.formatted(directory));
     }
 
@@ -57,6 +63,16 @@ class DovecotAgreementTest {
         compareVerdicts(ScriptGenerator::generateActionScript);
     }
 
+    @Test
+    void extensionsAgree() throws Exception {
+        for (String commands : ExtensionTest.FOLDERS_BY_SCRIPT.keySet()) {
+            compareVerdict(
+                    commands,
+                    ExtensionTest.completeScript(commands),
+                    ExtensionTest.createInput(ExtensionTest.HEADER, DuplicateTracker.EMPTY));
+        }
+    }
+
     private void compareVerdicts(Function<ScriptGenerator, String> generateScript) throws Exception {
         for (int seed = 0; seed < CASE_COUNT; seed++) {
             Random random = new Random(seed);
@@ -64,21 +80,28 @@ class DovecotAgreementTest {
             ByteBuffer email = ByteBuffer.wrap(emails.generateEmail());
             SieveInput input = new SieveInput(
                     emails.generateAddress(), emails.generateAddress(), email.limit(), email, () -> email, _ -> false);
-            String script = generateScript.apply(new ScriptGenerator(random));
-
-            Map<String, Set<String>> actual = new TreeMap<>();
-            for (SieveTarget target : SieveScript.compile(script).evaluate(input)) {
-                Set<String> attributes = new TreeSet<>(target.create() ? Set.of(":create") : Set.of());
-                target.flags().forEach(flag -> attributes.add(flag.toLowerCase(Locale.ROOT)));
-                actual.put(target.folder(), attributes);
-            }
-            Map<String, Set<String>> expected = parseVerdict(runDovecot(script, input));
-            assertThat(actual)
-                    .as(
-                            "seed %d, %s to %s%n%s%n%s",
-                            seed, input.sender(), input.recipient(), script, UTF_8.decode(email.duplicate()))
-                    .isEqualTo(expected);
+            compareVerdict("seed " + seed, generateScript.apply(new ScriptGenerator(random)), input);
         }
+    }
+
+    private void compareVerdict(String name, String script, SieveInput input) throws Exception {
+
+        Map<String, Set<String>> actual = new TreeMap<>();
+        for (SieveTarget target : SieveScript.compile(script).evaluate(input)) {
+            Set<String> attributes = new TreeSet<>(target.create() ? Set.of(":create") : Set.of());
+            target.flags().forEach(flag -> attributes.add(flag.toLowerCase(Locale.ROOT)));
+            actual.put(target.folder(), attributes);
+        }
+        Map<String, Set<String>> expected = parseVerdict(runDovecot(script, input));
+        assertThat(actual)
+                .as(
+                        "%s, %s to %s%n%s%n%s",
+                        name,
+                        input.sender(),
+                        input.recipient(),
+                        script,
+                        UTF_8.decode(input.email().readWhole().duplicate()))
+                .isEqualTo(expected);
     }
 
     private String runDovecot(String script, SieveInput input) throws Exception {

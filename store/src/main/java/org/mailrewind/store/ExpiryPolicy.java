@@ -57,6 +57,8 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
                     case Keys.UID_REDIRECT, Keys.FOLLOW_UP -> isOlderThan(value, windowMs);
                     case Keys.DUPLICATE, Keys.DISCARD_MARK -> isOlderThan(value, DuplicateRecord.WINDOW_MS);
                     case Keys.UPLOAD -> isUploadExpired(value);
+                    case Keys.TRACKED_ID ->
+                        new Decoder(value).readVarint() + TrackedIdTable.LIFETIME_MS < shard.getHorizonMs();
                     case Keys.QUOTA_RESERVATIONS -> isOlderThan(value, QuotaReservations.TIMEOUT_MS);
                     case Keys.LAYOUT -> Keys.decode(key).readOrdered() <= horizon;
                     // The horizon crosses an undo only whole, so the Cutover has expired too.

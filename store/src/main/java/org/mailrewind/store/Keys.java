@@ -45,6 +45,7 @@ final class Keys {
     static final char OVERLAY = 'S'; // the tag and fields of another STATE row
     static final char STAGED_RECORD = 'T'; // stage id, kind, message or email id
     static final char QUOTA_RESERVATIONS = 'Y'; // the value starts with the time from which it expires
+    static final char TRACKED_ID = 'Z'; // hash of the id, inverted position
     /** Above every tag. */
     static final char LAST = '~';
 

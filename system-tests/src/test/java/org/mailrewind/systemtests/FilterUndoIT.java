@@ -21,6 +21,7 @@ import org.eclipse.angus.mail.imap.IdleManager;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.systemtests.fixture.Emails;
 import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.MailClient.Summary;
 import org.mailrewind.systemtests.fixture.TestCluster;
@@ -177,6 +178,29 @@ class FilterUndoIT {
         CLUSTER.startNode(node);
         CLUSTER.waitUntilHealthy();
         assertThat(listFolders()).isEqualTo(after);
+    }
+
+    @Test
+    void duplicateTestSeesLiveIdsBeforeTheRepairAndItsOwnWithinIt() throws Exception {
+        String script = """
+                require ["duplicate", "fileinto", "regex", "spamtest", "variables"];
+                if allof (header :regex "Subject" "^(.+) [0-9]$", duplicate :uniqueid "${1}") { fileinto "Trash"; }
+                elsif spamtest "10" { fileinto "Junk"; }
+                """;
+        CLUSTER.setFilter(script);
+        deliverAll("early 1", "early 2");
+        String point = CLUSTER.setFilter("discard;");
+        deliverAll("early 3", "late 1", "late 2");
+        CLUSTER.deliverRaw(address, "X-Spam-Score: 20\r\n" + Emails.build(address, "offer"));
+
+        CLUSTER.runUndo(point, script);
+        CLUSTER.run("undo", "verify");
+
+        try (MailClient client = CLUSTER.login(address)) {
+            assertThat(client.listSubjects("INBOX")).containsExactly("early 1", "late 1");
+            assertThat(client.listSubjects("Trash")).containsExactly("early 2", "early 3", "late 2");
+            assertThat(client.listSubjects("Junk")).containsExactly("offer");
+        }
     }
 
     private void deliverAll(String... subjects) throws MessagingException {

@@ -37,6 +37,7 @@ import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.shard.undo.worker.UndoOptions;
+import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.ShardWriter;
@@ -98,7 +99,8 @@ final class SimulatedShard implements AutoCloseable {
                         deliver.getContent().getSizeBytes(),
                         ByteBuffer.wrap(email.getHeader()),
                         email.openSource(),
-                        _ -> true));
+                        _ -> true,
+                        DuplicateTracker.EMPTY));
         return term.log(Command.newBuilder().setMailbox(command))
                 .thenApply(result ->
                         result instanceof MailboxResponse response ? Optional.of(response) : Optional.empty());

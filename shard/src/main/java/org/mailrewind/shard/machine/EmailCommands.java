@@ -29,6 +29,7 @@ import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
+import org.mailrewind.store.TrackedIdTable;
 
 /** The writes that bring an email: uploads, deliveries and appends. */
 public final class EmailCommands {
@@ -91,6 +92,9 @@ public final class EmailCommands {
         boolean duplicate = recorded.getDuplicate();
         if (!duplicate) {
             shard.countDelivery(command.getFilterVersion(), getCountedFolder(recorded));
+            for (long idHash : command.getTrackedIdHashesList()) {
+                new TrackedIdTable(mailbox).putId(idHash, shard.getPosition(), shard.getTimeMs());
+            }
         }
         return MailboxResponse.newBuilder()
                 .setDelivered(Delivered.newBuilder().setEmailId(emailId.value()).setDuplicate(duplicate))

@@ -15,6 +15,7 @@ import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.sieve.SieveInput;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.sieve.SieveSyntaxException;
@@ -59,14 +60,15 @@ public final class FilterEvaluator {
             int sizeBytes,
             ByteBuffer header,
             EmailSource email,
-            Predicate<String> folderExists) {
+            Predicate<String> folderExists,
+            DuplicateTracker duplicates) {
         if (sizeBytes <= EmailUploader.CHUNK_SIZE_BYTES || !script.readsBody()) {
-            return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists);
+            return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists, duplicates);
         }
         MemoryBudget.Reservation memory =
                 reserveMemory(FilterEvaluator.class, sizeBytes, MEMORY_TIMEOUT).join();
         try (memory) {
-            return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists);
+            return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists, duplicates);
         }
     }
 
@@ -77,9 +79,10 @@ public final class FilterEvaluator {
             int sizeBytes,
             ByteBuffer header,
             EmailSource email,
-            Predicate<String> folderExists) {
-        SieveInput input =
-                new SieveInput(envelope.getSender(), envelope.getRecipient(), sizeBytes, header, email, folderExists);
+            Predicate<String> folderExists,
+            DuplicateTracker duplicates) {
+        SieveInput input = new SieveInput(
+                envelope.getSender(), envelope.getRecipient(), sizeBytes, header, email, folderExists, duplicates);
         Verdict.Builder verdict = Verdict.newBuilder();
         for (SieveTarget sieveTarget : script.evaluate(input)) {
             Target.Builder target =

@@ -31,6 +31,7 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.Points;
 import org.mailrewind.shard.machine.Refusals;
+import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.EmailReader;
 import org.mailrewind.store.HeaderCursor;
@@ -152,6 +153,7 @@ public final class ControlQueries {
             if (position >= until || !UndoScopes.contains(request.getScope(), account.address())) {
                 return PageToken.MAILBOX_END;
             }
+            TrackedIds trackedIds = new TrackedIds();
             Set<String> createdFolders = new HashSet<>();
             Predicate<String> folderExists = name -> {
                 String folder = FolderNames.normalize(name);
@@ -170,7 +172,8 @@ public final class ControlQueries {
                                 deliver.getSizeBytes(),
                                 header,
                                 bodies.openEmail(id, header),
-                                folderExists);
+                                folderExists,
+                                trackedIds.startStoredDelivery(mailbox, id));
                         scan.charge(10 + (script.readsBody() ? deliver.getSizeBytes() / 512 : 0));
                         VerdictKey key = new VerdictKey(
                                 FilterEvaluator.getFirstFiledFolder(deliver),

@@ -29,6 +29,7 @@ import org.mailrewind.replay.MailboxReplay;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.UnchangedEmail;
 import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.store.EmailReader;
 import org.mailrewind.store.EmailTable;
@@ -51,6 +52,7 @@ public final class MailboxReplayer {
     private final MailboxId id;
     private final Address address;
     private final MailboxReplay replay;
+    private final Long2ObjectMap<TrackedIds> trackedIdsByUndo = new Long2ObjectOpenHashMap<>(1);
     private final VerdictTally verdicts = new VerdictTally();
 
     /** Taken while the filter has the header in hand, which saves the notice a random read per change. */
@@ -67,7 +69,7 @@ public final class MailboxReplayer {
     private long version;
 
     // Set only during catchUp.
-    private @Nullable EmailTable emails;
+    private @Nullable StoredMailbox currentMailbox;
     private @Nullable HeaderCursor headers;
     private @Nullable EmailReader bodies;
 
@@ -120,7 +122,7 @@ public final class MailboxReplayer {
             return 0;
         }
         long previousVerbCount = verbCount;
-        emails = mailbox.getEmails();
+        currentMailbox = mailbox;
         RecordOutline outline = new RecordOutline();
         try {
             mailbox.getHistory().visitSerialized(replay.getLastPosition(), (bytes, start, end) -> {
@@ -139,7 +141,7 @@ public final class MailboxReplayer {
             }
             headers = null;
             bodies = null;
-            emails = null;
+            currentMailbox = null;
             previouslyChangedEmailIds = LongSets.EMPTY_SET;
         }
         return verbCount - previousVerbCount;
@@ -224,7 +226,7 @@ public final class MailboxReplayer {
         if (plan.isSuperseded(undo, deliver)) {
             return deliver.getVerdict();
         }
-        EmailTable table = Objects.requireNonNull(emails);
+        EmailTable table = Objects.requireNonNull(currentMailbox).getEmails();
         if (headers == null) {
             // The record being replayed is the first that needs a header. A repeat's earlier email is a point read.
             headers = table.openHeaders(replay.getLastPosition() - 1);
@@ -237,7 +239,10 @@ public final class MailboxReplayer {
                 deliver.getSizeBytes(),
                 header,
                 Objects.requireNonNull(bodies).openEmail(emailId, header),
-                folderExists);
+                folderExists,
+                trackedIdsByUndo
+                        .computeIfAbsent(undo, _ -> new TrackedIds())
+                        .startStoredDelivery(Objects.requireNonNull(currentMailbox), emailId));
         if (undo == plan.getUndo()) {
             verdicts.add(deliver.getVerdict(), verdict);
             if (!verdict.equals(deliver.getVerdict()) || previouslyChangedEmailIds.contains(emailId.value())) {

@@ -1,0 +1,65 @@
+package org.mailrewind.sieve;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.mailrewind.mime.ByteRange;
+import org.mailrewind.sieve.Token.Kind;
+
+/** Compiles the arguments of {@code duplicate} (RFC 7352 section 3). */
+final class DuplicateCompiler {
+    private record Test(
+            Function<Evaluation, String> handle,
+            Function<Evaluation, List<ByteRange>> ids,
+            Duration window,
+            boolean renews)
+            implements Condition {
+        @Override
+        public boolean holds(Evaluation evaluation) {
+            List<ByteRange> values = ids.apply(evaluation);
+            // Unrelated emails can share an empty id.
+            return !values.isEmpty()
+                    && values.getFirst().getLength() > 0
+                    && !window.isZero()
+                    && evaluation
+                            .getInput()
+                            .duplicates()
+                            .testAndTrack(handle.apply(evaluation), values.getFirst(), window, renews);
+        }
+    }
+
+    private DuplicateCompiler() {}
+
+    static Condition compileTest(TokenReader reader, ScanPlan.Builder plan) throws SieveSyntaxException {
+        plan.markReadsAnyHeader();
+        plan.markTracksDuplicates();
+        Function<Evaluation, String> handle = _ -> "";
+        Function<Evaluation, List<ByteRange>> ids = evaluation -> evaluation.decodeFields(List.of("Message-ID"));
+        long seconds = DuplicateTracker.MAX_WINDOW.toSeconds();
+        Set<String> tags = new HashSet<>();
+        while (reader.peek().kind() == Kind.TAG) {
+            Token tag = reader.read(Kind.TAG, "a tag");
+            if (!tags.add(tag.text()) || tags.containsAll(List.of(":header", ":uniqueid"))) {
+                throw tag.createError("'duplicate' takes each tag once, and only one of :header and :uniqueid");
+            }
+            switch (tag.text()) {
+                case ":handle" -> handle = reader.readArgument("a handle in quotes", text -> text);
+                case ":uniqueid" -> ids = reader.readArgument("an id in quotes", id -> List.of(ByteRange.of(id)));
+                case ":header" -> {
+                    Function<Evaluation, List<String>> name = reader.readArgument("a header name in quotes", List::of);
+                    ids = evaluation -> evaluation.decodeFields(name.apply(evaluation));
+                }
+                case ":seconds" ->
+                    seconds = Math.min(
+                            seconds,
+                            Long.parseLong(reader.read(Kind.NUMBER, "a number of seconds")
+                                    .text()));
+                case ":last" -> {}
+                default -> throw tag.createError("'duplicate' does not take " + tag.describe());
+            }
+        }
+        return new Test(handle, ids, Duration.ofSeconds(seconds), tags.contains(":last"));
+    }
+}

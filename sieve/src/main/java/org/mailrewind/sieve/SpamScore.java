@@ -1,0 +1,57 @@
+package org.mailrewind.sieve;
+
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
+import org.mailrewind.mime.ByteRange;
+
+/**
+ * Reads the result of {@code spamtest} (RFC 5235) from the header fields of rspamd and SpamAssassin. The mapping has no
+ * setting, because a replay must get the same result on every node and at any later time.
+ */
+final class SpamScore {
+    /** The score of certain spam in a field that names no threshold: rspamd's default for rejecting. */
+    private static final double DEFAULT_THRESHOLD = 15;
+
+    private static final String NUMBER = "([+-]?\\d{1,9}(?:\\.\\d{1,9})?)";
+    private static final Pattern SCORE = Pattern.compile("(?:^|\\[|\\b(?:score|hits)=)" + NUMBER);
+    private static final Pattern THRESHOLD = Pattern.compile("(?:\\d ?/ ?|\\brequired=)" + NUMBER);
+    private static final List<String> SCORE_FIELDS =
+            List.of("X-Spamd-Result", "X-Spam-Status", "X-Rspamd-Score", "X-Spam-Score");
+
+    /** Keeps a product such as 0.29 * 100 from being rounded down. */
+    private static final double ROUNDING_MARGIN = 0.001;
+
+    private SpamScore() {}
+
+    /** Returns 1 to 10, or 0 to 100 with {@code percent}; empty if no scanner has seen the email. */
+    static List<ByteRange> readResult(Evaluation evaluation, boolean percent) {
+        OptionalDouble ratio = computeRatio(evaluation);
+        if (ratio.isEmpty()) {
+            return List.of();
+        }
+        double clamped = Math.clamp(ratio.getAsDouble(), 0.0, 1.0);
+        int result = (int) ((percent ? clamped * 100 : clamped * 9 + 1) + ROUNDING_MARGIN);
+        return List.of(ByteRange.of(Integer.toString(result)));
+    }
+
+    /** The highest ratio counts, so a sender cannot lower the result with a field of its own. */
+    private static OptionalDouble computeRatio(Evaluation evaluation) {
+        DoubleStream.Builder ratios = DoubleStream.builder();
+        for (ByteRange value : evaluation.decodeFields(SCORE_FIELDS)) {
+            String text = value.toString();
+            Matcher score = SCORE.matcher(text);
+            if (score.find()) {
+                Matcher threshold = THRESHOLD.matcher(text);
+                double divisor = threshold.find() ? Double.parseDouble(threshold.group(1)) : 0;
+                ratios.add(Double.parseDouble(score.group(1)) / (divisor > 0 ? divisor : DEFAULT_THRESHOLD));
+            }
+        }
+        evaluation
+                .decodeFields(List.of("X-Spam-Level"))
+                .forEach(asterisks -> ratios.add(asterisks.getLength() / DEFAULT_THRESHOLD));
+        return ratios.build().max();
+    }
+}
