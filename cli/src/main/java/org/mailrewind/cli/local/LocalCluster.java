@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.ApiException;
@@ -126,11 +128,17 @@ public final class LocalCluster {
         startNode(name, List.of());
     }
 
+    /** Returns the first healthy status. A later one could fall into the transfer of a leadership. */
     public JsonNode waitUntilHealthy() throws IOException, InterruptedException {
-        if (!waitUntil(START_TIMEOUT, this::isHealthy)) {
+        AtomicReference<JsonNode> status = new AtomicReference<>();
+        if (!waitUntil(START_TIMEOUT, () -> {
+            JsonNode current = getStatus();
+            status.set(current);
+            return current.path("healthy").asBoolean();
+        })) {
             throw createTimeoutError("become healthy");
         }
-        return getStatus();
+        return Objects.requireNonNull(status.get());
     }
 
     /**
