@@ -3,20 +3,14 @@ package org.mailrewind.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** The first 8 bytes of the SHA-256 hash of an address, ordered as an unsigned number. */
 public record MailboxId(long value) implements Comparable<MailboxId> {
     public static MailboxId of(Address address) {
-        try {
-            byte[] hash =
-                    MessageDigest.getInstance("SHA-256").digest(address.value().getBytes(UTF_8));
-            return new MailboxId(ByteBuffer.wrap(hash).getLong());
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every Java platform must provide SHA-256", e);
-        }
+        return new MailboxId(
+                ByteBuffer.wrap(Sha256.createDigest().digest(address.value().getBytes(UTF_8)))
+                        .getLong());
     }
 
     /** Returns the index of the range that holds this id, among {@code shardCount} equally large ranges. */

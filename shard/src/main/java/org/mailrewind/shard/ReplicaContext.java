@@ -73,6 +73,11 @@ final class ReplicaContext implements ShardContext {
     }
 
     @Override
+    public void setWritesRefused(MailboxId mailbox, boolean refused) {
+        replica.getProposer().setWritesRefused(mailbox, refused);
+    }
+
+    @Override
     public List<NodeAddress> listFollowers() {
         return replica.getGroup().getStatus().voters().stream()
                 .filter(voter -> !voter.equals(nodeAddress))

@@ -50,7 +50,7 @@ public final class EmailTable {
     }
 
     public StoredEmail get(EmailId id) {
-        StoredEmail email = find(id);
+        StoredEmail email = prefetchedEmails.containsKey(id) ? prefetchedEmails.get(id) : find(id);
         if (email == null) {
             throw new IllegalStateException("mailbox " + mailbox + " has no email " + id);
         }
@@ -59,7 +59,15 @@ public final class EmailTable {
 
     /** Returns the header block with its empty line, or its first {@link #MAX_STORED_HEADER_BYTES}. */
     public byte[] readHeader(EmailId id) {
-        return BodyRows.getRequired(rows, HEADERS, Keys.ofPosition(mailbox, id.value()));
+        byte[] header = rows.get(HEADERS, Keys.ofPosition(mailbox, id.value()));
+        if (header != null) {
+            return header;
+        }
+        StoredEmail email = get(id);
+        if (!email.isRenderedNotice()) {
+            throw new IllegalStateException("email " + id + " of mailbox " + mailbox + " lacks its header row");
+        }
+        return new StoredNotice(rows, mailbox, email.uploadId()).renderHeader();
     }
 
     /** Opens a sequential reader for the header blocks of the emails created after {@code position}. */
@@ -141,6 +149,9 @@ public final class EmailTable {
     public ByteString read(EmailId id, StoredEmail email, int start, int end) {
         if (start >= end) {
             return ByteString.EMPTY;
+        }
+        if (email.isRenderedNotice()) {
+            return new StoredNotice(rows, mailbox, email.uploadId()).renderRange(start, end);
         }
         int headerSize = email.headerSizeBytes();
         if (end <= Math.min(headerSize, MAX_STORED_HEADER_BYTES)) {
@@ -248,7 +259,9 @@ public final class EmailTable {
     void delete(EmailId id, StoredEmail email) {
         rows.delete(STATE, Keys.of(mailbox, Keys.EMAIL, id.value()));
         rows.delete(HEADERS, Keys.ofPosition(mailbox, id.value()));
-        if (email.chunkSizeBytes() != 0) {
+        if (email.isRenderedNotice()) {
+            StoredNotice.deleteRows(rows, mailbox, email.uploadId());
+        } else if (email.chunkSizeBytes() != 0) {
             int chunkCount = Math.ceilDiv(email.sizeBytes() - email.getUploadOffset(), email.chunkSizeBytes());
             getUploads(email.isShared()).removeEmail(email.uploadId(), chunkCount);
         } else if (email.sizeBytes() > email.headerSizeBytes()) {

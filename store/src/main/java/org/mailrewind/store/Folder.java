@@ -17,7 +17,7 @@ public final class Folder {
     long uidNext = 1;
     /** Each verb that clients can notice adds 1. A published stage adds more. */
     long highestModseq = 1;
-    /** The position of the last such verb, whose history row links to the one before. */
+    /** The position of the last such verb, whose history row links to the one before. A staged cutover does not count. */
     long lastChangePosition;
 
     int messageCount;
@@ -107,7 +107,10 @@ public final class Folder {
         StageSummary stage = findStageAfter(modseq);
         return stage == null
                 ? highestModseq - modseq
-                : highestModseq - stage.modseq() + 1 + Math.max(0, stage.previousModseq() - modseq);
+                : highestModseq
+                        - stage.modseq()
+                        + (stage.isLinked() ? 1 : 0)
+                        + Math.max(0, stage.previousModseq() - modseq);
     }
 
     static Folder decode(long id, byte[] value) {

@@ -292,6 +292,11 @@ public final class FolderTable {
         dirtyFolders.add(folder);
     }
 
+    /** Keeps {@link #flush} from writing a changed folder. Returns false if the folder has been removed since. */
+    boolean unmarkDirty(Folder folder) {
+        return dirtyFolders.remove(folder);
+    }
+
     /** Writes the folders that have changed. */
     void flush() {
         for (Folder folder : dirtyFolders) {

@@ -88,7 +88,13 @@ public final class HistoryTable {
         try (Cursor cursor =
                 rows.scan(STATE, Keys.of(mailbox, Keys.LAYOUT, position + 1), Keys.of(mailbox, Keys.LAYOUT, -1))) {
             while (cursor.next()) {
-                entries.add(new Decoder(cursor.getValue()).readMessage(HistoryRecord.parser()));
+                HistoryRecord entry = new Decoder(cursor.getValue()).readMessage(HistoryRecord.parser());
+                Decoder key = Keys.decode(cursor.getKey());
+                key.readOrdered();
+                entries.add(
+                        key.hasRemaining()
+                                ? new StagedRecords(rows, mailbox, key.readOrdered()).addLayoutEventsTo(entry)
+                                : entry);
             }
         }
         return entries;
@@ -143,10 +149,51 @@ public final class HistoryTable {
      * @param stageId the stage whose rows hold a Cutover's change records, or zero
      */
     int append(HistoryRecord record, Collection<FolderChange> changes, long stageId) {
+        HistoryRecord layoutEntry = HistoryRecorder.toLayoutIndexEntry(record);
+        if (layoutEntry != null) {
+            putLayoutEntry(record.getPosition(), 0, layoutEntry.toByteArray());
+        }
+        return putRow(record.getPosition(), record.toByteArray(), changes, stageId);
+    }
+
+    /**
+     * Like {@link #append}, for a serialized record and layout entry that lack the position and the time.
+     *
+     * @param stageId the stage whose rows hold the diff and the layout events, or zero
+     */
+    int appendCutover(
+            long position,
+            long timeMs,
+            byte[] record,
+            byte[] layoutEntry,
+            Collection<FolderChange> changes,
+            long stageId) {
+        // Concatenating serialized messages merges them.
+        HistoryRecord.Builder prefix = HistoryRecord.newBuilder().setPosition(position);
+        putLayoutEntry(
+                position,
+                stageId,
+                new Encoder()
+                        .putRaw(prefix.build().toByteArray())
+                        .putRaw(layoutEntry)
+                        .build());
+        Encoder completed = new Encoder()
+                .putRaw(prefix.setTimeMs(timeMs).build().toByteArray())
+                .putRaw(record);
+        return putRow(position, completed.build(), changes, stageId);
+    }
+
+    private void putLayoutEntry(long position, long eventStageId, byte[] entry) {
+        Encoder key = Keys.start(mailbox, Keys.LAYOUT).putOrdered(position);
+        rows.put(STATE, (eventStageId == 0 ? key : key.putOrdered(eventStageId)).build(), entry);
+        head.lastLayoutPosition = position;
+    }
+
+    private int putRow(long position, byte[] record, Collection<FolderChange> changes, long stageId) {
         Encoder links = new Encoder();
         for (FolderChange change : changes) {
             links.putVarint(change.folderId())
-                    .putVarint(record.getPosition() - change.previousPosition())
+                    .putVarint(position - change.previousPosition())
                     .putVarint(change.uids().size());
             long previousUid = 0;
             for (int i = 0; i < change.uids().size(); i++) {
@@ -154,17 +201,12 @@ public final class HistoryTable {
                 previousUid = change.uids().getLong(i);
             }
         }
-        byte[] value = new Encoder(record.getSerializedSize() + 32)
+        byte[] value = new Encoder(record.length + 32)
                 .putVarint(stageId)
                 .putBytes(links.build())
-                .putRaw(record.toByteArray())
+                .putRaw(record)
                 .build();
-        rows.put(HISTORY, Keys.ofPosition(mailbox, record.getPosition()), value);
-        HistoryRecord layoutEntry = HistoryRecorder.toLayoutIndexEntry(record);
-        if (layoutEntry != null) {
-            rows.put(STATE, Keys.of(mailbox, Keys.LAYOUT, record.getPosition()), layoutEntry.toByteArray());
-            head.lastLayoutPosition = record.getPosition();
-        }
+        rows.put(HISTORY, Keys.ofPosition(mailbox, position), value);
         return value.length;
     }
 

@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import java.nio.ByteBuffer;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -39,11 +40,13 @@ final class Keys {
     static final char DUPLICATE = 'M'; // fingerprint
     static final char DISCARD_MARK = 'N'; // email id
     static final char UPLOAD = 'O'; // upload id
-    static final char LAYOUT = 'P'; // position
+    static final char LAYOUT = 'P'; // position; then the id of the stage that holds the events, if any
     static final char STAGE = 'Q';
-    static final char STAGED_CHUNK = 'R'; // folder id, chunk index
+    static final char STAGE_PROGRESS = 'R';
+    static final char STAGED_CHUNK = STAGE_PROGRESS; // folder id, chunk index; of release 0.1.0
     static final char OVERLAY = 'S'; // the tag and fields of another STATE row
-    static final char STAGED_RECORD = 'T'; // stage id, kind, message or email id
+    static final char STAGED_RECORD = 'T'; // stage id, kind, page index (in release 0.1.0, message or email id)
+    static final char NOTICE = 'U'; // undo; then the section and the index of each page
     static final char QUOTA_RESERVATIONS = 'Y'; // the value starts with the time from which it expires
     static final char TRACKED_ID = 'Z'; // hash of the id, inverted position
     /** Above every tag. */
@@ -101,6 +104,19 @@ final class Keys {
     /** Returns a decoder at the fields of a STATE key. */
     static Decoder decode(byte[] key) {
         return new Decoder(key, MAILBOX_PREFIX_BYTES);
+    }
+
+    /** Writes a STATE key without its mailbox id. */
+    static void putSuffix(Encoder out, byte[] key) {
+        out.putVarint(key.length - Long.BYTES).putRaw(key, Long.BYTES, key.length - Long.BYTES);
+    }
+
+    /** Reads what {@link #putSuffix} wrote, and returns the whole key. */
+    static byte[] readSuffix(Decoder in, MailboxId mailbox) {
+        byte[] key = new byte[Long.BYTES + in.readInt()];
+        ByteBuffer.wrap(key).putLong(0, mailbox.value());
+        in.readRaw(key, Long.BYTES);
+        return key;
     }
 
     /** Returns the least key above every key with this META tag. */

@@ -52,6 +52,9 @@ public final class LostContent {
     }
 
     private void completeEmail(MailboxId mailbox, EmailId id, StoredEmail email) {
+        if (email.isRenderedNotice()) {
+            return;
+        }
         EmailTable emails = new EmailTable(rows, mailbox);
         boolean replaced = replaceHeaderIfLost(
                 Keys.ofPosition(mailbox, id.value()),

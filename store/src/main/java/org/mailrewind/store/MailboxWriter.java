@@ -41,7 +41,8 @@ public final class MailboxWriter extends StoredMailbox {
 
     private final Map<Long, FolderChange> verbChanges = new LinkedHashMap<>();
     private final Placer placer;
-    private @Nullable Stage stage;
+    private @Nullable Overlay overlay;
+    private @Nullable ReleasedStage releasedStage;
     private Set<MessageId> forwardedIds = Set.of();
     private long position;
     /** The undo whose Cutover is being applied, or zero. */
@@ -136,23 +137,48 @@ public final class MailboxWriter extends StoredMailbox {
     /** Applies a Cutover whose message and discard records are those of the stage, which must be publishable. */
     public void publishStage(Verb cutover) {
         position = shard.allocatePosition();
-        publishedStageId = getStage().publish();
+        publishedStageId = getReleasedStage().publish();
         finishVerb(HistoryRecord.newBuilder().setVerb(cutover));
-        getStage().finishPublishing();
+        getReleasedStage().finishPublishing();
         flush();
     }
 
-    public Stage getStage() {
-        if (stage == null) {
-            stage = new Stage(shard, this);
+    public ReleasedStage getReleasedStage() {
+        if (!isAtReleasedLevel()) {
+            throw new IllegalStateException("the staging commands of release 0.1.0 need its feature level");
         }
-        return stage;
+        if (releasedStage == null) {
+            releasedStage = new ReleasedStage(shard, this);
+        }
+        return releasedStage;
+    }
+
+    Overlay getOverlay() {
+        if (overlay == null) {
+            overlay = new Overlay(shard, this);
+        }
+        return overlay;
     }
 
     /** Discards the stage if one is open, without reading any row otherwise. */
     public void discardStage() {
         if (hasOpenStage()) {
-            getStage().discard();
+            getOverlay().discard();
+        }
+    }
+
+    /** Returns whether live writes must keep the overlay up to date, as in release 0.1.0. */
+    private boolean hasReleasedStage() {
+        return hasOpenStage() && isAtReleasedLevel();
+    }
+
+    private boolean isAtReleasedLevel() {
+        return !shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2);
+    }
+
+    private void discardReleasedStage() {
+        if (hasReleasedStage()) {
+            discardStage();
         }
     }
 
@@ -221,7 +247,7 @@ public final class MailboxWriter extends StoredMailbox {
 
     /** Takes over an imported folder's counters: UIDNEXT only rises, and a used folder keeps its UIDVALIDITY. */
     public void importCounters(Folder folder, long uidValidity, long uidNext) {
-        if (uidValidity != 0 && folder.lastChangePosition == 0) {
+        if (uidValidity != 0 && folder.lastChangePosition == 0 && folder.lastStage == null) {
             folder.uidValidity = uidValidity;
             if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
                 // Clients keep the source's MODSEQs with its UIDVALIDITY. The time in microseconds exceeds a counter of
@@ -238,8 +264,11 @@ public final class MailboxWriter extends StoredMailbox {
     }
 
     void flush() {
-        if (stage != null) {
-            stage.flush();
+        if (releasedStage != null) {
+            releasedStage.flush();
+        }
+        if (overlay != null) {
+            overlay.flush();
         }
         folders.flush();
         shard.putHead(id, head);
@@ -264,8 +293,8 @@ public final class MailboxWriter extends StoredMailbox {
     private void replaceMessage(@Nullable StoredMessage before, @Nullable StoredMessage after) {
         MessageId messageId =
                 Objects.requireNonNull(after != null ? after : before).id();
-        if (hasOpenStage()) {
-            getStage().restageAround(messageId, () -> messages.replace(before, after));
+        if (hasReleasedStage()) {
+            getReleasedStage().restageAround(messageId, () -> messages.replace(before, after));
         } else {
             messages.replace(before, after);
         }
@@ -309,8 +338,8 @@ public final class MailboxWriter extends StoredMailbox {
     private void updateUsage(EmailId emailId, UnaryOperator<Usage> change) {
         long addedBytes = emails.updateUsage(emailId, change);
         shard.counters.retainedBytes += addedBytes;
-        if (hasOpenStage()) {
-            getStage().mirrorUsage(emailId, change, addedBytes);
+        if (hasReleasedStage()) {
+            getReleasedStage().mirrorUsage(emailId, change, addedBytes);
         }
     }
 
@@ -400,23 +429,23 @@ public final class MailboxWriter extends StoredMailbox {
         @Override
         public void createFolder(String name) {
             // An open stage has resolved folder names to ids, which a change of the layout invalidates.
-            discardStage();
-            long stagedId = publishedStageId == 0 ? 0 : getStage().findFolderId(name);
+            discardReleasedStage();
+            long stagedId = publishedStageId == 0 ? 0 : getReleasedStage().findFolderId(name);
             Folder folder = folders.create(stagedId != 0 ? stagedId : head.nextFolderId++, name, shard.getTimeMs());
             if (stagedId != 0) {
-                getStage().publishFolder(folder);
+                getReleasedStage().publishFolder(folder);
             }
         }
 
         @Override
         public void renameFolder(String source, String destination) {
-            discardStage();
+            discardReleasedStage();
             folders.rename(folders.get(source), destination);
         }
 
         @Override
         public void removeFolder(String name) {
-            discardStage();
+            discardReleasedStage();
             Folder folder = folders.get(name);
             folders.remove(folder);
             shard.listener.onFolderChanged(id, folder.id);

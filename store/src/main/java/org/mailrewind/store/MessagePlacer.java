@@ -5,7 +5,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
 
-/** Gives a changed message its UID and MODSEQ. Live verbs and staged cutovers differ only in where those come from. */
+/** Gives a changed message its UID and MODSEQ. Live verbs and cutovers differ only in where those come from. */
 abstract class MessagePlacer {
     private final ShardReader shard;
 
@@ -46,11 +46,15 @@ abstract class MessagePlacer {
     }
 
     final StoredMessage relocate(StoredMessage message, long folderId, long forwardedSinceUndo) {
-        long uid = allocateUid(folderId);
+        long uid = checkUid(allocateUid(folderId));
+        return message.withLocation(folderId, uid, getModseq(folderId), forwardedSinceUndo, getArrival());
+    }
+
+    static long checkUid(long uid) {
         if (uid > Folder.MAX_UID) {
             throw new IllegalStateException("the folder has used all its UIDs; move its messages to a new folder");
         }
-        return message.withLocation(folderId, uid, getModseq(folderId), forwardedSinceUndo, getArrival());
+        return uid;
     }
 
     /** A session can name any message by its sequence number. Release 0.1.0 forwards only the UIDs that it has shown. */

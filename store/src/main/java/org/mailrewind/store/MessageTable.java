@@ -75,7 +75,7 @@ public final class MessageTable {
         return true;
     }
 
-    /** Replaces {@code before} with {@code after}; at least one is present. */
+    /** Replaces {@code before} with {@code after}. Either can be absent. */
     void replace(@Nullable StoredMessage before, @Nullable StoredMessage after) {
         boolean sameUid = before != null && after != null && hasSameUid(before, after);
         if (before != null && !sameUid) {
@@ -106,12 +106,6 @@ public final class MessageTable {
 
     static byte[] getMessageKey(MailboxId mailbox, StoredMessage message) {
         return Keys.of(mailbox, Keys.MESSAGE, message.folderId(), message.uid());
-    }
-
-    /** Returns the key of the message row that the value of a LOCATION row points to. */
-    static byte[] getMessageKey(MailboxId mailbox, byte[] locationValue) {
-        Decoder location = new Decoder(locationValue);
-        return Keys.of(mailbox, Keys.MESSAGE, location.readVarint(), location.readVarint());
     }
 
     private Cursor scanUids(char tag, long folderId, long firstUid, long lastUid) {

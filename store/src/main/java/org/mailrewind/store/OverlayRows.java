@@ -48,10 +48,7 @@ final class OverlayRows implements Rows {
             base.put(family, key, value);
             revert(family, key);
         } else {
-            base.put(
-                    STATE,
-                    toOverlayKey(key),
-                    new Encoder(value.length + 1).putByte(1).putRaw(value).build());
+            base.put(STATE, toOverlayKey(key), toOverlayValue(value));
         }
     }
 
@@ -76,19 +73,20 @@ final class OverlayRows implements Rows {
         }
     }
 
-    /** Applies the overlay row under {@code cursor} to the base. */
-    static void fold(Rows base, Cursor cursor) {
+    /** Applies the overlay row under {@code cursor} to the base, and returns the size of its value. */
+    static int fold(Rows base, Cursor cursor) {
         byte[] value = cursor.getValue();
         if (value.length == 0) {
             base.delete(STATE, toBaseKey(cursor.getKey()));
         } else {
             base.put(STATE, toBaseKey(cursor.getKey()), toBaseValue(value));
         }
+        return value.length;
     }
 
     private static boolean isOverlaid(Family family, byte[] key) {
         int tag = family == STATE && key.length > Long.BYTES ? key[Long.BYTES] : 0;
-        return tag == Keys.KEYWORD || (tag >= Keys.MESSAGE && tag <= Keys.UID_REDIRECT);
+        return (tag >= Keys.FOLDER && tag <= Keys.UID_REDIRECT) || tag == Keys.STAGED_RECORD || tag == Keys.NOTICE;
     }
 
     static byte[] toOverlayKey(byte[] key) {
@@ -96,6 +94,13 @@ final class OverlayRows implements Rows {
         overlayKey[Long.BYTES] = Keys.OVERLAY;
         System.arraycopy(key, Long.BYTES, overlayKey, Long.BYTES + 1, key.length - Long.BYTES);
         return overlayKey;
+    }
+
+    /** @param value null for a deletion */
+    static byte[] toOverlayValue(byte @Nullable [] value) {
+        return value == null
+                ? Keys.EMPTY_VALUE
+                : new Encoder(value.length + 1).putByte(1).putRaw(value).build();
     }
 
     private static byte[] toBaseKey(byte[] overlayKey) {

@@ -130,6 +130,11 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         buffer.put(STATE, Keys.of(id, Keys.HEAD), head.encode());
     }
 
+    /** Returns false only if a view at shard position {@code viewPosition} has every write of the mailbox's head. */
+    boolean mayHaveWrittenSince(MailboxId id, long viewPosition) {
+        return lastWritePositions[getWritePositionSlot(id)] >= viewPosition || viewPosition > counters.position;
+    }
+
     private static int getWritePositionSlot(MailboxId id) {
         return (int) id.value() & (WRITE_POSITION_SLOT_COUNT - 1);
     }
@@ -157,7 +162,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     /** Folds or deletes some rows of a mailbox's closed stage, and returns whether none remain. */
     public boolean settleStage(MailboxId id) {
         MailboxWriter mailbox = findMailboxWriter(id);
-        return mailbox == null || mailbox.getStage().settle();
+        return mailbox == null || mailbox.getOverlay().settle();
     }
 
     public void cancelTask(PendingTask task) {

@@ -11,7 +11,7 @@ import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Rows;
 
-/** The scalar state of a mailbox's latest stage. */
+/** The scalar state of a mailbox's latest stage. Only {@link ReleasedStage} reads the folders and the discarded ids. */
 final class StageHeader {
     /** What a stage has reserved in a folder, which may not exist yet. */
     static final class StagedFolder {

@@ -11,8 +11,9 @@ import org.mailrewind.store.kv.Encoder;
  * @param modseq the folder's MODSEQ after the publishing verb
  * @param added contains the UIDs that the stage allocated, and no other
  * @param updated contains every UID whose message the stage changed in place
+ * @param isLinked whether the history row links the folder, as in release 0.1.0
  */
-public record StageSummary(long previousModseq, long modseq, UidSpan added, UidSpan updated) {
+public record StageSummary(long previousModseq, long modseq, UidSpan added, UidSpan updated, boolean isLinked) {
     /** The UIDs from {@code start} to {@code end} exclusive. */
     public record UidSpan(long start, long end) {
         static final UidSpan EMPTY = new UidSpan(0, 0);
@@ -27,7 +28,8 @@ public record StageSummary(long previousModseq, long modseq, UidSpan added, UidS
                 in.readVarint(),
                 in.readVarint(),
                 new UidSpan(in.readVarint(), in.readVarint()),
-                new UidSpan(in.readVarint(), in.readVarint()));
+                new UidSpan(in.readVarint(), in.readVarint()),
+                !in.hasRemaining() || in.readBoolean());
     }
 
     void encode(Encoder out) {
@@ -37,5 +39,8 @@ public record StageSummary(long previousModseq, long modseq, UidSpan added, UidS
                 .putVarint(added.end())
                 .putVarint(updated.start())
                 .putVarint(updated.end());
+        if (!isLinked) {
+            out.putBoolean(false);
+        }
     }
 }

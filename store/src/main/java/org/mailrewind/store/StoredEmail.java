@@ -1,5 +1,9 @@
 package org.mailrewind.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import org.mailrewind.model.Sha256;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
@@ -8,6 +12,7 @@ import org.mailrewind.store.kv.Encoder;
  *
  * @param messageIdHash a hash of the Message-ID header, or zero
  * @param chunkSizeBytes nonzero if the bytes are the chunks of upload {@code uploadId}
+ * @param uploadId without chunks: the undo whose {@link StoredNotice} this is, or zero
  * @param sharedOffset where in the email a shared upload starts, or {@link #NOT_SHARED}
  * @param hasAttachmentRow whether the body of a small email has base64 runs
  * @param usage what refers to the email
@@ -37,6 +42,23 @@ public record StoredEmail(
      */
     public record Usage(long messageCount, long messageIdXor, long releasePosition, boolean discarded) {
         public static final Usage NONE = new Usage(0, 0, 0, false);
+    }
+
+    static StoredEmail createNotice(int sizeBytes, int headerSizeBytes, long timeMs, String messageId, long undo) {
+        return new StoredEmail(
+                sizeBytes, headerSizeBytes, timeMs, hashMessageId(messageId), 0, undo, NOT_SHARED, false, Usage.NONE);
+    }
+
+    /** Returns the {@link #messageIdHash} of a Message-ID with its angle brackets. */
+    public static long hashMessageId(String messageId) {
+        return ByteBuffer.wrap(Sha256.createDigest().digest(messageId.getBytes(UTF_8)))
+                        .getLong()
+                | 1;
+    }
+
+    /** Returns whether the bytes are rendered from records. Such an email has no header row and no body row. */
+    boolean isRenderedNotice() {
+        return chunkSizeBytes == 0 && uploadId != 0;
     }
 
     boolean isShared() {

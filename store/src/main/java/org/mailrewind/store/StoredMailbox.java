@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
@@ -61,6 +62,15 @@ public sealed class StoredMailbox permits MailboxWriter {
     /** Returns the number of the last undo that cut this mailbox over, or zero. */
     public long getLastUndo() {
         return head.lastUndo;
+    }
+
+    /** Returns whether a staged cutover has rows that are not yet folded or deleted. */
+    public boolean hasOverlay() {
+        return !ExpiryPolicy.isSettled(head);
+    }
+
+    public FeatureLevel getFeatureLevel() {
+        return reader.getFeatureLevel();
     }
 
     public long getMessageCount() {

@@ -11,7 +11,6 @@ import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.Topology;
-import org.mailrewind.coordinator.state.States;
 import org.mailrewind.model.FeatureLevel;
 
 /**
@@ -38,7 +37,7 @@ final class UpgradePlanner {
                 .flatMap(node -> reports.apply(node).stream())
                 .filter(report -> FeatureLevel.LATEST.isSupportedBy(report.getSupportedFeatureLevel()))
                 .toList();
-        boolean ready = upgraded.size() == topology.getNodesCount() && !States.isUndoCommitting(state);
+        boolean ready = upgraded.size() == topology.getNodesCount();
         FeatureLevel peerLevel = ready ? FeatureLevel.LATEST : level;
         if (Topologies.getRequiredPeerLevel(topology) != peerLevel) {
             // A replica of release 0.1.0 may still apply this step. It stores a bootstrap topology with its unknown

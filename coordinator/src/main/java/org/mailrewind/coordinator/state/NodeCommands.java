@@ -99,9 +99,9 @@ final class NodeCommands {
         publish(changed);
     }
 
-    /** Does nothing if the topology has changed since {@code epoch}, or while an undo commits at the present level. */
+    /** Does nothing if the topology has changed since {@code epoch}. */
     void raiseFeatureLevel(long epoch) {
-        if (epoch == topology.getEpoch() && !States.isUndoCommitting(state)) {
+        if (epoch == topology.getEpoch()) {
             FeatureLevel level = LogRecords.parseFeatureLevel(topology.getRequiredPeerLevel());
             publish(topology.toBuilder()
                     .setFeatureLevel(

@@ -36,12 +36,6 @@ public final class States {
         return findLatestUndo(state).filter(undo -> UndoTransitions.isOpen(undo.getState()));
     }
 
-    public static boolean isUndoCommitting(CoordinatorStateOrBuilder state) {
-        return findLatestUndo(state)
-                .filter(undo -> undo.getState() == UndoState.UNDO_STATE_COMMITTING)
-                .isPresent();
-    }
-
     /** Returns the open undo, or else the latest committed one. */
     public static Optional<Undo> findLatestUnabortedUndo(CoordinatorStateOrBuilder state) {
         return findFirst(state.getUndosList().reversed(), undo -> undo.getState() != UndoState.UNDO_STATE_ABORTED);

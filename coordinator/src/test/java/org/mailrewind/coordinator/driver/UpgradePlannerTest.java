@@ -99,14 +99,8 @@ class UpgradePlannerTest {
     }
 
     @Test
-    void commitThatStartsJustBeforeTheRiseDelaysIt() {
-        Command.Builder rise = planRise();
+    void levelRisesDuringACommitWhoseLargeMailboxesWaitForIt() {
         setUndoState(UndoState.UNDO_STATE_COMMITTING);
-        applyCommand(rise);
-        runSteps();
-        assertLevels(FeatureLevel.RELEASE_0_1, FeatureLevel.RELEASE_0_1);
-
-        setUndoState(UndoState.UNDO_STATE_COMMITTED);
         runSteps();
         assertLevels(FeatureLevel.LATEST, FeatureLevel.LATEST);
     }

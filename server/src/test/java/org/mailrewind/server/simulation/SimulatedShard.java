@@ -222,6 +222,11 @@ final class SimulatedShard implements AutoCloseable {
         }
 
         @Override
+        public void setWritesRefused(MailboxId mailbox, boolean refused) {
+            // A refusal only hastens a cutover, and the simulated clients stop by themselves.
+        }
+
+        @Override
         public List<NodeAddress> listFollowers() {
             return List.of(new NodeAddress("follower", 1));
         }

@@ -1,12 +1,9 @@
 package org.mailrewind.shard.machine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.mailrewind.client.EmailUploader.CHUNK_SIZE_BYTES;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +128,7 @@ public final class IncomingEmail {
         String messageId = HeaderBlock.of(header).findMessageId();
         return EmailSummary.newBuilder()
                 .setHeaderSizeBytes(headerSizeBytes)
-                .setMessageIdHash(messageId == null ? 0 : hashText(messageId))
+                .setMessageIdHash(messageId == null ? 0 : StoredEmail.hashMessageId(messageId))
                 .build();
     }
 
@@ -198,14 +195,5 @@ public final class IncomingEmail {
 
     private UploadTable getUploads() {
         return emails.get().getUploads(content.getShared());
-    }
-
-    private static long hashText(String text) {
-        try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
-            return ByteBuffer.wrap(digest).getLong() | 1;
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every Java platform must provide SHA-256", e);
-        }
     }
 }

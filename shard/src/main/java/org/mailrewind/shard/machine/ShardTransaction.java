@@ -12,6 +12,7 @@ import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.PackedBody;
+import org.mailrewind.store.PartApplier;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 
@@ -64,6 +65,11 @@ public final class ShardTransaction {
         shard.unpinHistory(undo);
     }
 
+    /** Applies one part of a cutover. */
+    public PartApplier.Result applyPart(MailboxId id, long undo, ByteString data) {
+        return new PartApplier(shard, undo).applyPart(id, data);
+    }
+
     /**
      * Logs a Cutover verb: applies the diff with new UIDs, MODSEQs and forwarding, and files the notice. The caller has
      * checked that the diff matches the mailbox's version.
@@ -96,11 +102,13 @@ public final class ShardTransaction {
             MailboxDiff part,
             List<Long> withdrawnMessageIds,
             List<Long> withdrawnEmailIds) {
-        return getMailbox(id).getStage().addChanges(undo, stageId, part, withdrawnMessageIds, withdrawnEmailIds);
+        return getMailbox(id)
+                .getReleasedStage()
+                .addChanges(undo, stageId, part, withdrawnMessageIds, withdrawnEmailIds);
     }
 
     public boolean isStaged(MailboxId id, long messageId) {
-        return getMailbox(id).getStage().contains(messageId);
+        return getMailbox(id).getReleasedStage().contains(messageId);
     }
 
     /**
@@ -112,7 +120,7 @@ public final class ShardTransaction {
      */
     public boolean publishStage(MailboxId id, long stageId, MailboxDiff rest, @Nullable CutoverNotice notice) {
         MailboxWriter mailbox = getMailbox(id);
-        long undo = mailbox.getStage().findPublishableUndo(stageId);
+        long undo = mailbox.getReleasedStage().findPublishableUndo(stageId);
         if (undo != 0) {
             mailbox.publishStage(prepareCutover(mailbox, undo, rest, notice).build());
         }

@@ -44,9 +44,9 @@ final class PurgeBounds {
             if (layoutEntries.stream().anyMatch(entry -> bringsWholeFolder(entry, folder))) {
                 return _ -> false;
             }
-            // The rows of a staged cutover are written before the position at which they appear.
+            // The rows of a cutover are computed before the position at which they appear.
             layoutEntries.stream()
-                    .filter(entry -> entry.getVerb().hasCutover() && folder.findStageAfter(0) != null)
+                    .filter(entry -> entry.getVerb().hasCutover())
                     .flatMap(entry -> Stream.ofNullable(mailbox.getHistory().find(entry.getPosition())))
                     .forEach(cutover -> addArrivedIds(cutover, laterIds, scan));
             addUntrackedArrivals(mailbox, laterIds, scan);

@@ -26,6 +26,7 @@ import org.mailrewind.shard.undo.pacing.ApplyTimer;
 import org.mailrewind.shard.undo.state.CutoverApplier;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
 import org.mailrewind.shard.undo.state.DirectiveApplier;
+import org.mailrewind.shard.undo.state.ReleasedCutoverApplier;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.shard.undo.worker.UndoInspector;
@@ -67,8 +68,9 @@ public final class ShardUndo {
 
     private List<CutoverOutcome> apply(UndoCommand command, ShardTransaction transaction) {
         return switch (command.getKindCase()) {
-            case CUTOVERS -> CutoverApplier.applyBatch(command.getCutovers(), transaction);
-            case STAGE -> List.of(CutoverApplier.applyStage(command.getStage(), transaction));
+            case PARTS -> CutoverApplier.applyParts(command.getParts(), transaction);
+            case CUTOVERS -> ReleasedCutoverApplier.applyBatch(command.getCutovers(), transaction);
+            case STAGE -> List.of(ReleasedCutoverApplier.applyStage(command.getStage(), transaction));
             case DIRECTIVE -> {
                 DirectiveApplier.applyDirective(command.getDirective(), transaction);
                 followerWorker.releaseUnused(UndoRows.readState(transaction.getReader()));

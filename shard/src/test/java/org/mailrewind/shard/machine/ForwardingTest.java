@@ -191,15 +191,11 @@ class ForwardingTest extends ShardFixture {
             rest.addFolders(
                     FolderRecord.newBuilder().setName(folder).setKind(FolderChangeKind.FOLDER_CHANGE_KIND_REMOVED));
         }
-        shard.execute(transaction -> {
-            if (staged) {
-                transaction.stageChanges(MAILBOX, 1, 9, changes.build(), List.of(), List.of());
-                assertThat(transaction.publishStage(MAILBOX, 9, rest.build(), null))
-                        .isTrue();
-            } else {
-                transaction.cutOver(MAILBOX, 1, rest.mergeFrom(changes.build()).build(), null);
-            }
-        });
+        new FixedDiff(rest.mergeFrom(changes.build()).build()).cutOver(shard, 1, staged ? 0 : 4096);
+        // The cases count the messages of INBOX without the notice.
+        Selection.Builder notice =
+                select(TestShard.INBOX, UidSet.of(shard.getFolder("INBOX").getUidNext() - 1));
+        shard.write(Requests.move(notice, "Drafts"));
     }
 
     private List<PendingTask> listPendingTasks() {

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -27,6 +28,8 @@ import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.PurgeMessages;
 import org.mailrewind.shard.query.PurgeQuery;
+import org.mailrewind.store.EncodedPart;
+import org.mailrewind.store.PartBuilder;
 import org.mailrewind.store.StoredMailbox;
 
 /** Operators' commands that are repeated or delayed, and the age by which a purge selects messages. */
@@ -86,15 +89,17 @@ class OperationTest extends ShardFixture {
         assertThat(runPurge(startPurge("Old", Long.MAX_VALUE))).isEqualTo(2);
     }
 
-    @Test
-    void purgeKeepsMessagesThatWereStagedBeforeItAndPublishedAfter() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void purgeKeepsMessagesWhoseCutoverWasComputedBeforeItAndAppliedAfter(int maxDirectChangeCount) {
         shard.deliverMany(1, "INBOX");
         shard.deliverMany(2, "Junk");
         MailboxDiff.Builder diff = MailboxDiff.newBuilder();
         shard.listMessages("Junk").forEach(message -> diff.addChanges(TestShard.describeMove(message, "INBOX")));
-        shard.execute(transaction -> transaction.stageChanges(MAILBOX, 1, 1, diff.build(), List.of(), List.of()));
+        FixedDiff source = new FixedDiff(diff.build());
+        EncodedPart part = source.buildNextPart(shard, 1, new PartBuilder(maxDirectChangeCount));
         PurgeRequest purge = startPurge("INBOX", Long.MAX_VALUE);
-        shard.execute(transaction -> transaction.publishStage(MAILBOX, 1, MailboxDiff.getDefaultInstance(), null));
+        shard.execute(transaction -> transaction.applyPart(MAILBOX, 1, part.data()));
 
         assertThat(runPurge(purge)).isEqualTo(1);
         assertThat(shard.listMessages("Junk")).isEmpty();

@@ -15,6 +15,7 @@ import org.mailrewind.client.proto.OpenFolder;
 import org.mailrewind.client.proto.RenameFolderRequest;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.StoreFlags;
+import org.mailrewind.client.proto.SubscribeRequest;
 import org.mailrewind.client.proto.TransferMessages;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.proto.Envelope;
@@ -117,5 +118,9 @@ public final class Requests {
 
     public static MailboxRequest.Builder deleteFolder(String name) {
         return start().setDeleteFolder(DeleteFolderRequest.newBuilder().setName(name));
+    }
+
+    public static MailboxRequest.Builder subscribe(String name, boolean subscribed) {
+        return start().setSubscribe(SubscribeRequest.newBuilder().setName(name).setSubscribed(subscribed));
     }
 }

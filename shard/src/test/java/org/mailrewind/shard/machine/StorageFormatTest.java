@@ -7,14 +7,12 @@ import static org.mailrewind.shard.machine.Requests.createFolder;
 import static org.mailrewind.shard.machine.Requests.deliver;
 import static org.mailrewind.shard.machine.Requests.select;
 import static org.mailrewind.shard.machine.TestShard.JUNK;
-import static org.mailrewind.shard.machine.TestShard.MAILBOX;
 import static org.mailrewind.shard.machine.TestShard.describeMove;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,10 +44,7 @@ class StorageFormatTest {
             MailboxDiff part = MailboxDiff.newBuilder()
                     .addChanges(describeMove(shard.listMessages("Junk").getFirst(), "INBOX"))
                     .build();
-            shard.execute(transaction -> {
-                transaction.stageChanges(MAILBOX, 1, 1, part, List.of(), List.of());
-                transaction.publishStage(MAILBOX, 1, MailboxDiff.getDefaultInstance(), Requests.createNotice());
-            });
+            new FixedDiff(part).cutOver(shard, 1, 0);
             shard.getDatabase().writeCheckpoint(Path.of(arguments[0]));
         } finally {
             Database.deleteRecursively(directory);

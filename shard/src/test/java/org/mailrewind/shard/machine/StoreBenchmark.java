@@ -36,6 +36,7 @@ import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.query.MailboxQueries;
+import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.Family;
@@ -171,18 +172,15 @@ final class StoreBenchmark {
 
     /** Moves every fifth message. */
     private void measureStagedCutover(List<Message> messages) {
-        measure("stage 500", messages.size() / 2500, page -> {
-            MailboxDiff.Builder part = MailboxDiff.newBuilder();
-            for (int i = 0; i < 2500; i += 5) {
-                part.addChanges(describeMove(messages.get(2500 * page + i).withClientObserved(), "Archive"));
-            }
-            shard.execute(transaction -> transaction.stageChanges(MAILBOX, 1, 1, part.build(), List.of(), List.of()));
-        });
+        MailboxDiff.Builder diff = MailboxDiff.newBuilder();
+        for (int index = 0; index < messages.size(); index += 5) {
+            diff.addChanges(describeMove(messages.get(index).withClientObserved(), "Archive"));
+        }
+        FixedDiff source = new FixedDiff(diff.build());
         measure(
-                "publish",
+                "build, stage and publish",
                 1,
-                _ -> shard.execute(
-                        transaction -> transaction.publishStage(MAILBOX, 1, MailboxDiff.getDefaultInstance(), null)));
+                _ -> source.cutOver(shard, 1, UndoOptions.defaults().maxInlineChangeCount()));
         measure("fold all", 1, _ -> shard.settleStage());
         measure(
                 "read Cutover",

@@ -28,8 +28,10 @@ import org.mailrewind.shard.ShardOptions;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 
-/** The commit of a replayed undo that moves one message, in a staged cutover. */
+/** The commit of a replayed undo that moves enough messages for a cutover of several parts. */
 class CommitFaultTest {
+    private static final int MESSAGE_COUNT = 20;
+
     private final UndoService service = new UndoService(new UndoOptions(1, 1 << 20, 0), new SimpleMeterRegistry());
     private final FaultyUndoEngine engine = new FaultyUndoEngine(service);
     private final UndoDirective.Builder directive = UndoDirective.newBuilder()
@@ -43,8 +45,10 @@ class CommitFaultTest {
     void replayUndo(@TempDir Path directory) throws IOException {
         shard = new EmbeddedShard(ShardOptions.defaults(directory), engine);
         shard.createMailbox(ADDRESS, "", 0);
-        shard.call(Requests.deliver("offer").build()).join();
-        assertThat(runStep(UndoStep.UNDO_STEP_REPLAY).getTotals().getChanges()).isEqualTo(1);
+        for (int index = 0; index < MESSAGE_COUNT; index++) {
+            shard.call(Requests.deliver("offer" + index).build()).join();
+        }
+        assertThat(runStep(UndoStep.UNDO_STEP_REPLAY).getTotals().getChanges()).isEqualTo(MESSAGE_COUNT);
     }
 
     @AfterEach
@@ -55,13 +59,15 @@ class CommitFaultTest {
 
     @Test
     void refusedHoldIsRetried() {
+        engine.racingWrites.add(
+                () -> shard.call(Requests.createFolder("Work").build()).join());
         engine.holdFailures.add(new RaftException(Reason.NOT_LEADER, "a hand-over is in progress"));
         engine.holdFailures.add(new RaftException(Reason.OVERLOADED, "too many pending writes"));
 
         UndoProgress progress = runStep(UndoStep.UNDO_STEP_COMMIT);
 
         assertThat(progress.getErrorsList()).isEmpty();
-        assertThat(progress.getTotals().getChanges()).isEqualTo(1);
+        assertThat(progress.getTotals().getChanges()).isEqualTo(MESSAGE_COUNT);
         assertThat(engine.holdFailures).isEmpty();
     }
 

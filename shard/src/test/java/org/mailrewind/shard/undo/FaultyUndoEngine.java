@@ -21,6 +21,9 @@ final class FaultyUndoEngine implements ShardUndo.Factory {
     /** Each fails one hold. */
     final Queue<RuntimeException> holdFailures = new ConcurrentLinkedQueue<>();
 
+    /** Each runs just before one command that would cut a mailbox over. */
+    final Queue<Runnable> racingWrites = new ConcurrentLinkedQueue<>();
+
     final AtomicLong appliedBytes = new AtomicLong();
 
     /** If set, it fails every command that would cut a mailbox over. */
@@ -53,8 +56,13 @@ final class FaultyUndoEngine implements ShardUndo.Factory {
         @Override
         public CompletableFuture<List<CutoverOutcome>> propose(ByteString command) {
             RuntimeException failure = cutoverFailure;
-            return failure != null
-                            && UndoRows.parse(UndoCommand.parser(), command).hasCutovers()
+            boolean cutsOver = UndoRows.parse(UndoCommand.parser(), command).getParts().getPartsList().stream()
+                    .anyMatch(part -> !part.getTotals().isEmpty());
+            Runnable write = cutsOver ? racingWrites.poll() : null;
+            if (write != null) {
+                write.run();
+            }
+            return failure != null && cutsOver
                     ? CompletableFuture.failedFuture(failure)
                     : replica.propose(command).thenApply(outcomes -> {
                         appliedBytes.addAndGet(command.size());
@@ -80,6 +88,11 @@ final class FaultyUndoEngine implements ShardUndo.Factory {
         @Override
         public void releaseWrites(MailboxId mailbox) {
             replica.releaseWrites(mailbox);
+        }
+
+        @Override
+        public void setWritesRefused(MailboxId mailbox, boolean refused) {
+            replica.setWritesRefused(mailbox, refused);
         }
 
         @Override

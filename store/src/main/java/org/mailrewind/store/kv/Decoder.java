@@ -74,6 +74,12 @@ public final class Decoder {
         return Arrays.copyOfRange(bytes, offset - length, offset);
     }
 
+    /** Fills {@code target} from {@code targetOffset} to its end. */
+    public void readRaw(byte[] target, int targetOffset) {
+        System.arraycopy(bytes, offset, target, targetOffset, target.length - targetOffset);
+        offset += target.length - targetOffset;
+    }
+
     public byte[] readRemaining() {
         byte[] rest = Arrays.copyOfRange(bytes, offset, bytes.length);
         offset = bytes.length;

@@ -68,9 +68,13 @@ public final class Encoder {
 
     /** Writes the bytes without their length. */
     public Encoder putRaw(byte[] value) {
-        reserve(value.length);
-        System.arraycopy(value, 0, bytes, length, value.length);
-        length += value.length;
+        return putRaw(value, 0, value.length);
+    }
+
+    public Encoder putRaw(byte[] value, int offset, int byteCount) {
+        reserve(byteCount);
+        System.arraycopy(value, offset, bytes, length, byteCount);
+        length += byteCount;
         return this;
     }
 

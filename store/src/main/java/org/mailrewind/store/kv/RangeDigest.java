@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Sha256;
 
 /**
  * A digest of consecutive rows. It depends only on their keys and values, not on the files that hold them, so replicas
@@ -29,7 +29,7 @@ public record RangeDigest(ByteString digest, @Nullable Start next) {
 
     /** Digests the rows from {@code start} on, across families, until they exceed {@code maxBytes}. */
     public static RangeDigest compute(Snapshot snapshot, Start start, long maxBytes) {
-        MessageDigest digest = createDigest();
+        MessageDigest digest = Sha256.createDigest();
         Start next = digestRows(snapshot, start, maxBytes, digest);
         return new RangeDigest(ByteString.copyFrom(digest.digest()), next);
     }
@@ -60,13 +60,5 @@ public record RangeDigest(ByteString digest, @Nullable Start next) {
     private static void digestField(MessageDigest digest, byte[] field) {
         digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(field.length).array());
         digest.update(field);
-    }
-
-    private static MessageDigest createDigest() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK provides SHA-256", e);
-        }
     }
 }

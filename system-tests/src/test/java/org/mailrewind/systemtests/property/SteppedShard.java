@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -49,10 +50,10 @@ final class SteppedShard implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private static final Duration IDLE_DELAY = Duration.ofMillis(1);
-    private static final Duration BUSY_DELAY = Duration.ofMillis(10);
 
     private final Queue<Runnable> undoTasks = new ConcurrentLinkedQueue<>();
     private final Set<MailboxId> heldMailboxes = ConcurrentHashMap.newKeySet();
+    private final Map<MailboxId, Boolean> refusedMailboxes = new ConcurrentHashMap<>();
     private final RpcClient client;
     private final ShardHost host;
     private final LocalRaftGroup<?, ?> group;
@@ -126,7 +127,7 @@ final class SteppedShard implements AutoCloseable {
 
     /** Returns whether a write to the mailbox would wait for the undo engine. */
     boolean isHeld(MailboxId mailbox) {
-        return heldMailboxes.contains(mailbox);
+        return heldMailboxes.contains(mailbox) || refusedMailboxes.getOrDefault(mailbox, false);
     }
 
     /** Returns the mailboxes of the engine's latest proposal, which a write would now most likely disturb. */
@@ -167,8 +168,10 @@ final class SteppedShard implements AutoCloseable {
     private void noteProposal(ByteString bytes) {
         try {
             UndoCommand command = UndoCommand.parseFrom(bytes);
-            proposedMailboxes = command.hasStage()
-                    ? List.of(new MailboxId(command.getStage().getMailbox()))
+            proposedMailboxes = command.hasParts()
+                    ? command.getParts().getPartsList().stream()
+                            .map(part -> new MailboxId(part.getMailbox()))
+                            .toList()
                     : command.getCutovers().getCutoversList().stream()
                             .map(cutover -> new MailboxId(cutover.getMailbox()))
                             .toList();
@@ -210,18 +213,7 @@ final class SteppedShard implements AutoCloseable {
         @Override
         public CompletableFuture<List<CutoverOutcome>> propose(ByteString command) {
             noteProposal(command);
-            return CompletableFuture.supplyAsync(() -> proposeUntilAccepted(command), undoTasks::add);
-        }
-
-        /** A mailbox is busy until a timer has settled its previous stage. Waiting here keeps a seed repeatable. */
-        private List<CutoverOutcome> proposeUntilAccepted(ByteString command) {
-            long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-            List<CutoverOutcome> outcomes = delegate.propose(command).join();
-            while (outcomes.equals(List.of(CutoverOutcome.BUSY)) && System.nanoTime() - deadlineNanos < 0) {
-                LockSupport.parkNanos(BUSY_DELAY.toNanos());
-                outcomes = delegate.propose(command).join();
-            }
-            return outcomes;
+            return CompletableFuture.supplyAsync(() -> delegate.propose(command).join(), undoTasks::add);
         }
 
         @Override
@@ -235,6 +227,12 @@ final class SteppedShard implements AutoCloseable {
         public void releaseWrites(MailboxId mailbox) {
             delegate.releaseWrites(mailbox);
             heldMailboxes.remove(mailbox);
+        }
+
+        @Override
+        public void setWritesRefused(MailboxId mailbox, boolean refused) {
+            delegate.setWritesRefused(mailbox, refused);
+            refusedMailboxes.put(mailbox, refused);
         }
 
         @Override

@@ -8,15 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.shard.proto.CutoverPart;
 import org.mailrewind.shard.proto.FollowerResult;
-import org.mailrewind.shard.proto.MailboxCutover;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
-import org.mailrewind.shard.undo.worker.MailboxReplayer;
 import org.mailrewind.store.ShardView;
 
 /**
@@ -35,7 +34,7 @@ final class CutoverProcessor implements StepProcessor {
     private static final int BATCH_VERB_COUNT = 4096;
 
     /** @param retry runs if the cutover does not apply */
-    private record Prepared(MailboxCutover cutover, Supplier<CompletableFuture<Void>> retry) {}
+    private record Prepared(CutoverPart cutover, Function<CutoverOutcome, CompletableFuture<Void>> retry) {}
 
     private final StepLeader leader;
     private final StepContext step;
@@ -91,18 +90,18 @@ final class CutoverProcessor implements StepProcessor {
             long verbCount = 0;
             while (index < entries.size() && verbCount < BATCH_VERB_COUNT) {
                 MailboxQueue.Entry entry = entries.get(index++);
-                InlineCutover.Preparation preparation = InlineCutover.prepareMailbox(step, cache, view, entry);
+                StepContext.Preparation preparation = step.prepareCutover(cache, view, entry);
                 if (preparation == null) {
                     continue;
                 }
-                MailboxReplayer replayer = preparation.replayer();
-                MailboxCutover cutover = preparation.cutover();
-                if (cutover == null) {
-                    staged = recordFailure(entry, new StagedCutover(leader, replayer).run());
+                MailboxCutoverTask task = new MailboxCutoverTask(leader, preparation.replayer(), preparation.builder());
+                CutoverPart part = preparation.part();
+                if (part == null) {
+                    staged = recordFailure(entry, task.continueAfter(CutoverOutcome.CONTINUE));
                     break;
                 }
                 verbCount += preparation.verbCount();
-                batch.add(new Prepared(cutover, () -> recordFailure(entry, InlineCutover.runHeld(leader, replayer))));
+                batch.add(new Prepared(part, outcome -> recordFailure(entry, task.continueAfter(outcome))));
             }
         }
         step.queue.putBack(entries.subList(index, entries.size()));
@@ -113,9 +112,9 @@ final class CutoverProcessor implements StepProcessor {
         Map<Long, MailboxQueue.Entry> unprepared = new LinkedHashMap<>();
         entries.forEach(entry -> unprepared.put(entry.id().value(), entry));
         List<Prepared> batch = new ArrayList<>();
-        for (MailboxCutover cutover : result.getCutoversList()) {
+        for (CutoverPart cutover : result.getPartsList()) {
             MailboxQueue.Entry entry = Objects.requireNonNull(unprepared.remove(cutover.getMailbox()));
-            batch.add(new Prepared(cutover, () -> {
+            batch.add(new Prepared(cutover, _ -> {
                 step.queue.putBack(List.of(entry));
                 return completedFuture(null);
             }));
@@ -131,9 +130,9 @@ final class CutoverProcessor implements StepProcessor {
         return CompletableFuture.allOf(IntStream.range(0, batch.size())
                 .mapToObj(index -> outcomes.get(index)
                         .exceptionally(_ -> CutoverOutcome.CONFLICT)
-                        .thenCompose(outcome -> outcome == CutoverOutcome.APPLIED
+                        .thenCompose(outcome -> outcome == CutoverOutcome.DONE
                                 ? completedFuture(null)
-                                : batch.get(index).retry().get()))
+                                : batch.get(index).retry().apply(outcome)))
                 .toArray(CompletableFuture[]::new));
     }
 

@@ -1,15 +1,12 @@
 package org.mailrewind.shard.undo.leader;
 
-import com.google.protobuf.MessageLite;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.mailrewind.shard.proto.MailboxCutover;
-import org.mailrewind.shard.proto.StageCutover;
-import org.mailrewind.shard.proto.UndoCommand;
+import org.mailrewind.shard.proto.CutoverPart;
 import org.mailrewind.shard.undo.pacing.CutoverPacer;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
 import org.mailrewind.shard.undo.worker.UndoResources;
@@ -20,8 +17,7 @@ import org.mailrewind.shard.undo.worker.UndoResources;
  * Commands for a mailbox whose writes are held do not wait here. Thread-safe.
  */
 final class CutoverSequencer {
-    /** @param part a {@link MailboxCutover} or a {@link StageCutover} */
-    private record Item(MessageLite part, CompletableFuture<CutoverOutcome> outcome) {
+    private record Item(CutoverPart part, CompletableFuture<CutoverOutcome> outcome) {
         int getSizeBytes() {
             return part.getSerializedSize();
         }
@@ -37,18 +33,12 @@ final class CutoverSequencer {
     }
 
     /** Returns each cutover's outcome. One fails if any cutover that shares its command throws. */
-    List<CompletableFuture<CutoverOutcome>> submit(List<MailboxCutover> cutovers) {
+    List<CompletableFuture<CutoverOutcome>> submit(List<CutoverPart> cutovers) {
         List<Item> items = cutovers.stream()
                 .map(cutover -> new Item(cutover, new CompletableFuture<>()))
                 .toList();
         enqueue(items);
         return items.stream().map(Item::outcome).toList();
-    }
-
-    CompletableFuture<CutoverOutcome> submit(StageCutover stage) {
-        Item item = new Item(stage, new CompletableFuture<>());
-        enqueue(List.of(item));
-        return item.outcome();
     }
 
     private void enqueue(List<Item> items) {
@@ -96,24 +86,7 @@ final class CutoverSequencer {
     }
 
     private CompletableFuture<Void> propose(List<Item> round) {
-        List<Item> inlineItems = new ArrayList<>();
-        List<MailboxCutover> cutovers = new ArrayList<>();
-        for (Item item : round) {
-            switch (item.part()) {
-                case MailboxCutover cutover -> {
-                    inlineItems.add(item);
-                    cutovers.add(cutover);
-                }
-                case StageCutover stage ->
-                    completeAll(
-                            List.of(item),
-                            leader.propose(UndoCommand.newBuilder().setStage(stage)));
-                default -> throw new AssertionError(item.part().getClass());
-            }
-        }
-        if (!cutovers.isEmpty()) {
-            completeAll(inlineItems, leader.proposeCutovers(cutovers));
-        }
+        completeAll(round, leader.proposeCutovers(round.stream().map(Item::part).toList()));
         return CompletableFuture.allOf(round.stream().map(Item::outcome).toArray(CompletableFuture[]::new));
     }
 

@@ -118,9 +118,11 @@ public final class FollowerWorker {
             StepContext step, ReplayCache cache, ShardView view, FollowerResult.Builder result) {
         MailboxQueue.Entry entry;
         while ((entry = step.pollMailbox()) != null) {
-            InlineCutover.Preparation preparation = InlineCutover.prepareMailbox(step, cache, view, entry);
-            if (preparation != null && preparation.cutover() != null) {
-                result.addCutovers(preparation.cutover());
+            StepContext.Preparation preparation = step.prepareCutover(cache, view, entry);
+            if (preparation != null
+                    && preparation.part() != null
+                    && preparation.builder().isSinglePart()) {
+                result.addParts(preparation.part());
             }
         }
     }

@@ -3,15 +3,14 @@ package org.mailrewind.shard.undo.leader;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
-import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.replay.Diffs;
-import org.mailrewind.shard.undo.state.CutoverApplier;
+import org.mailrewind.shard.proto.CutoverPart;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.state.UndoRows;
+import org.mailrewind.shard.undo.worker.CutoverBuilder;
 import org.mailrewind.shard.undo.worker.MailboxReplayer;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.shard.undo.worker.UndoResources;
@@ -63,8 +62,31 @@ final class StepContext {
         return countVerbs(replayer.catchUp(mailbox, isStopped));
     }
 
-    long catchUp(MailboxReplayer replayer, StoredMailbox mailbox, Consumer<HistoryRecord> observer) {
-        return countVerbs(replayer.catchUpObserved(mailbox, isStopped, observer));
+    /** A mailbox's first part, or null if it waits for the feature level. */
+    record Preparation(
+            MailboxReplayer replayer,
+            CutoverBuilder builder,
+            long verbCount,
+            @Nullable CutoverPart part) {}
+
+    /** Returns null if the mailbox is already cut over, or has been recorded as failed. */
+    @Nullable
+    Preparation prepareCutover(ReplayCache cache, ShardView view, MailboxQueue.Entry entry) {
+        try {
+            StoredMailbox mailbox = findUncutMailbox(view, entry.id());
+            if (mailbox == null) {
+                return null;
+            }
+            MailboxReplayer replayer = takeReplayer(cache, entry, mailbox);
+            long previousVerbCount = replayer.getVerbCount();
+            CutoverBuilder builder = new CutoverBuilder(
+                    plan.getUndo(), replayer, resources.options().maxInlineChangeCount());
+            CutoverPart part = builder.buildNextPart(mailbox, shard.getTimeMs(), isStopped);
+            return new Preparation(replayer, builder, countVerbs(replayer.getVerbCount() - previousVerbCount), part);
+        } catch (RuntimeException e) {
+            recordFailure(entry, e);
+            return null;
+        }
     }
 
     private long countVerbs(long verbCount) {
@@ -74,7 +96,8 @@ final class StepContext {
 
     @Nullable
     StoredMailbox findUncutMailbox(ShardView view, MailboxId id) {
-        return CutoverApplier.findUncutMailbox(view, id, plan.getUndo());
+        StoredMailbox mailbox = view.findMailbox(id);
+        return CutoverBuilder.isFinished(mailbox, plan.getUndo()) ? null : mailbox;
     }
 
     /** Like {@link #findUncutMailbox}, for a cutover in progress, which the operator may have skipped meanwhile. */

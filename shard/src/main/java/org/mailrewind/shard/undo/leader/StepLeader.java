@@ -13,12 +13,12 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.rpc.NodeAddress;
-import org.mailrewind.shard.proto.CutoverBatch;
+import org.mailrewind.shard.proto.CutoverPart;
 import org.mailrewind.shard.proto.FollowerResult;
 import org.mailrewind.shard.proto.FollowerTask;
-import org.mailrewind.shard.proto.MailboxCutover;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.undo.pacing.ApplyTimer;
+import org.mailrewind.shard.undo.state.CutoverApplier;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.slf4j.Logger;
@@ -77,10 +77,8 @@ final class StepLeader {
         return retryTransient(() -> step.shard.propose(bytes));
     }
 
-    CompletableFuture<List<CutoverOutcome>> proposeCutovers(List<MailboxCutover> cutovers) {
-        return propose(UndoCommand.newBuilder()
-                .setCutovers(
-                        CutoverBatch.newBuilder().setUndo(step.plan.getUndo()).addAllCutovers(cutovers)));
+    CompletableFuture<List<CutoverOutcome>> proposeCutovers(List<CutoverPart> parts) {
+        return propose(CutoverApplier.createCommand(step.plan.getUndo(), parts).toBuilder());
     }
 
     /** Runs {@code task} on an urgent thread. The mailbox's writes wait until it completes, for at most 500 ms. */

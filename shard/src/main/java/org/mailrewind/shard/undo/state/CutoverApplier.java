@@ -1,133 +1,100 @@
 package org.mailrewind.shard.undo.state;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UndoTotalsBuilder;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.MailboxId;
-import org.mailrewind.model.proto.NamedMessage;
-import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.shard.machine.ShardTransaction;
 import org.mailrewind.shard.proto.CutoverBatch;
-import org.mailrewind.shard.proto.CutoverNotice;
-import org.mailrewind.shard.proto.MailboxCutover;
-import org.mailrewind.shard.proto.NoticePage;
-import org.mailrewind.shard.proto.StageCutover;
+import org.mailrewind.shard.proto.CutoverPart;
+import org.mailrewind.shard.proto.CutoverParts;
 import org.mailrewind.shard.proto.StepResults;
+import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
-import org.mailrewind.store.HistoryCursor;
-import org.mailrewind.store.ShardReader;
-import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.PartApplier;
 
-/** Applies the cutovers that the leader has logged. Deterministic; every replica runs it. */
+/** Creates and applies the commands that carry parts of cutovers. Applying is deterministic; every replica does it. */
 public final class CutoverApplier {
-    /** Bounds the time that the apply thread spends on deciding that newer verbs are harmless. */
-    private static final int MAX_NEWER_VERB_COUNT = 256;
-
     private CutoverApplier() {}
 
-    public static List<CutoverOutcome> applyBatch(CutoverBatch batch, ShardTransaction transaction) {
-        requireCommitting(batch.getUndo(), transaction);
-        StepResults results = UndoRows.readResults(transaction.getReader());
-        UndoTotalsBuilder totals = new UndoTotalsBuilder().add(results.getTotals());
-        long mailboxCount = results.getMailboxCount();
-        List<CutoverOutcome> outcomes = new ArrayList<>();
-        for (MailboxCutover cutover : batch.getCutoversList()) {
-            StoredMailbox mailbox =
-                    findUncutMailbox(transaction.getReader(), new MailboxId(cutover.getMailbox()), batch.getUndo());
-            CutoverOutcome outcome = mailbox == null
-                    ? CutoverOutcome.APPLIED
-                    : applyCutover(cutover, batch.getUndo(), mailbox, transaction);
-            if (mailbox != null && outcome == CutoverOutcome.APPLIED) {
-                totals.add(cutover.getTotals());
-                mailboxCount++;
-            }
-            outcomes.add(outcome);
+    /** Returns the command whose result has one outcome for each of {@code parts}. */
+    public static UndoCommand createCommand(long undo, List<CutoverPart> parts) {
+        if (parts.stream().allMatch(CutoverPart::hasReleased)) {
+            CutoverBatch.Builder batch = CutoverBatch.newBuilder().setUndo(undo);
+            parts.forEach(part -> batch.addCutovers(part.getReleased()));
+            return UndoCommand.newBuilder().setCutovers(batch).build();
         }
-        UndoRows.writeResults(
-                transaction,
-                StepResults.newBuilder()
-                        .setMailboxCount(mailboxCount)
-                        .setTotals(totals.build())
-                        .build());
+        return UndoCommand.newBuilder()
+                .setParts(CutoverParts.newBuilder()
+                        .setUndo(undo)
+                        .addAllParts(parts)
+                        .setTotals(sumTotals(parts)))
+                .build();
+    }
+
+    public static List<CutoverOutcome> applyParts(CutoverParts command, ShardTransaction transaction) {
+        long undo = command.getUndo();
+        requireCommitting(undo, transaction);
+        List<CutoverOutcome> outcomes = new ArrayList<>(command.getPartsCount());
+        List<CutoverPart> effectiveParts = new ArrayList<>(command.getPartsCount());
+        for (CutoverPart part : command.getPartsList()) {
+            if (part.hasReleased()) {
+                // It was built just before the feature level rose.
+                outcomes.addAll(ReleasedCutoverApplier.applyBatch(
+                        createCommand(undo, List.of(part)).getCutovers(), transaction));
+                continue;
+            }
+            PartApplier.Result result = transaction.applyPart(new MailboxId(part.getMailbox()), undo, part.getData());
+            if (result == PartApplier.Result.COMPLETED || result == PartApplier.Result.PUBLISHED) {
+                effectiveParts.add(part);
+            }
+            outcomes.add(
+                    switch (result) {
+                        case COMPLETED, SETTLED -> CutoverOutcome.DONE;
+                        case PUBLISHED, INCOMPLETE -> CutoverOutcome.CONTINUE;
+                        case STALE -> CutoverOutcome.CONFLICT;
+                    });
+        }
+        if (!effectiveParts.isEmpty()) {
+            boolean isComplete = effectiveParts.size() == command.getPartsCount();
+            addResults(
+                    transaction,
+                    effectiveParts.size(),
+                    List.of(isComplete ? command.getTotals() : sumTotals(effectiveParts)));
+        }
         return outcomes;
     }
 
-    public static CutoverOutcome applyStage(StageCutover stage, ShardTransaction transaction) {
-        requireCommitting(stage.getUndo(), transaction);
-        StoredMailbox mailbox =
-                findUncutMailbox(transaction.getReader(), new MailboxId(stage.getMailbox()), stage.getUndo());
-        if (mailbox == null) {
-            return CutoverOutcome.STAGE_LOST;
-        }
-        if (stage.hasNoticePage()) {
-            NoticePage page = stage.getNoticePage();
-            transaction.putUploadChunk(mailbox.getId(), stage.getStageId(), page.getIndex(), page.getData());
-            return CutoverOutcome.APPLIED;
-        }
-        boolean staged = transaction.stageChanges(
-                mailbox.getId(),
-                stage.getUndo(),
-                stage.getStageId(),
-                stage.getPart(),
-                stage.getWithdrawnMessageIdsList(),
-                stage.getWithdrawnEmailIdsList());
-        return staged ? CutoverOutcome.APPLIED : CutoverOutcome.BUSY;
+    static void addResults(ShardTransaction transaction, int mailboxCount, List<UndoTotals> addedTotals) {
+        StepResults results = UndoRows.readResults(transaction.getReader());
+        UndoTotalsBuilder totals = new UndoTotalsBuilder().add(results.getTotals());
+        addedTotals.forEach(totals::add);
+        UndoRows.writeResults(
+                transaction,
+                results.toBuilder()
+                        .setMailboxCount(results.getMailboxCount() + mailboxCount)
+                        .setTotals(totals.build())
+                        .build());
     }
 
-    private static CutoverOutcome applyCutover(
-            MailboxCutover cutover, long undo, StoredMailbox mailbox, ShardTransaction transaction) {
-        if (mailbox.getVersion() != cutover.getVersion() && hasConflict(cutover, mailbox, transaction)) {
-            return CutoverOutcome.CONFLICT;
-        }
-        CutoverNotice notice = cutover.hasNotice() ? cutover.getNotice() : null;
-        if (!cutover.hasStageId()) {
-            transaction.cutOver(mailbox.getId(), undo, cutover.getDiff(), notice);
-            return CutoverOutcome.APPLIED;
-        }
-        return transaction.publishStage(mailbox.getId(), cutover.getStageId(), cutover.getDiff(), notice)
-                ? CutoverOutcome.APPLIED
-                : CutoverOutcome.STAGE_LOST;
-    }
-
-    /** Fetches bypass held writes, so they must not conflict unless they name a message that the cutover changes. */
-    private static boolean hasConflict(MailboxCutover cutover, StoredMailbox mailbox, ShardTransaction transaction) {
-        LongSet changedIds = new LongOpenHashSet();
-        cutover.getDiff().getChangesList().forEach(change -> changedIds.add(change.getMessageId()));
-        try (HistoryCursor newer = mailbox.getHistory().open(cutover.getVersion())) {
-            for (int count = 0; newer.hasNext(); count++) {
-                Verb verb = newer.next().getVerb();
-                if (!verb.hasFetch() || count == MAX_NEWER_VERB_COUNT) {
-                    return true;
-                }
-                for (NamedMessage named : verb.getMessagesList()) {
-                    if (changedIds.contains(named.getMessageId())
-                            || (cutover.hasStageId() && transaction.isStaged(mailbox.getId(), named.getMessageId()))) {
-                        return true;
-                    }
-                }
-            }
-        }
-        return false;
-    }
-
-    /** This check makes a cutover take effect exactly once, whichever leaders propose it. */
-    public static @Nullable StoredMailbox findUncutMailbox(ShardReader reader, MailboxId id, long undo) {
-        StoredMailbox mailbox = reader.findMailbox(id);
-        return mailbox == null || mailbox.getLastUndo() >= undo ? null : mailbox;
-    }
-
-    private static void requireCommitting(long undo, ShardTransaction transaction) {
+    static void requireCommitting(long undo, ShardTransaction transaction) {
         UndoState state = UndoRows.readState(transaction.getReader());
         if (state.getRepair().getUndo() != undo || state.getStep() != UndoStep.UNDO_STEP_COMMIT || state.getDone()) {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_NOT_PERMITTED, "undo " + Diffs.formatUndoId(undo) + " is not committing");
         }
+    }
+
+    private static UndoTotals sumTotals(List<CutoverPart> parts) {
+        UndoTotalsBuilder totals = new UndoTotalsBuilder();
+        for (CutoverPart part : parts) {
+            totals.add(UndoRows.parse(UndoTotals.parser(), part.getTotals()));
+        }
+        return totals.build();
     }
 }

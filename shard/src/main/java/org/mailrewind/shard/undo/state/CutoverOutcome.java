@@ -1,15 +1,11 @@
 package org.mailrewind.shard.undo.state;
 
-/** The result of applying one mailbox's cutover, or one part of its stage. */
+/** The result of applying one part of a mailbox's cutover. */
 public enum CutoverOutcome {
-    /** Applied, by this command or an earlier one. */
-    APPLIED,
-    /** The mailbox has newer verbs: replay them and try again. */
-    CONFLICT,
-    /** The rows of an earlier stage are being cleaned up: send the same command again shortly. */
-    BUSY,
-    /** The stage can no longer be published: start a new one. */
-    STAGE_LOST,
-    /** The cutover no longer fits one command, and nothing was proposed: stage it. */
-    TOO_LARGE
+    /** The mailbox is cut over, by this part or an earlier one, and needs no further part. */
+    DONE,
+    /** Build the next part from a new view. */
+    CONTINUE,
+    /** The mailbox was written after the part was built. Build the next one while its writes are held. */
+    CONFLICT
 }

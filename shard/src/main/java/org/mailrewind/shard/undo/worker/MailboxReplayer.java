@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.UndoTotalsBuilder;
 import org.mailrewind.client.proto.MailboxTotal;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.mime.HeaderBlock;
@@ -24,7 +25,6 @@ import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.Verdict;
-import org.mailrewind.replay.DiffUpdate;
 import org.mailrewind.replay.MailboxReplay;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.UnchangedEmail;
@@ -110,11 +110,6 @@ public final class MailboxReplayer {
         return replayNewRecords(mailbox, isCancelled, null);
     }
 
-    /** Like {@link #catchUp}, and shows each verb to {@code observer}. It is slower, because it parses every record. */
-    public long catchUpObserved(StoredMailbox mailbox, BooleanSupplier isCancelled, Consumer<HistoryRecord> observer) {
-        return replayNewRecords(mailbox, isCancelled, observer);
-    }
-
     private long replayNewRecords(
             StoredMailbox mailbox, BooleanSupplier isCancelled, @Nullable Consumer<HistoryRecord> observer) {
         version = mailbox.getVersion();
@@ -152,14 +147,20 @@ public final class MailboxReplayer {
         return replay.computeDiff(new LiveMailboxAdapter(mailbox));
     }
 
-    /** Like {@link #computeDiff}, and keeps the diff as the base of {@link #computeUpdate}. */
-    public MailboxDiff computeBaseDiff(StoredMailbox mailbox) {
-        return replay.computeBaseDiff(new LiveMailboxAdapter(mailbox));
+    MailboxReplay getReplay() {
+        return replay;
     }
 
-    /** Returns how the diff has changed. {@code mailbox} must be that of the last {@link #catchUp}. */
-    public DiffUpdate computeUpdate(StoredMailbox mailbox) {
-        return replay.computeUpdate(new LiveMailboxAdapter(mailbox));
+    /** Returns this mailbox's share of the report. {@code mailbox} must be that of the last {@link #catchUp}. */
+    UndoTotals computeTotals(StoredMailbox mailbox) {
+        ChangeTally changes = new ChangeTally();
+        for (long messageId : replay.listChangedIds(new LiveMailboxAdapter(mailbox))) {
+            replay.computeChanges(new long[] {messageId}).getChangesList().forEach(changes::add);
+        }
+        // The builder bounds the number of rows.
+        return new UndoTotalsBuilder()
+                .add(getTotals(changes, replay.computeLayoutDiff().getFoldersCount()))
+                .build();
     }
 
     public List<UnchangedEmail> listUnchangedEmails() {

@@ -34,13 +34,16 @@ public interface ShardContext {
     ShardView openView();
 
     /**
-     * Queues the mailbox's new writes, except Fetch, until {@link #releaseWrites} or the timeout.
+     * Queues the mailbox's new writes and logged fetches until {@link #releaseWrites} or the timeout.
      *
      * @return a future that completes when the writes accepted earlier have applied
      */
     CompletableFuture<Void> holdWrites(MailboxId mailbox, Duration timeout);
 
     void releaseWrites(MailboxId mailbox);
+
+    /** Starts or stops refusing the mailbox's client writes with a retryable error. */
+    void setWritesRefused(MailboxId mailbox, boolean refused);
 
     /** Returns the shard's other voters. */
     List<NodeAddress> listFollowers();

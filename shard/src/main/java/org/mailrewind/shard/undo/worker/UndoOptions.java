@@ -9,7 +9,7 @@ package org.mailrewind.shard.undo.worker;
  */
 public record UndoOptions(int workerCount, long cacheBytes, int maxInlineChangeCount) {
     /** Applying this many changes takes a few milliseconds. */
-    private static final int DEFAULT_MAX_INLINE_CHANGE_COUNT = 256;
+    private static final int DEFAULT_MAX_INLINE_CHANGE_COUNT = 2048;
 
     public UndoOptions {
         if (workerCount < 1 || cacheBytes < 0) {

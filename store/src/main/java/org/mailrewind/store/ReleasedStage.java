@@ -1,9 +1,7 @@
 package org.mailrewind.store;
 
-import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,24 +18,19 @@ import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.store.StageHeader.StagedFolder;
 import org.mailrewind.store.StageSummary.UidSpan;
 import org.mailrewind.store.StoredEmail.Usage;
-import org.mailrewind.store.kv.Cursor;
-import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Rows;
 
 /**
- * A cutover that is written in many commands and takes effect in one.
+ * Applies the staging commands in logs of release 0.1.0. It is frozen: it must write exactly that release's rows, and
+ * it runs only at feature level {@code RELEASE_0_1}. {@link PartBuilder} stages cutovers now.
  *
- * <p>Its rows go to the mailbox's overlay, which reads ignore until the stage is published and consult until it has
- * been folded into the base. The overlay always derives from the present live rows: a live write to a staged message
- * withdraws the staged rows and computes them again.
+ * <p>The commands hold change records, not rows, and a live write to a staged message computes its rows again.
  */
-public final class Stage {
+public final class ReleasedStage {
     /** The UIDs and MODSEQs that a folder's live writes can use while a stage is open. */
     private static final long RESERVED_UID_COUNT = 1 << 18;
 
     private static final long RESERVED_MODSEQ_COUNT = 1 << 24;
-    /** Folding this many rows occupies the apply thread for 1 to 2 ms. */
-    private static final int SETTLE_ROW_COUNT = 400;
 
     private final ShardWriter shard;
     private final MailboxWriter live;
@@ -47,20 +40,20 @@ public final class Stage {
     private final OverlayRows overlay;
     private final MessageTable stagedMessages;
     private final EmailTable stagedEmails;
-    private final StagedChunks chunks;
+    private final ReleasedStageChunks chunks;
     private final Placer placer;
 
-    Stage(ShardWriter shard, MailboxWriter live) {
+    ReleasedStage(ShardWriter shard, MailboxWriter live) {
         this.shard = shard;
         this.placer = new Placer();
         this.live = live;
         rows = shard.rows;
         id = live.id;
-        header = StageHeader.read(rows, id);
+        header = live.getOverlay().header;
         overlay = new OverlayRows(rows, false);
         stagedMessages = new MessageTable(overlay, id);
         stagedEmails = new EmailTable(overlay, id);
-        chunks = new StagedChunks(rows, id);
+        chunks = new ReleasedStageChunks(rows, id);
     }
 
     /**
@@ -98,22 +91,16 @@ public final class Stage {
 
     private boolean open(long undo, long stageId) {
         if (header.undo != undo || header.stageId != stageId) {
-            discard();
+            live.discardStage();
         }
-        if (live.head.stageState == MailboxHead.STAGE_NONE) {
-            if (header.undo != undo) {
-                header.discardedIds.clear();
-            }
-            header.undo = undo;
-            header.stageId = stageId;
-            header.addedRetainedBytes = 0;
-            live.head.stageState = MailboxHead.STAGE_OPEN;
+        if (!live.hasOverlay()) {
+            live.getOverlay().open(undo, stageId);
         }
         return isOpen();
     }
 
-    boolean isOpen() {
-        return live.head.stageState == MailboxHead.STAGE_OPEN;
+    private boolean isOpen() {
+        return live.getOverlay().isOpen();
     }
 
     public boolean contains(long messageId) {
@@ -138,19 +125,9 @@ public final class Stage {
         return header.undo;
     }
 
-    /** Discards the stage, if it is open. */
-    public void discard() {
-        if (isOpen()) {
-            header.discardedIds.add(header.stageId);
-            header.folders.clear();
-            close(MailboxHead.STAGE_DISCARDED);
-            live.flush();
-        }
-    }
-
     /** Makes the overlay visible and updates the existing folders. The Cutover verb then creates the others. */
     long publish() {
-        close(MailboxHead.STAGE_PUBLISHED);
+        live.getOverlay().publish();
         shard.counters.retainedBytes += header.addedRetainedBytes;
         for (long folderId : List.copyOf(header.folders.keySet())) {
             Folder folder = live.folders.find(folderId);
@@ -181,7 +158,11 @@ public final class Stage {
         folder.keywordFree = false;
         folder.highestModseq = staged.modseq;
         folder.lastStage = new StageSummary(
-                previousModseq, live.getVerbModseq(folder), new UidSpan(staged.firstUid, staged.uidNext), updated);
+                previousModseq,
+                live.getVerbModseq(folder),
+                new UidSpan(staged.firstUid, staged.uidNext),
+                updated,
+                true);
         live.folders.markDirty(folder);
         live.head.messageCount += folder.messageCount - countBefore;
         live.head.usedBytes += staged.addedBytes;
@@ -196,47 +177,6 @@ public final class Stage {
             }
         });
         header.folders.clear();
-    }
-
-    private void close(int state) {
-        live.head.stageState = state;
-        header.settledKey = Keys.of(id, Keys.STAGED_CHUNK);
-        rows.put(META, new PendingTask(id, 0).getKey(), Keys.EMPTY_VALUE);
-    }
-
-    /** Folds some rows of a published stage, or deletes some of a discarded one. Returns whether none remain. */
-    boolean settle() {
-        boolean published = live.head.stageState == MailboxHead.STAGE_PUBLISHED;
-        if (published || live.head.stageState == MailboxHead.STAGE_DISCARDED) {
-            byte[] records = Keys.of(id, Keys.STAGED_RECORD, header.stageId);
-            if (!settleRange(Keys.of(id, Keys.STAGED_CHUNK), Keys.of(id, Keys.STAGED_RECORD), published)
-                    || (!published && !settleRange(records, Encoder.getPrefixEnd(records), false))) {
-                live.flush();
-                return false;
-            }
-            live.head.stageState = MailboxHead.STAGE_NONE;
-            live.flush();
-        }
-        rows.delete(META, new PendingTask(id, 0).getKey());
-        return true;
-    }
-
-    private boolean settleRange(byte[] from, byte[] to, boolean fold) {
-        byte[] start = Arrays.compareUnsigned(header.settledKey, from) > 0 ? header.settledKey : from;
-        try (Cursor cursor = rows.scan(STATE, start, to)) {
-            for (int count = 0; cursor.next(); count++) {
-                byte[] key = cursor.getKey();
-                if (count == SETTLE_ROW_COUNT) {
-                    header.settledKey = key;
-                    return false;
-                }
-                if (fold && key[Long.BYTES] == Keys.OVERLAY) {
-                    OverlayRows.fold(rows, cursor);
-                }
-                rows.delete(STATE, key);
-            }
-        }
-        return true;
     }
 
     /** Runs a live write to a message between withdrawing its staged rows and computing them again. */
@@ -260,7 +200,6 @@ public final class Stage {
 
     void flush() {
         chunks.flush();
-        header.write(rows, id);
     }
 
     private void putRecord(ChangeRecord change, MailboxDiff.Builder record) {

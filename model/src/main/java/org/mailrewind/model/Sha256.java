@@ -1,0 +1,17 @@
+package org.mailrewind.model;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** Provides the SHA-256 digest without its checked exception. */
+public final class Sha256 {
+    private Sha256() {}
+
+    public static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform must provide SHA-256", e);
+        }
+    }
+}

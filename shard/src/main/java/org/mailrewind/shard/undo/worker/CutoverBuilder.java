@@ -1,0 +1,95 @@
+package org.mailrewind.shard.undo.worker;
+
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.proto.NoticeRoot;
+import org.mailrewind.shard.proto.CutoverPart;
+import org.mailrewind.shard.proto.MailboxCutover;
+import org.mailrewind.store.EncodedPart;
+import org.mailrewind.store.PartBuilder;
+import org.mailrewind.store.StoredMailbox;
+
+/**
+ * Builds the parts of one mailbox's cutover from its replay. Log each part, and build the next from a later view, until
+ * one has the outcome {@code DONE}. One thread uses it at a time. Discard it after an exception.
+ */
+public final class CutoverBuilder {
+    private final long undo;
+    private final MailboxReplayer replayer;
+    private final PartBuilder parts;
+    private boolean isSinglePart;
+    private boolean awaitsFeatureLevel;
+
+    /** @param maxInlineChangeCount a cutover with more changes is staged */
+    public CutoverBuilder(long undo, MailboxReplayer replayer, int maxInlineChangeCount) {
+        this.undo = undo;
+        this.replayer = replayer;
+        parts = new PartBuilder(maxInlineChangeCount);
+    }
+
+    /** Returns whether the commit of {@code undo} has nothing left to do for the mailbox. */
+    public static boolean isFinished(@Nullable StoredMailbox mailbox, long undo) {
+        return mailbox == null || (mailbox.getLastUndo() >= undo && !mailbox.hasOverlay());
+    }
+
+    /** Returns whether the last part is the whole cutover, unless it conflicts. */
+    public boolean isSinglePart() {
+        return isSinglePart;
+    }
+
+    /** Returns whether the cutover can end only if the mailbox's writes are refused. */
+    public boolean needsExclusiveAccess() {
+        return parts.isOutpaced();
+    }
+
+    /**
+     * Replays the mailbox's newer verbs, and returns the next part. The mailbox must not be {@linkplain #isFinished finished}.
+     *
+     * @return null if the cutover is too large for the commands of the present feature level
+     */
+    public @Nullable CutoverPart buildNextPart(StoredMailbox mailbox, long timeMs, BooleanSupplier isCancelled) {
+        isSinglePart = false;
+        CutoverPart.Builder part =
+                CutoverPart.newBuilder().setMailbox(mailbox.getId().value());
+        if (!mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            return buildReleasedPart(part, mailbox, timeMs, isCancelled);
+        }
+        EncodedPart encoded = parts.findSettlement(mailbox);
+        if (encoded == null) {
+            replayer.catchUp(mailbox, isCancelled);
+            encoded = parts.buildPart(mailbox, new ReplayedDiff(replayer, mailbox), createNoticeHeader(timeMs));
+        }
+        if (encoded.isSealed()) {
+            isSinglePart = !parts.isStaging();
+            part.setTotals(replayer.computeTotals(mailbox).toByteString());
+        }
+        return part.setData(encoded.data()).setRowCount(encoded.rowCount()).build();
+    }
+
+    private @Nullable CutoverPart buildReleasedPart(
+            CutoverPart.Builder part, StoredMailbox mailbox, long timeMs, BooleanSupplier isCancelled) {
+        // At this level, the leader's maintenance folds a published overlay.
+        if (awaitsFeatureLevel || mailbox.getLastUndo() >= undo) {
+            return null;
+        }
+        replayer.catchUp(mailbox, isCancelled);
+        MailboxCutover cutover = ReleasedCutovers.buildCutover(undo, replayer, mailbox, timeMs);
+        awaitsFeatureLevel = cutover == null;
+        isSinglePart = cutover != null;
+        return cutover == null
+                ? null
+                : part.setReleased(cutover)
+                        .setRowCount(ReleasedCutovers.estimateRowCount(cutover))
+                        .build();
+    }
+
+    private NoticeRoot createNoticeHeader(long timeMs) {
+        return NoticeRoot.newBuilder()
+                .setUndo(undo)
+                .setRecipient(replayer.getAddress().value())
+                .setMailboxId(replayer.getId().value())
+                .setTimeMs(timeMs)
+                .build();
+    }
+}

@@ -1,0 +1,47 @@
+package org.mailrewind.shard.undo.worker;
+
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.model.DeliveredMessage;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.proto.EmailDescription;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.store.CutoverSource;
+import org.mailrewind.store.EmailTable;
+import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.notice.EmailDescriptions;
+
+/** Gives the store the diff of a replayer that has caught up with {@code mailbox}. */
+record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements CutoverSource {
+    @Override
+    public long[] listChangedIds() {
+        return replayer.getReplay().listChangedIds(new LiveMailboxAdapter(mailbox));
+    }
+
+    @Override
+    public long @Nullable [] takeTouchedIds() {
+        return replayer.getReplay().takeTouchedIds(new LiveMailboxAdapter(mailbox));
+    }
+
+    @Override
+    public MailboxDiff computeChanges(long[] messageIds) {
+        return replayer.getReplay().computeChanges(messageIds);
+    }
+
+    @Override
+    public MailboxDiff computeLayoutDiff() {
+        return replayer.getReplay().computeLayoutDiff();
+    }
+
+    @Override
+    public @Nullable DeliveredMessage findDeliveredMessage(long messageId) {
+        return null;
+    }
+
+    @Override
+    public EmailDescription describeEmail(EmailId emailId) {
+        EmailTable emails = mailbox.getEmails();
+        return EmailDescriptions.describe(
+                HeaderBlock.of(emails.readHeader(emailId)), emails.get(emailId).internalDateMs());
+    }
+}

@@ -1,0 +1,72 @@
+package org.mailrewind.shard.machine;
+
+import org.mailrewind.model.Address;
+import org.mailrewind.model.RulesVersion;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.shard.proto.CutoverPart;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.worker.CutoverBuilder;
+import org.mailrewind.shard.undo.worker.MailboxReplayer;
+import org.mailrewind.store.PartApplier;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
+
+/** Plays the leader of a commit for the test mailbox, one part at a time. The undo rewinds the whole history. */
+final class ManualCommit {
+    static final String CANCELLED_CLIENT = "192.0.2.66";
+
+    private final TestShard shard;
+    private final int maxInlineChangeCount;
+    private final ResolvedRepair repair;
+    private CutoverBuilder builder;
+
+    /** The repair also cancels {@link #CANCELLED_CLIENT}. */
+    ManualCommit(TestShard shard, String filterSource, int maxInlineChangeCount) {
+        this.shard = shard;
+        this.maxInlineChangeCount = maxInlineChangeCount;
+        ResolvedRepair.Builder resolved =
+                ResolvedRepair.newBuilder().setUndo(1).setRulesVersion(RulesVersion.LATEST.getStoredNumber());
+        resolved.getRepairBuilder().setFilterSource(filterSource).addCancelledClients(CANCELLED_CLIENT);
+        repair = resolved.build();
+        changeLeader();
+    }
+
+    /** Forgets everything that the log does not hold. */
+    void changeLeader() {
+        builder = new CutoverBuilder(1, shard.read(this::createReplayer), maxInlineChangeCount);
+    }
+
+    boolean isCutOver() {
+        return shard.readMailbox(StoredMailbox::getLastUndo) == 1;
+    }
+
+    boolean isFinished() {
+        return shard.readMailbox(mailbox -> CutoverBuilder.isFinished(mailbox, 1));
+    }
+
+    boolean needsExclusiveAccess() {
+        return builder.needsExclusiveAccess();
+    }
+
+    CutoverPart buildPart() {
+        return shard.readMailbox(mailbox -> builder.buildNextPart(mailbox, shard.timeMs, () -> false));
+    }
+
+    PartApplier.Result applyPart(CutoverPart part) {
+        return shard.transact(transaction -> transaction.applyPart(TestShard.MAILBOX, 1, part.getData()));
+    }
+
+    /** Returns the whole diff, from a new replay. */
+    MailboxDiff computeDiff() {
+        return shard.read(view -> createReplayer(view).computeDiff(view.findMailbox(TestShard.MAILBOX)));
+    }
+
+    private MailboxReplayer createReplayer(ShardView view) {
+        StoredMailbox mailbox = view.findMailbox(TestShard.MAILBOX);
+        MailboxReplayer replayer =
+                new MailboxReplayer(ShardPlan.createForRepair(view, repair), new Address(Requests.ADDRESS), mailbox);
+        replayer.catchUp(mailbox, () -> false);
+        return replayer;
+    }
+}

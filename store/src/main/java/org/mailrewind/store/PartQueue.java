@@ -1,0 +1,60 @@
+package org.mailrewind.store;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.mailrewind.store.RecordedRows.Row;
+
+/** The rows of a cutover that no part has taken yet. */
+final class PartQueue {
+    private final Deque<Row> rows = new ArrayDeque<>();
+    private final boolean isStaged;
+    private final int maxPartRowCount;
+    private final int maxPartSizeBytes;
+    private long sizeBytes;
+
+    /** @param isStaged whether the rows go to the mailbox's overlay */
+    PartQueue(boolean isStaged, int maxPartRowCount, int maxPartSizeBytes) {
+        this.isStaged = isStaged;
+        this.maxPartRowCount = maxPartRowCount;
+        this.maxPartSizeBytes = maxPartSizeBytes;
+    }
+
+    /** Returns whether the queued rows exceed the limits of one part. */
+    boolean exceedsPart() {
+        return rows.size() > maxPartRowCount || sizeBytes > maxPartSizeBytes;
+    }
+
+    void addRow(Row row) {
+        enqueueRow(
+                isStaged ? new Row(OverlayRows.toOverlayKey(row.key()), OverlayRows.toOverlayValue(row.value())) : row);
+    }
+
+    void addRows(List<Row> addedRows) {
+        for (Row row : addedRows) {
+            addRow(row);
+        }
+    }
+
+    /** Takes back the staged write of the row with {@code key}. */
+    void withdrawRow(byte[] key) {
+        enqueueRow(new Row(OverlayRows.toOverlayKey(key), null));
+    }
+
+    /** Removes and returns the rows of one part. Only its last row can exceed the size limit. */
+    List<Row> takePart() {
+        List<Row> part = new ArrayList<>(Math.min(rows.size(), maxPartRowCount));
+        long minRemainingBytes = sizeBytes - maxPartSizeBytes;
+        while (!rows.isEmpty() && part.size() < maxPartRowCount && sizeBytes >= minRemainingBytes) {
+            part.add(rows.removeFirst());
+            sizeBytes -= part.getLast().getSizeBytes();
+        }
+        return part;
+    }
+
+    private void enqueueRow(Row row) {
+        rows.add(row);
+        sizeBytes += row.getSizeBytes();
+    }
+}
