@@ -7,17 +7,23 @@ import jakarta.mail.Flags;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.eclipse.angus.mail.imap.IMAPFolder;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.bench.cluster.CommandLineClient;
 import org.mailrewind.bench.cluster.CommandResult;
+import org.mailrewind.bench.cluster.TemporaryCluster;
 import org.mailrewind.bench.incident.Incident;
 import org.mailrewind.bench.load.Workers;
+import org.mailrewind.bench.session.ImapConnection;
 import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.TestCluster;
 
 /** Small runs of the benchmarks, which also check undo under live traffic against the generator's model. */
 class BenchIT {
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final String TRAFFIC = " --imap-rate 200 --delivery-rate 50 --warmup-seconds 1";
 
     @AutoClose
@@ -55,6 +61,59 @@ class BenchIT {
         assertThat(result.get("verbs_replayed").asLong()).isGreaterThanOrEqualTo(5600);
         assertThat(result.get("groups").fieldNames()).toIterable().containsExactly("large", "ordinary");
         assertThat(Files.readAllLines(series).getLast()).contains("committed");
+    }
+
+    @Test
+    void realisticIncidentRunsOverTlsAndARestoredSnapshotRepeatsItsFirstUndo() throws IOException {
+        try (TemporaryCluster cluster = new TemporaryCluster(TIMEOUT)) {
+            cluster.start(List.of("--tls", "--storage-nodes=1", "--frontends=1", "--shards=2"));
+            CommandLineClient commandLine = cluster.getCommandLine();
+            String common = "bench undo --tls --verb-api --record "
+                    + commandLine.getCluster().resolve("record");
+            commandLine.run((common + " --phase load --realistic --verbs 2000 --mailboxes 40 --changed-percent 30-60"
+                            + " --preexisting-messages 5 --older-verbs 30")
+                    .split(" "));
+            commandLine.run("cluster", "down");
+            runSnapshotScript("save", commandLine.getCluster());
+
+            for (String repair : List.of("edited", "rewritten")) {
+                runSnapshotScript("restore", commandLine.getCluster());
+                commandLine.run("cluster", "up");
+                JsonNode result = commandLine.run(
+                        (common + " --phase undo --read-changed 5 --list-percent 20 --repair " + repair + TRAFFIC)
+                                .split(" "));
+                commandLine.run("cluster", "down");
+
+                assertThat(result.at("/status/id").asText()).isEqualTo("u1");
+                assertThat(result.at("/status/mailboxes_changed").asInt()).isBetween(5, 20);
+                assertThat(result.at("/read_changed/count").asInt()).isEqualTo(5);
+                assertThat(result.get("mailboxes_verified").asInt()).isEqualTo(40);
+                assertThat(result.get("wrong_mailboxes").asInt()).isZero();
+            }
+        }
+    }
+
+    private static void runSnapshotScript(String action, Path directory) throws IOException {
+        Path script = Path.of(System.getProperty("mailrewind.launcher")).resolveSibling("../bench/data-snapshot");
+        CommandResult result =
+                CommandLineClient.capture(new ProcessBuilder(script.toString(), action, directory.toString()), TIMEOUT);
+        assertThat(result.exitStatus()).as(result.stderr()).isZero();
+    }
+
+    @Test
+    void verificationFindsAFolderAndASubscriptionThatTheGeneratorDidNotMake() throws IOException {
+        String common = "bench undo --record " + CLUSTER.getDirectory().resolve("realistic-record");
+        run(common + " --phase load --seed 16 --realistic --verbs 500 --preexisting-messages 2 --older-verbs 10");
+        List<String> commands = List.of("CREATE Unexpected", "UNSUBSCRIBE Junk");
+        for (int index = 0; index < commands.size(); index++) {
+            try (ImapConnection connection =
+                    new ImapConnection(CLUSTER.getAddress("imap", 0), null, "user" + index + "@s16.bench.example")) {
+                connection.execute(commands.get(index));
+            }
+        }
+
+        assertThat(CLUSTER.execute((common + " --phase verify").split(" ")).stdout())
+                .contains("; 2 wrong mailboxes", "Unexpected");
     }
 
     @Test
