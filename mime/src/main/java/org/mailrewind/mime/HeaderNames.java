@@ -39,6 +39,10 @@ public final class HeaderNames {
         }
     }
 
+    public List<String> listNames() {
+        return Arrays.stream(names).map(name -> new String(name, US_ASCII)).toList();
+    }
+
     public int getSlotCount() {
         return names.length;
     }

@@ -39,12 +39,14 @@ public final class SieveScript {
     private final ScanPlan plan;
     private final boolean readsBody;
     private final FeatureLevel requiredLevel;
+    private final boolean readsEnvelope;
 
     private SieveScript(List<Command> commands, ScanPlan plan, FeatureLevel requiredLevel) {
         this.requiredLevel = requiredLevel;
         this.commands = commands;
         this.plan = plan;
         this.readsBody = plan.readsBody();
+        this.readsEnvelope = plan.getSources().stream().anyMatch(ValueSource.Envelope.class::isInstance);
     }
 
     /** Compiles {@code source}, or reports its first error, unsupported feature or exceeded limit. */
@@ -78,6 +80,16 @@ public final class SieveScript {
     /** Returns the lowest level at which every node can compile the script. */
     public FeatureLevel getRequiredLevel() {
         return requiredLevel;
+    }
+
+    /** Whether the script has an {@code envelope} test whose parts are spelled out. */
+    public boolean readsEnvelope() {
+        return readsEnvelope;
+    }
+
+    /** Returns the lower-case field names that the script's tests spell out. */
+    public List<String> getHeaderNames() {
+        return plan.getHeaderNames().listNames();
     }
 
     /**

@@ -39,6 +39,15 @@ final class ScriptGenerator {
         return REQUIRE + vocabulary.repeat(1, 6, "\n", () -> generateCommand(0)) + "\n";
     }
 
+    /** Returns an {@code if} or {@code elsif} branch for {@link #joinRules}. */
+    String generateRule() {
+        return pick("if ", "if ", "elsif ") + (random.nextInt(8) == 0 ? generateFlagTest() : generateTest(0)) + generateBlock(0);
+    }
+
+    static String joinRules(List<String> rules) {
+        return REQUIRE + "if false {}\n" + String.join("\n", rules);
+    }
+
     private String generateCommand(int depth) {
         return switch (random.nextInt(depth < 2 ? 9 : 6)) {
             case 0, 1 -> "fileinto " + generateFlagsTag() + vocabulary.pick(FILEINTO_ARGUMENTS) + ";";

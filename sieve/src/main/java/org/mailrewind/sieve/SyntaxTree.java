@@ -1,0 +1,162 @@
+package org.mailrewind.sieve;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.mailrewind.sieve.Token.Kind;
+
+/** The structure of a valid script, with each part as source text without comments or optional spelling. */
+final class SyntaxTree {
+    /** The test of an {@code else} branch. */
+    static final Test ALWAYS = new Test("true ", 0, true);
+
+    /** Tests that depend only on the header block, the envelope and the size. */
+    private static final Set<String> HEADER_TESTS = Set.of("address", "envelope", "exists", "header", "size");
+
+    private static final Set<String> OPERATORS = Set.of("allof", "anyof", "not", "true", "false");
+
+    /** Tests that also depend on the body, or on the commands that have run. */
+    private static final Set<String> OTHER_PURE_TESTS = Set.of("body", "hasflag");
+
+    /** With these extensions, no test has a side effect, and no string depends on the run. */
+    private static final Set<String> PURE_EXTENSIONS = Set.of(
+            "body",
+            "comparator-i;ascii-casemap",
+            "comparator-i;ascii-numeric",
+            "comparator-i;octet",
+            "copy",
+            "envelope",
+            "fileinto",
+            "imap4flags",
+            "mailbox",
+            "relational",
+            "subaddress");
+
+    /** Two nodes with equal text behave equally. */
+    sealed interface Node {
+        String text();
+    }
+
+    record Action(String text) implements Node {}
+
+    record Conditional(String text, List<Node> branches) implements Node {}
+
+    record Branch(String text, Test test, List<Node> block) implements Node {}
+
+    /**
+     * @param leafCount the number of tests other than logical operators
+     * @param isHeaderOnly whether all of those are in {@link #HEADER_TESTS}
+     */
+    record Test(String text, int leafCount, boolean isHeaderOnly) {}
+
+    private final TokenReader reader;
+    private final StringBuilder requireCommands = new StringBuilder();
+    private final List<Node> commands;
+    private boolean hasOnlyPureExtensions = true;
+    private boolean hasOnlyPureTests = true;
+    private int leafCount;
+
+    SyntaxTree(String source) throws SieveSyntaxException {
+        reader = new TokenReader(source);
+        while (reader.accept(Kind.IDENTIFIER, "require")) {
+            for (Token extension : reader.readStringList("an extension name in quotes")) {
+                hasOnlyPureExtensions &= PURE_EXTENSIONS.contains(extension.text());
+                requireCommands.append("require ").append(formatToken(extension)).append(';');
+            }
+            reader.readPunctuation(";");
+        }
+        commands = readCommands();
+    }
+
+    /**
+     * Returns whether the verdict is known to depend only on the email and its envelope, and each test only to select a
+     * branch. An extension or test that this class does not list makes it false.
+     */
+    boolean isPure() {
+        return hasOnlyPureExtensions && hasOnlyPureTests;
+    }
+
+    boolean hasOnlyPureExtensions() {
+        return hasOnlyPureExtensions;
+    }
+
+    String getRequireCommands() {
+        return requireCommands.toString();
+    }
+
+    List<Node> getCommands() {
+        return commands;
+    }
+
+    /** Returns the sum of {@link Test#leafCount}. */
+    int getLeafCount() {
+        return leafCount;
+    }
+
+    private List<Node> readCommands() throws SieveSyntaxException {
+        List<Node> nodes = new ArrayList<>();
+        while (!isAt("}")) {
+            nodes.add(reader.accept(Kind.IDENTIFIER, "if") ? readConditional() : readAction());
+        }
+        return nodes;
+    }
+
+    private Node readAction() throws SieveSyntaxException {
+        StringBuilder text = new StringBuilder();
+        while (!isAt(";")) {
+            text.append(formatToken(readToken()));
+        }
+        reader.readPunctuation(";");
+        return new Action(text.append(';').toString());
+    }
+
+    private Node readConditional() throws SieveSyntaxException {
+        List<Node> branches = new ArrayList<>();
+        do {
+            branches.add(readBranch(readTest()));
+        } while (reader.accept(Kind.IDENTIFIER, "elsif"));
+        if (reader.accept(Kind.IDENTIFIER, "else")) {
+            branches.add(readBranch(ALWAYS));
+        }
+        return new Conditional(branches.stream().map(Node::text).collect(joining("elsif ", "if ", "")), branches);
+    }
+
+    private Node readBranch(Test test) throws SieveSyntaxException {
+        reader.readPunctuation("{");
+        List<Node> block = readCommands();
+        reader.readPunctuation("}");
+        return new Branch(block.stream().map(Node::text).collect(joining("", test.text() + "{", "}")), test, block);
+    }
+
+    private Test readTest() throws SieveSyntaxException {
+        StringBuilder text = new StringBuilder();
+        int previousLeafCount = leafCount;
+        boolean isHeaderOnly = true;
+        while (!isAt("{")) {
+            Token token = readToken();
+            text.append(formatToken(token));
+            if (token.kind() == Kind.IDENTIFIER && !OPERATORS.contains(token.text())) {
+                leafCount++;
+                isHeaderOnly &= HEADER_TESTS.contains(token.text());
+                hasOnlyPureTests &= HEADER_TESTS.contains(token.text()) || OTHER_PURE_TESTS.contains(token.text());
+            }
+        }
+        return new Test(text.toString(), leafCount - previousLeafCount, isHeaderOnly);
+    }
+
+    private boolean isAt(String terminator) {
+        return reader.peek().kind() == Kind.END || reader.peek().isPunctuation(terminator);
+    }
+
+    private Token readToken() throws SieveSyntaxException {
+        return reader.read(reader.peek().kind(), "a token");
+    }
+
+    private static String formatToken(Token token) {
+        return token.kind() == Kind.STRING
+                ? '"' + token.text().replace("\\", "\\\\").replace("\"", "\\\"") + "\" "
+                : token.text() + " ";
+    }
+}

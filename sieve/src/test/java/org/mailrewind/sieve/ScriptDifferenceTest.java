@@ -1,0 +1,113 @@
+package org.mailrewind.sieve;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScriptDifferenceTest {
+    private static final String COMMON_RULES = """
+            require ["fileinto", "body", "mailbox", "imap4flags"];
+            if body :contains "virus" { discard; stop; }
+            """;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            if exists "a" { stop; }                  | IF exists /* same */ "a" {stop;}                          | ''
+            if exists "a" { stop; }                  | if exists "b" { stop; }                                   | a b
+            if exists "a" { stop; }                  | ''                                                        | a ab
+            if exists "a" { stop; }                  | if exists "b" { keep; } if exists "a" { stop; }           | b ab
+            if exists "a" { fileinto "X"; }          | if exists "a" { fileinto "x"; }                           | a ab
+            if exists "a" { stop; } else { discard; }| if exists "a" {stop;} elsif exists "b" {} else {discard;} | b ab
+            if exists "a" { if exists "b" {stop;} }  | if exists "a" { }                                         | ab
+            if header :is "a" "\\"\\\\" { stop; }    | if header :is "a" "1" { stop; }                           | a ab
+            """)
+    void reportsOnlyEmailsThatReachAnEdit(String oldRules, String newRules, String expectedReports) {
+        SieveScript detector = Objects.requireNonNull(
+                ScriptDifference.compileDetector(COMMON_RULES + oldRules, COMMON_RULES + newRules));
+
+        List<String> reports = new ArrayList<>();
+        for (String fieldNames : List.of("c", "a", "b", "ab")) {
+            if (evaluate(detector, fieldNames.replaceAll(".", "$0: 1\r\n").getBytes(UTF_8)).isEmpty()) {
+                reports.add(fieldNames);
+            }
+        }
+        assertThat(String.join(" ", reports)).isEqualTo(expectedReports);
+        assertThat(detector.readsBody()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            if mailboxexists "A" { stop; }  | if mailboxexists "A" { stop; }
+            if hasflag "a" { stop; }        | if hasflag "b" { stop; }
+            if body :contains "a" { stop; } | if body :contains "b" { stop; }
+            fileinto "A";                   | fileinto "B";
+            if exists "a" { stop; }         | if exists "a" { stop; } else { discard; }
+            """)
+    void hasNoDetectorUnlessHeadersDecide(String oldRules, String newRules) {
+        assertThat(ScriptDifference.compileDetector(COMMON_RULES + oldRules, COMMON_RULES + newRules))
+                .isNull();
+    }
+
+    @Test
+    void reportsEveryChangedVerdictOfRandomEdits() throws SieveSyntaxException {
+        int changedCount = 0;
+        int unreportedCount = 0;
+        for (int seed = 0; seed < 3000; seed++) {
+            Random random = new Random(seed);
+            ScriptGenerator scripts = new ScriptGenerator(random);
+            List<String> rules = new ArrayList<>();
+            for (int index = 0; index < 8; index++) {
+                rules.add(scripts.generateRule());
+            }
+            String oldSource = ScriptGenerator.joinRules(rules);
+            for (int editCount = random.nextInt(1, 4); editCount > 0; editCount--) {
+                editRules(rules, scripts.generateRule(), random);
+            }
+            String newSource = ScriptGenerator.joinRules(rules);
+            SieveScript oldScript = SieveScript.compile(oldSource);
+            SieveScript newScript = SieveScript.compile(newSource);
+            SieveScript detector = ScriptDifference.compileDetector(oldSource, newSource);
+            for (int index = 0; detector != null && index < 20; index++) {
+                byte[] email = new EmailGenerator(random).generateEmail();
+                boolean isChanged = !evaluate(oldScript, email).equals(evaluate(newScript, email));
+                boolean isReported = evaluate(detector, email).isEmpty();
+                assertThat(isChanged && !isReported).as("unreported change with seed %d", seed).isFalse();
+                changedCount += isChanged ? 1 : 0;
+                unreportedCount += isReported ? 0 : 1;
+            }
+        }
+        assertThat(changedCount).isGreaterThan(1000);
+        assertThat(unreportedCount).isGreaterThan(5000);
+    }
+
+    private static void editRules(List<String> rules, String newRule, Random random) {
+        int index = random.nextInt(rules.size());
+        String rule = rules.get(index);
+        switch (random.nextInt(5)) {
+            case 0 -> rules.remove(index);
+            case 1 -> rules.add(index, newRule);
+            case 2 -> Collections.swap(rules, index, random.nextInt(rules.size()));
+            case 3 -> rules.set(index, combineRules(rule, newRule));
+            default -> rules.set(index, combineRules(newRule, rule));
+        }
+    }
+
+    private static String combineRules(String testSource, String blockSource) {
+        return testSource.substring(0, testSource.indexOf('{')) + blockSource.substring(blockSource.indexOf('{'));
+    }
+
+    private static List<SieveTarget> evaluate(SieveScript script, byte[] bytes) {
+        ByteBuffer email = ByteBuffer.wrap(bytes);
+        return script.evaluate(
+                new SieveInput("ann@example.com", "bob+news@example.org", bytes.length, email, () -> email, _ -> true));
+    }
+}
