@@ -33,6 +33,15 @@ public final class UndoTotalsBuilder {
     private final Map<String, Map<VerdictKey, VerdictChange.Builder>> unchangedByReason = new TreeMap<>();
     private final List<MailboxTotal> mostChanged = new ArrayList<>();
 
+    /** Returns {@code totals} with no more rows than a sum can have. */
+    public static UndoTotals limitRows(UndoTotals totals) {
+        int rowCount =
+                totals.getChangeTotalsCount() + totals.getVerdictChangesCount() + totals.getUnchangedTotalsCount();
+        return rowCount <= MAX_ROW_COUNT
+                ? totals
+                : new UndoTotalsBuilder().add(totals).build();
+    }
+
     public UndoTotalsBuilder add(UndoTotals totals) {
         sums.setVerbsReplayed(sums.getVerbsReplayed() + totals.getVerbsReplayed())
                 .setMailboxesChanged(sums.getMailboxesChanged() + totals.getMailboxesChanged())

@@ -67,7 +67,7 @@ final class DiffBuilder {
                         divergence.track(message.id().value(), message.emailId(), message.toImage());
                     }
                 });
-                folder.counterpart = null;
+                layout.removeCounterpart(folder);
                 found = true;
             }
         }

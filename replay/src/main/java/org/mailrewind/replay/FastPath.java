@@ -1,12 +1,13 @@
 package org.mailrewind.replay;
 
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.ReplayMarks;
 import org.mailrewind.model.VerbDefinition;
 import org.mailrewind.model.VerbInput;
-import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Verdict;
 
 /** Decides from a verb's declared inputs ({@link VerbDefinition}) whether replay can skip it. It knows no rule. */
@@ -25,22 +26,26 @@ final class FastPath {
      * Returns whether the verb must do exactly what it did live, because each of its inputs is the same on both
      * timelines. That holds for most verbs, and leaves nothing to compute.
      *
-     * @param deliver the verb's action if it is a delivery, whose verdict no repair may have changed
+     * @param delivery the verb's action if it is a delivery, whose verdict no repair may have changed
      */
-    boolean matchesLiveOutcome(RecordOutline outline, Deliver deliver) {
+    boolean matchesLiveOutcome(RecordOutline outline, @Nullable DeliveryOutline delivery) {
         // Layout must follow every live event, and a recorded skip gives its message the reason delete-overridden.
         if (outline.hasLayoutEvents() || outline.hasSkippedMessage()) {
             return false;
         }
-        boolean areFoldersAligned = areImageFoldersAligned(outline);
+        boolean areFoldersAligned = layout.isAligned()
+                || outline.testAllFolders(name -> layout.getLiveFolder(name).isAligned());
         List<VerbInput> inputs = VerbDefinition.of(outline.getAction()).getInputs();
         for (int index = 0; index < inputs.size(); index++) {
             boolean isEqual = switch (inputs.get(index)) {
                 case OWN_MESSAGES -> areFoldersAligned && !hasTrackedMessage(outline);
                 case DESTINATION_FOLDERS -> areFoldersAligned;
                 case SURPLUS_MESSAGES -> !marks.hasAnySurplus() || !hasEmailWithSurplus(outline);
-                case TARGET_FOLDERS -> haveTargetsEqualExistence(deliver.getVerdict());
-                case DISCARD_MARK -> deliver.getRepeatOf() == 0;
+                case TARGET_FOLDERS ->
+                    layout.isAligned()
+                            || haveTargetsEqualExistence(
+                                    Objects.requireNonNull(delivery).getVerdict());
+                case DISCARD_MARK -> !Objects.requireNonNull(delivery).isRepeat();
                 case WHOLE_MAILBOX -> false;
             };
             if (!isEqual) {
@@ -57,15 +62,6 @@ final class FastPath {
             }
         }
         return false;
-    }
-
-    private boolean areImageFoldersAligned(RecordOutline outline) {
-        for (int index = 0; index < outline.getFolderCount(); index++) {
-            if (!layout.getLiveFolder(outline.getFolder(index)).isAligned()) {
-                return false;
-            }
-        }
-        return true;
     }
 
     private boolean hasEmailWithSurplus(RecordOutline outline) {

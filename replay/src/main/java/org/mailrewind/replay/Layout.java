@@ -37,6 +37,8 @@ final class Layout {
         @Nullable
         RepairedFolder counterpart;
 
+        boolean wasRenamed;
+
         LiveFolder(String name) {
             this.name = name;
         }
@@ -53,6 +55,9 @@ final class Layout {
     boolean liveDeleted;
     boolean repairedDeleted;
 
+    /** The result of {@link #isAligned}, or null after a change of the folders. */
+    private @Nullable Boolean cachedAlignment;
+
     /** Builds the layout at the snapshot, by inverting the events of {@code layoutIndex} on the live layout. */
     Layout(LiveMailboxView live, List<HistoryRecord> layoutIndex) {
         live.getFolderNames().forEach(this::createLiveFolder);
@@ -66,6 +71,29 @@ final class Layout {
         repairedDeleted = liveDeleted;
     }
 
+    /** Returns whether both timelines have the same folders, and each is {@linkplain LiveFolder#isAligned aligned}. */
+    boolean isAligned() {
+        if (cachedAlignment == null) {
+            cachedAlignment = computeAlignment();
+        }
+        return cachedAlignment;
+    }
+
+    private boolean computeAlignment() {
+        for (LiveFolder folder : liveFolders.values()) {
+            if (!folder.isAligned()) {
+                return false;
+            }
+        }
+        return liveFolders.size() == repairedFolders.size();
+    }
+
+    /** Records that every message of {@code folder} is tracked. */
+    void removeCounterpart(LiveFolder folder) {
+        cachedAlignment = null;
+        folder.counterpart = null;
+    }
+
     LiveFolder getLiveFolder(String name) {
         return requireFolder(liveFolders.get(name), name);
     }
@@ -75,6 +103,7 @@ final class Layout {
     }
 
     void applyLiveEvent(LayoutEvent event) {
+        cachedAlignment = null;
         String name = event.getName();
         switch (event.getKind()) {
             case LAYOUT_EVENT_KIND_FOLDER_CREATED -> createLiveFolder(name);
@@ -82,6 +111,7 @@ final class Layout {
             case LAYOUT_EVENT_KIND_FOLDER_RENAMED -> {
                 LiveFolder folder = requireFolder(liveFolders.remove(name), name);
                 folder.name = event.getNewName();
+                folder.wasRenamed = true;
                 liveFolders.put(folder.name, folder);
                 align(folder);
             }
@@ -94,6 +124,7 @@ final class Layout {
     }
 
     void createRepairedFolder(String name) {
+        cachedAlignment = null;
         repairedFolders.put(name, new RepairedFolder(name));
         LiveFolder liveFolder = liveFolders.get(name);
         if (liveFolder != null) {
@@ -102,12 +133,14 @@ final class Layout {
     }
 
     void renameRepairedFolder(String source, String destination) {
+        cachedAlignment = null;
         RepairedFolder folder = requireFolder(repairedFolders.remove(source), source);
         folder.name = destination;
         repairedFolders.put(destination, folder);
     }
 
     void mergeRepairedFolder(String source, String destination, boolean isReason) {
+        cachedAlignment = null;
         RepairedFolder folder = requireFolder(repairedFolders.remove(source), source);
         folder.mergedInto = getRepairedFolder(destination);
         folder.mergeIsReason = isReason;

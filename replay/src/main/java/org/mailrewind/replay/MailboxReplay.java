@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.HistoryRecorder;
@@ -90,7 +91,7 @@ public final class MailboxReplay {
         }
         if (outline.getAction() == Verb.ActionCase.DELIVER) {
             replayDelivery(outline);
-        } else if (repairs.mayCancel(outline) || !fastPath.matchesLiveOutcome(outline, Deliver.getDefaultInstance())) {
+        } else if (repairs.mayCancel(outline) || !fastPath.matchesLiveOutcome(outline, null)) {
             replayVerb(outline.parseRecord());
         }
     }
@@ -195,23 +196,40 @@ public final class MailboxReplay {
         return divergence.changedVerdicts.listUnchanged(divergence, diffBuilder);
     }
 
+    /** Returns the live row of a tracked message, if the replayed history tells it. */
+    public @Nullable DeliveredMessage findDeliveredMessage(long messageId) {
+        TrackedMessage message = divergence.findTracked(messageId);
+        return message == null || message.liveFolder == null || message.liveFolder.wasRenamed
+                ? null
+                : message.delivered;
+    }
+
     private void replayDelivery(RecordOutline outline) {
-        Deliver deliver = outline.parseDeliver();
-        EmailId emailId = Verbs.getEmailId(outline.getPosition(), deliver);
+        DeliveryOutline delivery = outline.readDelivery();
+        EmailId emailId = delivery.getEmailId();
         DiscardTracker discards = divergence.discards;
-        boolean isRepeat = deliver.getRepeatOf() != 0;
-        if (isRepeat && !deliver.getDuplicate()) {
+        boolean isRepeat = delivery.isRepeat();
+        if (isRepeat && !delivery.isDuplicate()) {
             discards.loadDiscarded(emailId.value());
         }
-        Verdict verdict = deliver.getVerdict();
+
+        Verdict verdict = delivery.getVerdict();
         Repair filtering = repairs.findFiltering(outline.getPosition());
         boolean isFilteredNow = false;
         if (filtering != null && (!isRepeat || discards.isRepairedDiscarded(emailId.value()))) {
-            verdict = filter.evaluate(filtering.undo(), emailId, deliver, folderExists);
+            verdict = filter.evaluate(filtering.undo(), delivery, folderExists);
             isFilteredNow = filtering.undo() == open.undo();
         }
-        if (!verdict.equals(deliver.getVerdict()) || !fastPath.matchesLiveOutcome(outline, deliver)) {
-            applyDelivery(outline.parseRecord(), emailId, verdict, isFilteredNow);
+        if (!verdict.equals(delivery.getVerdict()) || !fastPath.matchesLiveOutcome(outline, delivery)) {
+            HistoryRecord record = outline.parseRecord();
+            applyDelivery(record, emailId, verdict, isFilteredNow);
+            if (!isRepeat && record.getVerb().getDeliver().getFoldersCount() == 1) {
+                TrackedMessage message =
+                        divergence.findTracked(MessageId.of(emailId.value(), 0).value());
+                if (message != null) {
+                    message.delivered = filter.describeMessage(delivery);
+                }
+            }
         }
     }
 
@@ -252,7 +270,10 @@ public final class MailboxReplay {
         if (verb.hasCutover()) {
             applier.getMarks().recordLiveMessages(id -> divergence.getTracked(id).liveFolder != null);
             divergence.discards.applyLiveDiff(verb.getCutover().getDiff());
-            divergence.getTrackedMessages().forEach(TrackedMessage::adoptLiveSpelling);
+            for (TrackedMessage message : divergence.getTrackedMessages()) {
+                message.adoptLiveSpelling();
+                message.delivered = null;
+            }
         }
     }
 
@@ -280,6 +301,7 @@ public final class MailboxReplay {
         for (int index = 0; index < images.size(); index++) {
             MessageImages image = images.get(index);
             TrackedMessage message = touchedMessages.get(index);
+            message.observeLiveVerb(record.getVerb(), image);
             if (image.hasAfter()) {
                 divergence.setLiveImage(message, image.getAfter());
             } else if (!image.getUnchanged()) {

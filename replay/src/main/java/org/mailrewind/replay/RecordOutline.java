@@ -1,16 +1,10 @@
 package org.mailrewind.replay;
 
-import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
-import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import org.mailrewind.model.proto.Deliver;
+import java.util.function.Predicate;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MessageImage;
 import org.mailrewind.model.proto.MessageImages;
@@ -24,62 +18,58 @@ import org.mailrewind.model.proto.Verb;
  * <p>One thread reuses an instance for record after record. It reads the caller's array without copying it.
  */
 public final class RecordOutline {
-    private static final int TAG_TYPE_BITS = 3;
-    private static final int TAG_TYPE_MASK = (1 << TAG_TYPE_BITS) - 1;
-    private static final int NAME_CACHE_SIZE = 16;
+    private static final DecodingCache<String> FOLDER_NAMES = new DecodingCache<>(bytes -> new String(bytes, UTF_8));
 
-    private byte[] bytes = new byte[0];
+    private final FieldScanner in = new FieldScanner();
+    private final DeliveryOutline delivery = new DeliveryOutline(in);
     private int recordStart;
     private int recordEnd;
 
-    // The current field. The bytes of a length-delimited one are those from valueStart to offset.
-    private int offset;
-    private int valueStart;
-    private long value;
-
     private long position;
+    private long timeMs;
     private long operationId;
     private int clientAddressStart;
     private int clientAddressEnd;
+    private int verbStart;
+    private int verbEnd;
     private int actionNumber;
     private int actionStart;
     private int actionEnd;
     private boolean hasLayoutEvents;
-    private boolean hasSkippedMessage;
-    private long[] messageIds = new long[8];
-    private long[] emailIds = new long[8];
-    private int messageCount;
-    private String[] folders = new String[4];
-    private int folderCount;
+    private boolean followsCutover;
 
-    /** ASCII folder names by a hash of their bytes. A cached string also keeps its hash code. */
-    private final @Nullable String[] cachedNames = new String[NAME_CACHE_SIZE];
+    /** The start and the end of each {@link MessageImages}. */
+    private int[] imageBounds = new int[16];
+
+    private int messageCount;
 
     /** Reads the record from {@code start} to {@code end} exclusive, which must not change until the next call. */
     public RecordOutline read(byte[] array, int start, int end) {
-        bytes = array;
+        in.bytes = array;
         recordStart = start;
         recordEnd = end;
-        offset = start;
         position = 0;
+        timeMs = 0;
         operationId = 0;
         clientAddressStart = 0;
         clientAddressEnd = 0;
+        verbEnd = 0;
         actionNumber = 0;
         hasLayoutEvents = false;
-        hasSkippedMessage = false;
+        followsCutover = false;
         messageCount = 0;
-        folderCount = 0;
-        while (offset < end) {
-            switch (readField(end)) {
-                case HistoryRecord.POSITION_FIELD_NUMBER -> position = value;
-                case HistoryRecord.OPERATION_ID_FIELD_NUMBER -> operationId = value;
+        for (in.offset = start; in.offset < end; ) {
+            switch (in.readField(end)) {
+                case HistoryRecord.POSITION_FIELD_NUMBER -> position = in.value;
+                case HistoryRecord.TIME_MS_FIELD_NUMBER -> timeMs = in.value;
+                case HistoryRecord.OPERATION_ID_FIELD_NUMBER -> operationId = in.value;
                 case HistoryRecord.VERB_FIELD_NUMBER -> readVerb();
-                case HistoryRecord.IMAGES_FIELD_NUMBER -> readImages();
+                case HistoryRecord.IMAGES_FIELD_NUMBER -> addImages();
                 case HistoryRecord.LAYOUT_EVENTS_FIELD_NUMBER -> hasLayoutEvents = true;
+                case HistoryRecord.LAST_UNDO_FIELD_NUMBER -> followsCutover = true;
                 case HistoryRecord.CLIENT_ADDRESS_FIELD_NUMBER -> {
-                    clientAddressStart = valueStart;
-                    clientAddressEnd = offset;
+                    clientAddressStart = in.valueStart;
+                    clientAddressEnd = in.offset;
                 }
                 default -> {}
             }
@@ -89,12 +79,12 @@ public final class RecordOutline {
 
     /** Parses the whole record. */
     public HistoryRecord parseRecord() {
-        return parse(HistoryRecord.parser(), recordStart, recordEnd);
+        return FieldScanner.parseMessage(HistoryRecord.parser(), in.bytes, recordStart, recordEnd);
     }
 
-    /** Parses the action of a record whose action is DELIVER. */
-    Deliver parseDeliver() {
-        return parse(Deliver.parser(), actionStart, actionEnd);
+    /** Reads the action of a record whose action is DELIVER. The result is valid until the next record. */
+    DeliveryOutline readDelivery() {
+        return delivery.read(position, timeMs, actionStart, actionEnd);
     }
 
     long getPosition() {
@@ -106,11 +96,12 @@ public final class RecordOutline {
     }
 
     ByteString getClientAddress() {
-        return ByteString.copyFrom(bytes, clientAddressStart, clientAddressEnd - clientAddressStart);
+        return ByteString.copyFrom(in.bytes, clientAddressStart, clientAddressEnd - clientAddressStart);
     }
 
     Verb.ActionCase getAction() {
-        return Objects.requireNonNullElse(Verb.ActionCase.forNumber(actionNumber), Verb.ActionCase.ACTION_NOT_SET);
+        Verb.ActionCase action = Verb.ActionCase.forNumber(actionNumber);
+        return action == null ? Verb.ActionCase.ACTION_NOT_SET : action;
     }
 
     boolean hasLayoutEvents() {
@@ -118,7 +109,17 @@ public final class RecordOutline {
     }
 
     boolean hasSkippedMessage() {
-        return hasSkippedMessage;
+        // Only a forwarded verb skips a message live, and none is forwarded before the mailbox's first cutover.
+        if (!followsCutover) {
+            return false;
+        }
+        for (in.offset = verbStart; in.offset < verbEnd; ) {
+            if (in.readField(verbEnd) == Verb.MESSAGES_FIELD_NUMBER
+                    && findNumber(in.valueStart, in.offset, NamedMessage.SKIPPED_FIELD_NUMBER) != 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the number of messages that have images. */
@@ -127,150 +128,70 @@ public final class RecordOutline {
     }
 
     long getMessageId(int index) {
-        return messageIds[index];
+        return findNumber(imageBounds[2 * index], imageBounds[2 * index + 1], MessageImages.MESSAGE_ID_FIELD_NUMBER);
     }
 
     long getEmailId(int index) {
-        return emailIds[index];
+        return findNumber(imageBounds[2 * index], imageBounds[2 * index + 1], MessageImages.EMAIL_ID_FIELD_NUMBER);
     }
 
-    /** Returns the number of folders in the before and after images. A folder may count more than once. */
-    int getFolderCount() {
-        return folderCount;
-    }
-
-    String getFolder(int index) {
-        return folders[index];
-    }
-
-    private void readVerb() {
-        int end = enterField();
-        while (offset < end) {
-            int fieldNumber = readField(end);
-            if (fieldNumber == Verb.MESSAGES_FIELD_NUMBER) {
-                readNamedMessage();
-            } else {
-                actionNumber = fieldNumber;
-                actionStart = valueStart;
-                actionEnd = offset;
-            }
-        }
-    }
-
-    private void readNamedMessage() {
-        int end = enterField();
-        while (offset < end) {
-            if (readField(end) == NamedMessage.SKIPPED_FIELD_NUMBER) {
-                hasSkippedMessage |= value != 0;
-            }
-        }
-    }
-
-    private void readImages() {
-        int end = enterField();
-        long messageId = 0;
-        long emailId = 0;
-        while (offset < end) {
-            switch (readField(end)) {
-                case MessageImages.MESSAGE_ID_FIELD_NUMBER -> messageId = value;
-                case MessageImages.EMAIL_ID_FIELD_NUMBER -> emailId = value;
-                case MessageImages.BEFORE_FIELD_NUMBER, MessageImages.AFTER_FIELD_NUMBER -> readImage();
-                default -> {}
-            }
-        }
-        if (messageCount == messageIds.length) {
-            messageIds = Arrays.copyOf(messageIds, 2 * messageCount);
-            emailIds = Arrays.copyOf(emailIds, 2 * messageCount);
-        }
-        emailIds[messageCount] = emailId;
-        messageIds[messageCount++] = messageId;
-    }
-
-    private void readImage() {
-        int end = enterField();
-        while (offset < end) {
-            if (readField(end) == MessageImage.FOLDER_FIELD_NUMBER) {
-                addFolder(valueStart, offset - valueStart);
-                offset = end;
-            }
-        }
-    }
-
-    private void addFolder(int start, int length) {
-        if (folderCount > 0 && equalsAscii(folders[folderCount - 1], start, length)) {
-            return;
-        }
-        int slot = (length + bytes[start + length - 1]) & (NAME_CACHE_SIZE - 1);
-        String name = cachedNames[slot];
-        if (name == null || !equalsAscii(name, start, length)) {
-            name = new String(bytes, start, length, UTF_8);
-            cachedNames[slot] = name;
-        }
-        if (folderCount == folders.length) {
-            folders = Arrays.copyOf(folders, 2 * folderCount);
-        }
-        folders[folderCount++] = name;
-    }
-
-    /** A byte outside ASCII is negative, so it equals no character. */
-    private boolean equalsAscii(String name, int start, int length) {
-        if (name.length() != length) {
-            return false;
-        }
-        for (int index = 0; index < length; index++) {
-            if (name.charAt(index) != bytes[start + index]) {
-                return false;
+    /** Returns whether the folder of each before and after image satisfies {@code predicate}. */
+    boolean testAllFolders(Predicate<String> predicate) {
+        for (int index = 0; index < messageCount; index++) {
+            int end = imageBounds[2 * index + 1];
+            for (in.offset = imageBounds[2 * index]; in.offset < end; ) {
+                int fieldNumber = in.readField(end);
+                if ((fieldNumber == MessageImages.BEFORE_FIELD_NUMBER
+                                || fieldNumber == MessageImages.AFTER_FIELD_NUMBER)
+                        && !predicate.test(readImageFolder())) {
+                    return false;
+                }
             }
         }
         return true;
     }
 
-    /** Moves to the start of the current field's nested message, and returns its end. */
-    private int enterField() {
-        int end = offset;
-        offset = valueStart;
-        return end;
-    }
-
-    /** Moves past the next field of the message that ends at {@code end}, and returns the field's number. */
-    private int readField(int end) {
-        int tag = (int) readVarint();
-        value = readVarint();
-        valueStart = offset;
-        if ((tag & TAG_TYPE_MASK) == WIRETYPE_LENGTH_DELIMITED && value >= 0 && value <= end - offset) {
-            offset += (int) value;
-        } else if ((tag & TAG_TYPE_MASK) != WIRETYPE_VARINT || offset > end) {
-            throw createMalformedException(null);
+    private String readImageFolder() {
+        String folder = "";
+        for (int end = in.enterField(); in.offset < end; ) {
+            if (in.readField(end) == MessageImage.FOLDER_FIELD_NUMBER) {
+                folder = FOLDER_NAMES.decodeRange(in.bytes, in.valueStart, in.offset);
+                in.offset = end;
+            }
         }
-        return tag >>> TAG_TYPE_BITS;
+        return folder;
     }
 
-    private long readVarint() {
-        int index = offset;
-        long result = bytes[index++];
-        if (result < 0) {
-            result &= 0x7F;
-            byte next;
-            int shift = 7;
-            do {
-                next = bytes[index++];
-                result |= (long) (next & 0x7F) << shift;
-                shift += 7;
-            } while (next < 0);
-        }
-        offset = index;
-        return result;
-    }
-
-    private <M> M parse(Parser<M> parser, int start, int end) {
-        try {
-            return parser.parseFrom(bytes, start, end - start);
-        } catch (InvalidProtocolBufferException e) {
-            throw createMalformedException(e);
+    private void readVerb() {
+        verbEnd = in.enterField();
+        verbStart = in.offset;
+        while (in.offset < verbEnd) {
+            int fieldNumber = in.readField(verbEnd);
+            if (fieldNumber != Verb.MESSAGES_FIELD_NUMBER) {
+                actionNumber = fieldNumber;
+                actionStart = in.valueStart;
+                actionEnd = in.offset;
+            }
         }
     }
 
-    private IllegalStateException createMalformedException(@Nullable Exception cause) {
-        return new IllegalStateException("the history record at position " + position + " is malformed", cause);
+    private void addImages() {
+        if (2 * messageCount == imageBounds.length) {
+            imageBounds = Arrays.copyOf(imageBounds, 2 * imageBounds.length);
+        }
+        imageBounds[2 * messageCount] = in.valueStart;
+        imageBounds[2 * messageCount + 1] = in.offset;
+        messageCount++;
+    }
+
+    /** Returns a varint field of the message from {@code start} to {@code end}, or zero, and moves to {@code end}. */
+    private long findNumber(int start, int end, int fieldNumber) {
+        for (in.offset = start; in.offset < end; ) {
+            if (in.readField(end) == fieldNumber) {
+                in.offset = end;
+                return in.value;
+            }
+        }
+        return 0;
     }
 }

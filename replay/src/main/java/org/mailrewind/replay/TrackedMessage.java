@@ -1,6 +1,7 @@
 package org.mailrewind.replay;
 
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.InteractionFlags;
@@ -8,6 +9,8 @@ import org.mailrewind.model.NoChangeReason;
 import org.mailrewind.model.proto.ChangeReason;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.Layout.LiveFolder;
 import org.mailrewind.replay.Layout.RepairedFolder;
 
@@ -44,6 +47,10 @@ final class TrackedMessage {
     /** The last event that can explain why both timelines agree on the message. */
     NoChangeReason noChangeReason = NoChangeReason.SAME_RESULT;
 
+    /** The live row, while the replayed history tells all of it. */
+    @Nullable
+    DeliveredMessage delivered;
+
     TrackedMessage(long id, EmailId emailId) {
         this.id = id;
         this.emailId = emailId;
@@ -63,6 +70,29 @@ final class TrackedMessage {
 
     void setRepairedFolder(@Nullable RepairedFolder folder) {
         repairedFolder = folder;
+    }
+
+    /** Updates {@link #delivered} for a live verb that has images of this message. */
+    void observeLiveVerb(Verb verb, MessageImages images) {
+        if (delivered == null) {
+            return;
+        }
+        boolean keepsUid = !verb.hasMove()
+                && (images.getUnchanged()
+                        || (images.hasAfter()
+                                && images.getAfter()
+                                        .getFolder()
+                                        .equals(images.getBefore().getFolder())));
+        if (!keepsUid) {
+            delivered = null;
+        } else if (verb.getFetch().getLevelValue() > delivered.shown().getNumber()) {
+            delivered = new DeliveredMessage(
+                    delivered.uid(),
+                    verb.getFetch().getLevel(),
+                    delivered.sizeBytes(),
+                    delivered.headerSizeBytes(),
+                    delivered.internalDateMs());
+        }
     }
 
     /** A cutover leaves a message alone if only its keywords' spelling differs, so that spelling holds from then on. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ import org.mailrewind.model.proto.Verb;
 
 final class RecordOutlineTest {
     /** The first two share a cache slot. The next two have equal lengths in characters and in bytes respectively. */
-    private static final List<String> FOLDERS = List.of("Junk", "Work", "Ã©", "é", "受信箱", "a/".repeat(200), "Junk");
+    private static final List<String> FOLDERS = List.of("Junk", "Bank", "Ã©", "é", "受信箱", "a/".repeat(200), "Junk");
 
     private final RecordOutline outline = new RecordOutline();
 
@@ -37,8 +38,9 @@ final class RecordOutlineTest {
                 .isEqualTo(record.getImagesList().stream()
                         .map(MessageImages::getMessageId)
                         .toList());
-        assertThat(IntStream.range(0, outline.getFolderCount()).mapToObj(outline::getFolder))
-                .startsWith(FOLDERS.toArray(String[]::new));
+        List<String> folders = new ArrayList<>();
+        assertThat(outline.testAllFolders(folders::add)).isTrue();
+        assertThat(folders).hasSize(20).startsWith(FOLDERS.toArray(String[]::new));
         assertThat(outline.parseRecord()).isEqualTo(record);
     }
 
@@ -56,7 +58,7 @@ final class RecordOutlineTest {
         assertThat(outline.hasSkippedMessage()).isFalse();
         assertThat(outline.hasLayoutEvents()).isFalse();
         assertThat(outline.getMessageCount()).isZero();
-        assertThat(outline.getFolderCount()).isZero();
+        assertThat(outline.testAllFolders(_ -> false)).isTrue();
     }
 
     @Test
@@ -78,6 +80,7 @@ final class RecordOutlineTest {
         HistoryRecord.Builder record = HistoryRecord.newBuilder()
                 .setPosition(1L << 39)
                 .setOperationId(-1)
+                .setLastUndo(1)
                 .setClientAddress(ByteString.copyFrom(new byte[] {10, 0, 0, 1}))
                 .setVerb(Verb.newBuilder()
                         .addMessages(NamedMessage.newBuilder().setSkipped(true))

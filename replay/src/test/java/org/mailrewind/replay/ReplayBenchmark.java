@@ -60,7 +60,7 @@ final class ReplayBenchmark {
         long parsedNanos = getCpuNanos();
         List<MailboxDiff> diffs = new ArrayList<>();
         for (Input input : inputs) {
-            MailboxReplay replay = new MailboxReplay(input.plan(), (_, _, _, _) -> INBOX, input.mailbox(), List.of());
+            MailboxReplay replay = new MailboxReplay(input.plan(), (_, _, _) -> INBOX, input.mailbox(), List.of());
             RecordOutline outline = new RecordOutline();
             for (byte[] bytes : input.records()) {
                 replay.accept(outline.read(bytes, 0, bytes.length));

@@ -196,8 +196,8 @@ final class TestMailbox implements LiveMailboxView, RepairFilter {
     }
 
     @Override
-    public Verdict evaluate(long undo, EmailId emailId, Deliver deliver, Predicate<String> folderExists) {
-        return filters.get(undo).apply(emailId);
+    public Verdict evaluate(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
+        return filters.get(undo).apply(delivery.getEmailId());
     }
 
     @Override

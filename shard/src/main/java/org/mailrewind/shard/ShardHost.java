@@ -58,6 +58,7 @@ public final class ShardHost implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-comparison-"));
     private final ScheduledExecutorService erasureTimer =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-erasure-"));
+    private final ReplaySegmentUpdater segmentUpdater;
     private final Timer requestTimer;
     private boolean closed;
 
@@ -94,6 +95,7 @@ public final class ShardHost implements AutoCloseable {
         Scrubber scrubber = new Scrubber(replicas.values(), options.scrubBytesPerSecond());
         scrubTimer.scheduleWithFixedDelay(
                 scrubber::verifyNextSlice, 0, Scrubber.SLICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        segmentUpdater = new ReplaySegmentUpdater(replicas.values(), options.dataDirectory());
         long checkMs = Eraser.CHECK_INTERVAL.toMillis();
         erasureTimer.scheduleWithFixedDelay(
                 new Eraser(replicas.values(), options.getErasureInterval())::eraseDueReplicas,
@@ -240,6 +242,7 @@ public final class ShardHost implements AutoCloseable {
         closed = true;
         timer.close();
         scrubTimer.close();
+        segmentUpdater.close();
         comparisonTimer.shutdownNow();
         comparisonTimer.close();
         // Closing a replica cancels its rewrite and waits for it.

@@ -162,7 +162,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     }
 
     ShardView openBulkView() {
-        return new ShardView(database.openBulkSnapshot());
+        return new ShardView(database.openBulkSnapshot(), stateMachine.getReplaySegments());
     }
 
     @Override

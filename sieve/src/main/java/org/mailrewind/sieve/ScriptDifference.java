@@ -49,15 +49,6 @@ public final class ScriptDifference {
         }
     }
 
-    /** Returns whether {@link SieveScript#getHeaderNames} and {@link SieveScript#readsEnvelope} are known to be complete. */
-    public static boolean namesAllTestedFields(String source) {
-        try {
-            return new SyntaxTree(source).hasOnlyPureExtensions();
-        } catch (SieveSyntaxException _) {
-            return false;
-        }
-    }
-
     /** Like the other methods, returns the detector's commands, or just {@link #REPORT} if it must always report. */
     private String compareLists(List<Node> oldNodes, List<Node> newNodes) {
         StringBuilder commands = new StringBuilder();

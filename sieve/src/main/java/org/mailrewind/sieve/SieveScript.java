@@ -3,6 +3,7 @@ package org.mailrewind.sieve;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 
 /**
@@ -46,7 +47,8 @@ public final class SieveScript {
         this.commands = commands;
         this.plan = plan;
         this.readsBody = plan.readsBody();
-        this.readsEnvelope = plan.getSources().stream().anyMatch(ValueSource.Envelope.class::isInstance);
+        this.readsEnvelope = requiredLevel != FeatureLevel.RELEASE_0_1
+                || plan.getSources().stream().anyMatch(ValueSource.Envelope.class::isInstance);
     }
 
     /** Compiles {@code source}, or reports its first error, unsupported feature or exceeded limit. */
@@ -82,14 +84,14 @@ public final class SieveScript {
         return requiredLevel;
     }
 
-    /** Whether the script has an {@code envelope} test whose parts are spelled out. */
+    /** Whether the script may test the envelope. With variables, it can do so without a planned source. */
     public boolean readsEnvelope() {
         return readsEnvelope;
     }
 
-    /** Returns the lower-case field names that the script's tests spell out. */
-    public List<String> getHeaderNames() {
-        return plan.getHeaderNames().listNames();
+    /** Returns the lower-case names of the header fields that tests read, or null if a run can read others. */
+    public @Nullable List<String> findHeaderNames() {
+        return readsBody || plan.readsAnyHeader() ? null : plan.getHeaderNames().listNames();
     }
 
     /**

@@ -31,6 +31,7 @@ final class SyntaxTree {
             "fileinto",
             "imap4flags",
             "mailbox",
+            "regex",
             "relational",
             "subaddress");
 
@@ -54,16 +55,18 @@ final class SyntaxTree {
     private final TokenReader reader;
     private final StringBuilder requireCommands = new StringBuilder();
     private final List<Node> commands;
-    private boolean hasOnlyPureExtensions = true;
-    private boolean hasOnlyPureTests = true;
+    private boolean isPure = true;
     private int leafCount;
 
     SyntaxTree(String source) throws SieveSyntaxException {
         reader = new TokenReader(source);
         while (reader.accept(Kind.IDENTIFIER, "require")) {
             for (Token extension : reader.readStringList("an extension name in quotes")) {
-                hasOnlyPureExtensions &= PURE_EXTENSIONS.contains(extension.text());
-                requireCommands.append("require ").append(formatToken(extension)).append(';');
+                isPure &= PURE_EXTENSIONS.contains(extension.text());
+                requireCommands
+                        .append("require ")
+                        .append(formatToken(extension))
+                        .append(';');
             }
             reader.readPunctuation(";");
         }
@@ -75,11 +78,7 @@ final class SyntaxTree {
      * branch. An extension or test that this class does not list makes it false.
      */
     boolean isPure() {
-        return hasOnlyPureExtensions && hasOnlyPureTests;
-    }
-
-    boolean hasOnlyPureExtensions() {
-        return hasOnlyPureExtensions;
+        return isPure;
     }
 
     String getRequireCommands() {
@@ -140,7 +139,7 @@ final class SyntaxTree {
             if (token.kind() == Kind.IDENTIFIER && !OPERATORS.contains(token.text())) {
                 leafCount++;
                 isHeaderOnly &= HEADER_TESTS.contains(token.text());
-                hasOnlyPureTests &= HEADER_TESTS.contains(token.text()) || OTHER_PURE_TESTS.contains(token.text());
+                isPure &= HEADER_TESTS.contains(token.text()) || OTHER_PURE_TESTS.contains(token.text());
             }
         }
         return new Test(text.toString(), leafCount - previousLeafCount, isHeaderOnly);

@@ -36,7 +36,8 @@ class ScriptDifferenceTest {
 
         List<String> reports = new ArrayList<>();
         for (String fieldNames : List.of("c", "a", "b", "ab")) {
-            if (evaluate(detector, fieldNames.replaceAll(".", "$0: 1\r\n").getBytes(UTF_8)).isEmpty()) {
+            if (evaluate(detector, fieldNames.replaceAll("[a-z]", "$0: 1\r\n").getBytes(UTF_8))
+                    .isEmpty()) {
                 reports.add(fieldNames);
             }
         }
@@ -80,7 +81,9 @@ class ScriptDifferenceTest {
                 byte[] email = new EmailGenerator(random).generateEmail();
                 boolean isChanged = !evaluate(oldScript, email).equals(evaluate(newScript, email));
                 boolean isReported = evaluate(detector, email).isEmpty();
-                assertThat(isChanged && !isReported).as("unreported change with seed %d", seed).isFalse();
+                assertThat(isChanged && !isReported)
+                        .as("unreported change with seed %d", seed)
+                        .isFalse();
                 changedCount += isChanged ? 1 : 0;
                 unreportedCount += isReported ? 0 : 1;
             }

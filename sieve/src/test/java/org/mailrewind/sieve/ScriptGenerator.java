@@ -41,7 +41,9 @@ final class ScriptGenerator {
 
     /** Returns an {@code if} or {@code elsif} branch for {@link #joinRules}. */
     String generateRule() {
-        return pick("if ", "if ", "elsif ") + (random.nextInt(8) == 0 ? generateFlagTest() : generateTest(0)) + generateBlock(0);
+        return pick("if ", "if ", "elsif ")
+                + (random.nextInt(8) == 0 ? generateFlagTest() : generateTest(0))
+                + generateBlock(0);
     }
 
     static String joinRules(List<String> rules) {

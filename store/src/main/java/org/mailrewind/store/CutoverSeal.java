@@ -59,7 +59,7 @@ final class CutoverSeal {
 
     /** Logs the Cutover at the shard's next position. */
     void writeRows(ShardWriter shard, MailboxId id, long stageId) {
-        long position = shard.allocatePosition();
+        long position = shard.allocatePosition(id, head.version);
         List<FolderChange> changes = new ArrayList<>(linkedFolders.size());
         for (LinkedFolder linked : linkedFolders) {
             Folder folder = linked.folder;

@@ -26,14 +26,6 @@ public final class HistoryTable {
 
     private static final int MAX_CHANGED_UID_COUNT = 65_536;
 
-    private static final int INITIAL_ROW_BUFFER_BYTES = 512;
-
-    /** Receives a serialized {@link HistoryRecord}, which is valid during the call only. */
-    @FunctionalInterface
-    public interface SerializedRecordVisitor {
-        void visit(byte[] bytes, int start, int end);
-    }
-
     private final Rows rows;
     private final MailboxId mailbox;
     private final MailboxHead head;
@@ -47,27 +39,6 @@ public final class HistoryTable {
     /** Opens the records after {@code position}. */
     public HistoryCursor open(long position) {
         return new HistoryCursor(this, scanRows(position));
-    }
-
-    /** Visits the records after {@code position} without parsing them. */
-    public void visitSerialized(long position, SerializedRecordVisitor visitor) {
-        ValueBuffer buffer = new ValueBuffer(INITIAL_ROW_BUFFER_BYTES);
-        try (Cursor cursor = scanRows(position)) {
-            while (cursor.next()) {
-                visitRow(cursor, buffer, visitor);
-            }
-        }
-    }
-
-    private void visitRow(Cursor cursor, ValueBuffer buffer, SerializedRecordVisitor visitor) {
-        int end = buffer.read(cursor);
-        Decoder in = new Decoder(buffer.getArray());
-        if (readPreamble(in) == 0) {
-            visitor.visit(buffer.getArray(), in.getOffset(), end);
-        } else {
-            byte[] completed = decodeRecord(cursor.getValue()).toByteArray();
-            visitor.visit(completed, 0, completed.length);
-        }
     }
 
     private Cursor scanRows(long position) {
@@ -210,8 +181,17 @@ public final class HistoryTable {
         return value.length;
     }
 
+    /** Returns the first changed UID of the row at {@code in}, which must have one. */
+    static long readFirstUid(Decoder in) {
+        // The stage id and the size of the links; then the first link's folder id, position and UID count.
+        for (int index = 0; index < 5; index++) {
+            in.readVarint();
+        }
+        return in.readSigned();
+    }
+
     /** Moves to a row's record, and returns the stage id of {@link #append}. */
-    private static long readPreamble(Decoder in) {
+    static long readPreamble(Decoder in) {
         long stageId = in.readVarint();
         in.skip(in.readInt());
         return stageId;

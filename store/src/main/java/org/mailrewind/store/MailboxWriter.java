@@ -115,7 +115,7 @@ public final class MailboxWriter extends StoredMailbox {
      */
     public HistoryRecord applyVerb(HistoryRecord.Builder record, Set<MessageId> forwardedIds) {
         this.forwardedIds = forwardedIds;
-        position = shard.allocatePosition();
+        position = shard.allocatePosition(id, head.version);
         prefetchEmails(record.getVerb());
         try {
             return finishVerb(record);
@@ -136,7 +136,7 @@ public final class MailboxWriter extends StoredMailbox {
 
     /** Applies a Cutover whose message and discard records are those of the stage, which must be publishable. */
     public void publishStage(Verb cutover) {
-        position = shard.allocatePosition();
+        position = shard.allocatePosition(id, head.version);
         publishedStageId = getReleasedStage().publish();
         finishVerb(HistoryRecord.newBuilder().setVerb(cutover));
         getReleasedStage().finishPublishing();

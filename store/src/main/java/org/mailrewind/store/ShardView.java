@@ -1,29 +1,51 @@
 package org.mailrewind.store;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.kv.CachedRows;
 import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.RowReader;
 import org.mailrewind.store.kv.Snapshot;
+import org.mailrewind.store.segment.ReplaySegments;
 
 /** A shard as of one applied batch. It keeps overwritten rows on disk, so close it within seconds. */
 public final class ShardView extends ShardReader implements AutoCloseable {
+    final @Nullable ViewSegments segments;
     private final Runnable closer;
     private @Nullable ShardCounters counters;
 
     /** Takes ownership of {@code snapshot}. */
     public ShardView(Snapshot snapshot) {
-        this(snapshot, snapshot::close);
+        this(snapshot, snapshot::close, null);
+    }
+
+    /** Creates a view whose replays read {@code segments}, unless those belong to rows that have been replaced. */
+    public ShardView(Snapshot snapshot, ReplaySegments segments) {
+        this(
+                snapshot,
+                snapshot::close,
+                segments.belongsTo(snapshot.getDirectory()) ? new ViewSegments(segments) : null);
     }
 
     /** Creates a view that never blocks. Its reads may throw {@link CachedRows.MissException}. */
     public ShardView(CachedRows cachedRows) {
-        this(cachedRows, () -> {});
+        this(cachedRows, () -> {}, null);
     }
 
-    private ShardView(RowReader snapshot, Runnable closer) {
+    private ShardView(RowReader snapshot, Runnable closer, @Nullable ViewSegments segments) {
         super(new ReadOnlyRows(snapshot));
         this.closer = closer;
+        this.segments = segments;
+    }
+
+    /**
+     * Returns, in id order, at least the ids of the mailboxes with a verb after {@code position}. It reads no row, and
+     * returns null if the replay segments do not cover that range.
+     */
+    public long @Nullable [] findMailboxIdsWrittenAfter(long position) {
+        Long2LongMap lastPositions =
+                segments == null ? null : segments.files.findLastPositions(position, getPosition());
+        return lastPositions == null ? null : SegmentBuilder.sortMailboxIds(lastPositions);
     }
 
     @Override
@@ -37,6 +59,9 @@ public final class ShardView extends ShardReader implements AutoCloseable {
 
     @Override
     public void close() {
+        if (segments != null) {
+            segments.close();
+        }
         closer.run();
     }
 }

@@ -13,6 +13,7 @@ import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.WriteBuffer;
+import org.mailrewind.store.segment.ReplaySegments;
 
 /** The latest state of a shard, for its apply thread. Changes become visible to views at {@link #commit}. */
 public final class ShardWriter extends ShardReader implements AutoCloseable {
@@ -26,6 +27,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     final ChangeListener listener;
     ShardCounters counters;
     private final WriteBuffer buffer;
+    private final ReplaySegments replaySegments;
     /** By the low bits of a mailbox id: a shard position that no write of the mailbox's head came after. Not replicated. */
     private final long[] lastWritePositions = new long[WRITE_POSITION_SLOT_COUNT];
 
@@ -40,6 +42,12 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         counters = ShardCounters.decode(buffer.get(META, COUNTERS_KEY));
         savedCounters = counters.encode();
         Arrays.fill(lastWritePositions, counters.position);
+        replaySegments = new ReplaySegments(buffer.getDirectory(), counters.position);
+    }
+
+    /** Any thread may call this and use the result. */
+    public ReplaySegments getReplaySegments() {
+        return replaySegments;
     }
 
     @Override
@@ -144,7 +152,9 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         return counters.tracksArrivals() ? new Arrival(counters.position, counters.timeMs) : Arrival.UNKNOWN;
     }
 
-    long allocatePosition() {
+    /** Returns the position of a mailbox's next verb. The same command must write its history row, for good. */
+    long allocatePosition(MailboxId mailbox, long previousPosition) {
+        replaySegments.getRecentVerbs().addVerb(counters.position + 1, mailbox.value(), previousPosition);
         if (counters.indexedTimeMs != counters.timeMs) {
             counters.indexedTimeMs = counters.timeMs;
             buffer.put(

@@ -21,6 +21,7 @@ import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.StorageException;
+import org.mailrewind.store.segment.ReplaySegments;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,7 +66,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     private final UndoApplier undoApplier;
     private final Listener listener;
     private final Executor checkpointExecutor;
-    private ShardWriter shard;
+    private volatile ShardWriter shard;
     private CommandApplier applier;
 
     public ShardStateMachine(
@@ -76,6 +77,11 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         this.checkpointExecutor = checkpointExecutor;
         shard = new ShardWriter(database.openWriteBuffer(), listener);
         applier = new CommandApplier(shard, undoApplier, listener::onCommandFailure);
+    }
+
+    /** Any thread may call this. */
+    public ReplaySegments getReplaySegments() {
+        return shard.getReplaySegments();
     }
 
     @Override

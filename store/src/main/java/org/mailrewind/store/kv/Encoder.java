@@ -86,6 +86,14 @@ public final class Encoder {
         return putBytes(value.getBytes(UTF_8));
     }
 
+    public int getSizeBytes() {
+        return length;
+    }
+
+    public void clear() {
+        length = 0;
+    }
+
     public byte[] build() {
         return Arrays.copyOf(bytes, length);
     }

@@ -35,7 +35,7 @@ final class Generation {
     final SpaceReclaimer spaceReclaimer;
 
     private final StorageEngine engine;
-    private final Path directory;
+    final Path directory;
     private final List<ColumnFamilyHandle> handles = new ArrayList<>();
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final CompletableFuture<Void> closed = new CompletableFuture<>();

@@ -1,5 +1,6 @@
 package org.mailrewind.store.kv;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -84,5 +85,10 @@ public final class Snapshot implements RowReader, AutoCloseable {
             generation.rocks.releaseSnapshot(rocksSnapshot);
             generation.release();
         }
+    }
+
+    /** Returns the directory of these rows, which is deleted when a checkpoint replaces them. */
+    public Path getDirectory() {
+        return generation.directory;
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.store.kv;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -178,5 +179,10 @@ public final class WriteBuffer implements Rows, AutoCloseable {
 
         @Override
         public void close() {}
+    }
+
+    /** Returns the directory of these rows, which is deleted when a checkpoint replaces them. */
+    public Path getDirectory() {
+        return generation.directory;
     }
 }

@@ -2,6 +2,8 @@ package org.mailrewind.systemtests.property;
 
 import static org.mailrewind.systemtests.property.Checker.RECORDS_EQUAL_MODEL;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -17,6 +19,7 @@ import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.client.proto.UpdateAccount;
+import org.mailrewind.store.SegmentBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.systemtests.property.UndoPlan.KnownPoint;
 import org.mailrewind.systemtests.reference.Change;
@@ -180,6 +183,9 @@ final class Operator {
 
     private UndoTotals runStep(
             UndoDirective.Builder directive, UndoStep step, Runnable afterTask, Runnable interference) {
+        if (directiveCount % 3 != 0) {
+            buildReplaySegment();
+        }
         directive.setStep(step).setSequence(++directiveCount).setActiveFilter(activeFilter.toProto());
         var request = ControlRequest.newBuilder().setDirectUndo(directive);
         long deadlineNanos = System.nanoTime() + SteppedShard.TIMEOUT.toNanos();
@@ -197,6 +203,15 @@ final class Operator {
             }
         }
         throw new AssertionError(step + " is not done after " + SteppedShard.TIMEOUT);
+    }
+
+    /** Not every step gets one, so that replays read from segments, from rows and from both. */
+    private void buildReplaySegment() {
+        try (ShardView view = shard.openView()) {
+            SegmentBuilder.updateSegments(view, 1, Long.MAX_VALUE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private long beginOperation() {

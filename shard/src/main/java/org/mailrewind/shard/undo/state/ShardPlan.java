@@ -9,24 +9,32 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.RulesVersion;
-import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.PositionRange;
 import org.mailrewind.replay.Repair;
 import org.mailrewind.replay.ReplayPlan;
-import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoState;
-import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.ShardReader;
 
 /** Everything that a step's replays have in common: the repairs and their compiled filters. Thread-safe. */
 public final class ShardPlan {
     private final ReplayPlan replayPlan;
     private final Map<Long, ResolvedRepair> repairsByUndo = new HashMap<>();
-    private final Map<Long, SieveScript> filtersByUndo = new ConcurrentHashMap<>();
+    private final Map<Long, ReplayFilter> filtersByUndo = new ConcurrentHashMap<>();
 
-    private ShardPlan(List<ResolvedRepair> committed, ResolvedRepair open) {
+    private final boolean usesShortcuts;
+
+    /** Release 0.1.0, which decodes some headers differently, may have computed the verdicts up to this position. */
+    private final long lastForeignVerdictPosition;
+
+    private ShardPlan(ShardReader reader, List<ResolvedRepair> committed, ResolvedRepair open, boolean usesShortcuts) {
+        this.usesShortcuts = usesShortcuts;
+        lastForeignVerdictPosition = reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)
+                ? reader.getLastUntrackedArrival().position()
+                : Long.MAX_VALUE;
         committed.forEach(repair -> repairsByUndo.put(repair.getUndo(), repair));
         repairsByUndo.put(open.getUndo(), open);
         replayPlan = new ReplayPlan(
@@ -39,7 +47,7 @@ public final class ShardPlan {
         List<ResolvedRepair> committed = UndoRows.listCommitted(reader);
         ResolvedRepair repair = state.getRepair();
         if (state.getStep() != UndoStep.UNDO_STEP_VERIFY) {
-            return new ShardPlan(committed, repair);
+            return new ShardPlan(reader, committed, repair, true);
         }
         // An empty repair changes nothing, so any difference that it finds is a fault.
         ResolvedRepair emptyRepair = ResolvedRepair.newBuilder()
@@ -47,16 +55,23 @@ public final class ShardPlan {
                 .setRewindPosition(repair.getRewindPosition())
                 .setRulesVersion(RulesVersion.LATEST.getStoredNumber())
                 .build();
-        return new ShardPlan(committed, emptyRepair);
+        return new ShardPlan(reader, committed, emptyRepair, false);
     }
 
     /** Returns the plan of an open undo, or the one that a committed undo had. */
     public static ShardPlan createForRepair(ShardReader reader, ResolvedRepair repair) {
+        return createForRepair(reader, repair, true);
+    }
+
+    /** Lets the caller choose {@link #usesShortcuts()}. */
+    public static ShardPlan createForRepair(ShardReader reader, ResolvedRepair repair, boolean usesShortcuts) {
         return new ShardPlan(
+                reader,
                 UndoRows.listCommitted(reader).stream()
                         .filter(earlier -> earlier.getUndo() < repair.getUndo())
                         .toList(),
-                repair);
+                repair,
+                usesShortcuts);
     }
 
     public ReplayPlan getReplayPlan() {
@@ -71,14 +86,28 @@ public final class ShardPlan {
         return replayPlan.getStartPosition();
     }
 
-    /** Returns whether a filter that was activated after the undo's repair was set decided the delivery. */
-    public boolean isSuperseded(long undo, Deliver deliver) {
-        return deliver.getFilterVersion() > getRepair(undo).getLastFilterVersion();
+    /** If false, as in a verification, a replay reads no replay segment and evaluates each filter in full. */
+    public boolean usesShortcuts() {
+        return usesShortcuts;
     }
 
-    public SieveScript getFilter(long undo) {
-        return filtersByUndo.computeIfAbsent(
-                undo, _ -> FilterEvaluator.compile(getRepair(undo).getRepair().getFilterSource()));
+    /** Returns whether evaluating the delivery's recorded filter version again would give its recorded verdict. */
+    public boolean trustsRecordedVerdict(DeliveryOutline delivery) {
+        // A repeat was filtered with its own trace headers, and is replayed with those of the first delivery.
+        return usesShortcuts && delivery.getPosition() > lastForeignVerdictPosition && !delivery.isRepeat();
+    }
+
+    /** Returns whether a filter that was activated after the undo's repair was set decided the delivery. */
+    public boolean isSuperseded(long undo, DeliveryOutline delivery) {
+        return delivery.getFilterVersion() > getRepair(undo).getLastFilterVersion();
+    }
+
+    public ReplayFilter getFilter(long undo) {
+        ReplayFilter filter = filtersByUndo.get(undo);
+        return filter != null
+                ? filter
+                : filtersByUndo.computeIfAbsent(
+                        undo, _ -> new ReplayFilter(getRepair(undo).getRepair().getFilterSource()));
     }
 
     private ResolvedRepair getRepair(long undo) {

@@ -5,13 +5,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UndoTotalsBuilder;
@@ -19,21 +17,21 @@ import org.mailrewind.client.proto.MailboxTotal;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
-import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.MailboxReplay;
 import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.RepairFilter;
 import org.mailrewind.replay.UnchangedEmail;
-import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.shard.undo.state.ShardPlan;
-import org.mailrewind.store.EmailReader;
-import org.mailrewind.store.EmailTable;
-import org.mailrewind.store.HeaderCursor;
+import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.StoredMailbox;
 
 /**
@@ -44,9 +42,17 @@ import org.mailrewind.store.StoredMailbox;
  */
 public final class MailboxReplayer {
     private static final int BASE_SIZE_BYTES = 2200;
-    private static final int TRACKED_MESSAGE_SIZE_BYTES = 270;
-    private static final int SUBJECT_OVERHEAD_BYTES = 64;
-    private static final int VERBS_PER_CANCELLATION_CHECK = 1024;
+
+    /** Includes the 130 bytes that a cutover needs per change. */
+    private static final int TRACKED_MESSAGE_SIZE_BYTES = 450;
+
+    private static final int DESCRIPTION_OVERHEAD_BYTES = 144;
+    private static final int FOLDER_OVERHEAD_BYTES = 400;
+    private static final int MEMORY_PER_LAYOUT_BYTE = 8;
+    private static final int CHANGES_PER_PAGE = 256;
+
+    /** Counts the bytes of records and of searched bodies: about a millisecond of work. */
+    private static final int BYTES_PER_CANCELLATION_CHECK = 128 * 1024;
 
     private final ShardPlan plan;
     private final MailboxId id;
@@ -56,7 +62,7 @@ public final class MailboxReplayer {
     private final VerdictTally verdicts = new VerdictTally();
 
     /** Taken while the filter has the header in hand, which saves the notice a random read per change. */
-    private final Long2ObjectMap<String> subjects = new Long2ObjectOpenHashMap<>(4);
+    private final Long2ObjectMap<EmailDescription> descriptions = new Long2ObjectOpenHashMap<>(4);
 
     /**
      * The emails that earlier cutovers in the window changed. Their recorded verdicts no longer tell whether they will
@@ -64,14 +70,14 @@ public final class MailboxReplayer {
      */
     private LongSet previouslyChangedEmailIds;
 
-    private long subjectBytes;
+    private long variableSizeBytes;
+    private long recordBytes;
+    private long checkedBytes;
     private long verbCount;
     private long version;
 
     // Set only during catchUp.
-    private @Nullable StoredMailbox currentMailbox;
-    private @Nullable HeaderCursor headers;
-    private @Nullable EmailReader bodies;
+    private @Nullable RepairEvaluator evaluator;
 
     public MailboxReplayer(ShardPlan plan, Address address, StoredMailbox mailbox) {
         this.plan = plan;
@@ -79,7 +85,11 @@ public final class MailboxReplayer {
         this.address = address;
         List<HistoryRecord> layoutEntries = mailbox.getHistory().listLayoutEntries(plan.getStartPosition());
         this.replay = new MailboxReplay(
-                plan.getReplayPlan(), this::evaluateFilter, new LiveMailboxAdapter(mailbox), layoutEntries);
+                plan.getReplayPlan(), new EmailAccess(), new LiveMailboxAdapter(mailbox), layoutEntries);
+        for (HistoryRecord entry : layoutEntries) {
+            variableSizeBytes += (long) FOLDER_OVERHEAD_BYTES * entry.getLayoutEventsCount()
+                    + (long) MEMORY_PER_LAYOUT_BYTE * entry.getSerializedSize();
+        }
         this.previouslyChangedEmailIds = plan.getReplayPlan().getOpenRepair().filterRange() == null
                 ? LongSets.EMPTY_SET
                 : listChangedEmailIds(mailbox, layoutEntries);
@@ -107,39 +117,36 @@ public final class MailboxReplayer {
      * @throws CancellationException once {@code isCancelled} returns true
      */
     public long catchUp(StoredMailbox mailbox, BooleanSupplier isCancelled) {
-        return replayNewRecords(mailbox, isCancelled, null);
-    }
-
-    private long replayNewRecords(
-            StoredMailbox mailbox, BooleanSupplier isCancelled, @Nullable Consumer<HistoryRecord> observer) {
         version = mailbox.getVersion();
         if (version <= replay.getLastPosition()) {
             return 0;
         }
         long previousVerbCount = verbCount;
-        currentMailbox = mailbox;
         RecordOutline outline = new RecordOutline();
-        try {
-            mailbox.getHistory().visitSerialized(replay.getLastPosition(), (bytes, start, end) -> {
-                if (++verbCount % VERBS_PER_CANCELLATION_CHECK == 0 && isCancelled.getAsBoolean()) {
-                    throw new CancellationException("the step has stopped");
-                }
-                outline.read(bytes, start, end);
-                if (observer != null) {
-                    observer.accept(outline.parseRecord());
-                }
-                replay.accept(outline);
+        try (ReplayReader reader = new ReplayReader(mailbox, plan.usesShortcuts())) {
+            evaluator = new RepairEvaluator(plan, mailbox, reader, trackedIdsByUndo);
+            checkedBytes = recordBytes;
+            reader.visitRecords(replay.getLastPosition(), (bytes, start, end) -> {
+                countRecord(end - start, isCancelled);
+                replay.accept(outline.read(bytes, start, end));
             });
         } finally {
-            if (headers != null) {
-                headers.close();
-            }
-            headers = null;
-            bodies = null;
-            currentMailbox = null;
+            evaluator = null;
             previouslyChangedEmailIds = LongSets.EMPTY_SET;
         }
         return verbCount - previousVerbCount;
+    }
+
+    private void countRecord(int sizeBytes, BooleanSupplier isCancelled) {
+        verbCount++;
+        recordBytes += sizeBytes;
+        long workBytes = recordBytes + Objects.requireNonNull(evaluator).getSearchedBytes();
+        if (workBytes - checkedBytes > BYTES_PER_CANCELLATION_CHECK) {
+            checkedBytes = workBytes;
+            if (isCancelled.getAsBoolean()) {
+                throw new CancellationException("the step has stopped");
+            }
+        }
     }
 
     /** Returns the whole diff. {@code mailbox} must be that of the last {@link #catchUp}. */
@@ -152,15 +159,15 @@ public final class MailboxReplayer {
     }
 
     /** Returns this mailbox's share of the report. {@code mailbox} must be that of the last {@link #catchUp}. */
-    UndoTotals computeTotals(StoredMailbox mailbox) {
+    public UndoTotals computeTotals(StoredMailbox mailbox) {
         ChangeTally changes = new ChangeTally();
-        for (long messageId : replay.listChangedIds(new LiveMailboxAdapter(mailbox))) {
-            replay.computeChanges(new long[] {messageId}).getChangesList().forEach(changes::add);
+        long[] ids = replay.listChangedIds(new LiveMailboxAdapter(mailbox));
+        for (int start = 0; start < ids.length; start += CHANGES_PER_PAGE) {
+            long[] page = Arrays.copyOfRange(ids, start, Math.min(ids.length, start + CHANGES_PER_PAGE));
+            replay.computeChanges(page).getChangesList().forEach(changes::add);
         }
-        // The builder bounds the number of rows.
-        return new UndoTotalsBuilder()
-                .add(getTotals(changes, replay.computeLayoutDiff().getFoldersCount()))
-                .build();
+        return UndoTotalsBuilder.limitRows(
+                getTotals(changes, replay.computeLayoutDiff().getFoldersCount()));
     }
 
     public List<UnchangedEmail> listUnchangedEmails() {
@@ -184,16 +191,14 @@ public final class MailboxReplayer {
         return version;
     }
 
-    /** Keeps each subject that it reads, so that a notice rendered again while writes are held reads no header. */
-    public Function<EmailId, String> getSubjects(StoredMailbox mailbox) {
-        return emailId -> {
-            String subject = subjects.get(emailId.value());
-            return subject != null ? subject : keepSubject(emailId, readSubject(mailbox, emailId));
-        };
+    /** Returns null unless a repair has changed the email's verdict. */
+    @Nullable
+    EmailDescription findDescription(EmailId emailId) {
+        return descriptions.get(emailId.value());
     }
 
     /** Returns this mailbox's share of the report, given the tally of its diff. */
-    public UndoTotals getTotals(ChangeTally changes, int folderChangeCount) {
+    private UndoTotals getTotals(ChangeTally changes, int folderChangeCount) {
         UndoTotals.Builder totals =
                 UndoTotals.newBuilder().setVerbsReplayed(verbCount).setFolderChanges(folderChangeCount);
         verdicts.addTo(totals);
@@ -216,50 +221,51 @@ public final class MailboxReplayer {
     }
 
     public long estimateSizeBytes() {
-        return BASE_SIZE_BYTES + subjectBytes + (long) TRACKED_MESSAGE_SIZE_BYTES * replay.getTrackedMessageCount();
+        long trackedIdBytes = 0;
+        for (TrackedIds ids : trackedIdsByUndo.values()) {
+            trackedIdBytes += ids.estimateSizeBytes();
+        }
+        return BASE_SIZE_BYTES
+                + trackedIdBytes
+                + variableSizeBytes
+                + (long) TRACKED_MESSAGE_SIZE_BYTES * replay.getTrackedMessageCount();
     }
 
     public static String readSubject(StoredMailbox mailbox, EmailId emailId) {
-        return parseSubject(ByteBuffer.wrap(mailbox.getEmails().readHeader(emailId)));
+        return Objects.requireNonNullElse(
+                HeaderBlock.of(mailbox.getEmails().readHeader(emailId)).findText("Subject"), "");
     }
 
-    private Verdict evaluateFilter(long undo, EmailId emailId, Deliver deliver, Predicate<String> folderExists) {
-        if (plan.isSuperseded(undo, deliver)) {
-            return deliver.getVerdict();
+    private final class EmailAccess implements RepairFilter {
+        @Override
+        public Verdict evaluate(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
+            if (plan.isSuperseded(undo, delivery)) {
+                return delivery.getVerdict();
+            }
+            Verdict verdict = Objects.requireNonNull(evaluator).evaluateFilter(undo, delivery, folderExists);
+            if (undo == plan.getUndo()) {
+                verdicts.add(delivery.getVerdict(), verdict);
+                if (!verdict.equals(delivery.getVerdict())
+                        || previouslyChangedEmailIds.contains(delivery.getPosition())) {
+                    keepDescription(delivery);
+                }
+            }
+            return verdict;
         }
-        EmailTable table = Objects.requireNonNull(currentMailbox).getEmails();
-        if (headers == null) {
-            // The record being replayed is the first that needs a header. A repeat's earlier email is a point read.
-            headers = table.openHeaders(replay.getLastPosition() - 1);
-            bodies = table.createReader();
+
+        @Override
+        public @Nullable DeliveredMessage describeMessage(DeliveryOutline delivery) {
+            return Objects.requireNonNull(evaluator).describeMessage(delivery);
         }
-        ByteBuffer header = headers.read(emailId);
-        Verdict verdict = FilterEvaluator.evaluate(
-                plan.getFilter(undo),
-                deliver.getEnvelope(),
-                deliver.getSizeBytes(),
-                header,
-                Objects.requireNonNull(bodies).openEmail(emailId, header),
-                folderExists,
-                trackedIdsByUndo
-                        .computeIfAbsent(undo, _ -> new TrackedIds())
-                        .startStoredDelivery(Objects.requireNonNull(currentMailbox), emailId));
-        if (undo == plan.getUndo()) {
-            verdicts.add(deliver.getVerdict(), verdict);
-            if (!verdict.equals(deliver.getVerdict()) || previouslyChangedEmailIds.contains(emailId.value())) {
-                keepSubject(emailId, parseSubject(header));
+
+        private void keepDescription(DeliveryOutline delivery) {
+            if (!delivery.isRepeat()) {
+                EmailDescription description = Objects.requireNonNull(evaluator).describeEmail(delivery);
+                descriptions.put(delivery.getPosition(), description);
+                int characterCount = description.getSubject().length()
+                        + description.getSender().length();
+                variableSizeBytes += DESCRIPTION_OVERHEAD_BYTES + (long) Character.BYTES * characterCount;
             }
         }
-        return verdict;
-    }
-
-    private String keepSubject(EmailId emailId, String subject) {
-        subjects.put(emailId.value(), subject);
-        subjectBytes += SUBJECT_OVERHEAD_BYTES + subject.length();
-        return subject;
-    }
-
-    private static String parseSubject(ByteBuffer header) {
-        return Objects.requireNonNullElse(HeaderBlock.of(header).findText("Subject"), "");
     }
 }

@@ -35,11 +35,15 @@ record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements 
 
     @Override
     public @Nullable DeliveredMessage findDeliveredMessage(long messageId) {
-        return null;
+        return replayer.getReplay().findDeliveredMessage(messageId);
     }
 
     @Override
     public EmailDescription describeEmail(EmailId emailId) {
+        EmailDescription description = replayer.findDescription(emailId);
+        if (description != null) {
+            return description;
+        }
         EmailTable emails = mailbox.getEmails();
         return EmailDescriptions.describe(
                 HeaderBlock.of(emails.readHeader(emailId)), emails.get(emailId).internalDateMs());

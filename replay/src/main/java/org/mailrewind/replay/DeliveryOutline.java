@@ -1,0 +1,98 @@
+package org.mailrewind.replay;
+
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.Envelope;
+import org.mailrewind.model.proto.Verdict;
+
+/** The {@link Deliver} of a {@link RecordOutline}'s current record, parsed only as far as it is used. */
+public final class DeliveryOutline {
+    private static final DecodingCache<Verdict> VERDICTS =
+            new DecodingCache<>(bytes -> FieldScanner.parseMessage(Verdict.parser(), bytes, 0, bytes.length));
+
+    private final FieldScanner in;
+    private int start;
+    private int end;
+    private int envelopeStart;
+    private int envelopeEnd;
+    private long position;
+    private long timeMs;
+    private int sizeBytes;
+    private long filterVersion;
+    private long repeatOf;
+    private boolean isDuplicate;
+    private Verdict verdict = Verdict.getDefaultInstance();
+
+    DeliveryOutline(FieldScanner in) {
+        this.in = in;
+    }
+
+    DeliveryOutline read(long recordPosition, long recordTimeMs, int actionStart, int actionEnd) {
+        position = recordPosition;
+        timeMs = recordTimeMs;
+        start = actionStart;
+        end = actionEnd;
+        envelopeStart = 0;
+        envelopeEnd = 0;
+        sizeBytes = 0;
+        filterVersion = 0;
+        repeatOf = 0;
+        isDuplicate = false;
+        verdict = Verdict.getDefaultInstance();
+        for (in.offset = start; in.offset < end; ) {
+            switch (in.readField(end)) {
+                case Deliver.ENVELOPE_FIELD_NUMBER -> {
+                    envelopeStart = in.valueStart;
+                    envelopeEnd = in.offset;
+                }
+                case Deliver.SIZE_BYTES_FIELD_NUMBER -> sizeBytes = (int) in.value;
+                case Deliver.VERDICT_FIELD_NUMBER -> verdict = VERDICTS.decodeRange(in.bytes, in.valueStart, in.offset);
+                case Deliver.FILTER_VERSION_FIELD_NUMBER -> filterVersion = in.value;
+                case Deliver.REPEAT_OF_FIELD_NUMBER -> repeatOf = in.value;
+                case Deliver.DUPLICATE_FIELD_NUMBER -> isDuplicate = in.value != 0;
+                default -> {}
+            }
+        }
+        return this;
+    }
+
+    public Deliver parseDeliver() {
+        return FieldScanner.parseMessage(Deliver.parser(), in.bytes, start, end);
+    }
+
+    public Envelope parseEnvelope() {
+        return FieldScanner.parseMessage(Envelope.parser(), in.bytes, envelopeStart, envelopeEnd);
+    }
+
+    public long getPosition() {
+        return position;
+    }
+
+    public long getTimeMs() {
+        return timeMs;
+    }
+
+    public EmailId getEmailId() {
+        return new EmailId(isRepeat() ? repeatOf : position);
+    }
+
+    public int getSizeBytes() {
+        return sizeBytes;
+    }
+
+    public long getFilterVersion() {
+        return filterVersion;
+    }
+
+    public Verdict getVerdict() {
+        return verdict;
+    }
+
+    public boolean isRepeat() {
+        return repeatOf != 0;
+    }
+
+    boolean isDuplicate() {
+        return isDuplicate;
+    }
+}

@@ -1,0 +1,121 @@
+package org.mailrewind.store;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.EmailSource;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.segment.FieldSet;
+import org.mailrewind.store.segment.SegmentEntry;
+import org.mailrewind.store.segment.SegmentReader;
+
+/** Reads one mailbox's history, and the emails that it delivers, for a replay. One thread uses an instance. */
+public final class ReplayReader implements AutoCloseable {
+    /** Receives a serialized {@code HistoryRecord}, which is the <em>current record</em> during the call. */
+    @FunctionalInterface
+    public interface RecordVisitor {
+        void visitRecord(byte[] bytes, int start, int end);
+    }
+
+    private final StoredMailbox mailbox;
+    private final @Nullable ViewSegments segments;
+    private final HistoryRange history;
+    private @Nullable EmailReader bodies;
+
+    // Of the current record.
+    private @Nullable SegmentEntry entry;
+    private byte[] row = Keys.EMPTY_VALUE;
+    private int rowStart;
+    private @Nullable ByteBuffer header;
+
+    /** Unless {@code usesSegments} is true, only rows are read, even if the view has replay segments. */
+    public ReplayReader(StoredMailbox mailbox, boolean usesSegments) {
+        this.mailbox = mailbox;
+        segments = usesSegments && mailbox.reader instanceof ShardView view ? view.segments : null;
+        history = new HistoryRange(mailbox.rows, mailbox.id, segments == null ? null : segments.files.getRecentVerbs());
+    }
+
+    /** Visits the records after {@code position}. */
+    public void visitRecords(long position, RecordVisitor visitor) {
+        SegmentReader.Visitor rangeVisitor = new SegmentReader.Visitor() {
+            @Override
+            public void visitEntry(SegmentEntry next) {
+                entry = next;
+                visitRow(next.getArray(), next.getRowStart(), next.getRowEnd(), visitor);
+            }
+
+            @Override
+            public void visitGap(long after, long last) {
+                entry = null;
+                history.visitRows(after, last, (bytes, sizeBytes) -> visitRow(bytes, 0, sizeBytes, visitor));
+            }
+        };
+        if (segments != null) {
+            segments.visitRange(mailbox.id, position, mailbox.getVersion(), rangeVisitor);
+        } else if (position < mailbox.getVersion()) {
+            rangeVisitor.visitGap(position, mailbox.getVersion());
+        }
+    }
+
+    private void visitRow(byte[] bytes, int start, int end, RecordVisitor visitor) {
+        row = bytes;
+        rowStart = start;
+        header = null;
+        Decoder in = new Decoder(bytes, start);
+        if (HistoryTable.readPreamble(in) == 0) {
+            visitor.visitRecord(bytes, in.getOffset(), end);
+        } else {
+            byte[] completed = mailbox.history
+                    .decodeRecord(Arrays.copyOfRange(bytes, start, end))
+                    .toByteArray();
+            visitor.visitRecord(completed, 0, completed.length);
+        }
+    }
+
+    /** Returns the UID of the only message that the current record, a delivery, has created. */
+    public long getDeliveredUid() {
+        return HistoryTable.readFirstUid(new Decoder(row, rowStart));
+    }
+
+    /**
+     * Returns the header block of the current record's email, valid until the next record.
+     *
+     * @param isRepeat whether an earlier record created the email
+     */
+    public ByteBuffer readHeader(EmailId id, boolean isRepeat) {
+        if (header == null) {
+            header = isRepeat ? ByteBuffer.wrap(mailbox.emails.readHeader(id)) : history.readHeader(id);
+        }
+        return header;
+    }
+
+    /** Like {@link #readHeader}, but the block may lack all but {@code fields}, and is valid until the next call. */
+    public ByteBuffer readHeaderFields(EmailId id, boolean isRepeat, FieldSet fields) {
+        ByteBuffer selected = entry == null ? null : entry.findHeaderFields(fields);
+        return selected != null ? selected : readHeader(id, isRepeat);
+    }
+
+    /** Returns the size of the current record's {@link #readHeader}, or zero if that would take a read. */
+    public int getHeaderSizeBytes() {
+        return header != null ? header.remaining() : entry != null ? entry.getHeaderSizeBytes() : 0;
+    }
+
+    /** See {@link ShardReader#getFilterSource}. */
+    public String readFilterSource(long version) {
+        return mailbox.reader.getFilterSource(version);
+    }
+
+    /** See {@link EmailReader#openEmail}. */
+    public EmailSource openEmail(EmailId id, ByteBuffer wholeHeader) {
+        if (bodies == null) {
+            bodies = mailbox.emails.createReader();
+        }
+        return bodies.openEmail(id, wholeHeader);
+    }
+
+    @Override
+    public void close() {
+        history.close();
+    }
+}

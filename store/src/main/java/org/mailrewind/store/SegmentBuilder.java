@@ -1,0 +1,126 @@
+package org.mailrewind.store;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.segment.SegmentEntry;
+import org.mailrewind.store.segment.SegmentPlanner;
+import org.mailrewind.store.segment.SegmentReader;
+import org.mailrewind.store.segment.SegmentWriter;
+
+/** Brings a replica's replay segments up to date with a view. New verbs, merges and rebuilds take the same path. */
+public final class SegmentBuilder {
+    /** An undo reads older history from the rows. */
+    private static final Duration MAX_AGE = Duration.ofHours(24);
+
+    private static final int ACCOUNT_PAGE_SIZE = 1024;
+
+    private final ShardView view;
+    private final ViewSegments segments;
+
+    private SegmentBuilder(ShardView view, ViewSegments segments) {
+        this.view = view;
+        this.segments = segments;
+    }
+
+    /**
+     * Deletes expired segments and builds at most one. Returns whether another is due.
+     *
+     * @param minVerbCount the fewest new verbs that get a segment
+     * @param maxSizeBytes bounds the replica's segments together
+     */
+    public static boolean updateSegments(ShardView view, int minVerbCount, long maxSizeBytes) throws IOException {
+        ViewSegments segments = view.segments;
+        // A node can return to release 0.1.0 until the level rises, and that release would never delete the files.
+        if (segments == null || !view.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            return false;
+        }
+        long oldestMs = Math.max(view.getHorizonMs(), view.getTimeMs() - MAX_AGE.toMillis());
+        // A segment near the horizon would expire, and be built again, at each advance.
+        long startMs = Math.max(oldestMs, view.getHorizonMs() == 0 ? 0 : (view.getHorizonMs() + view.getTimeMs()) / 2);
+        SegmentPlanner.Bounds bounds = new SegmentPlanner.Bounds(
+                view.getHorizonPosition(),
+                view.getPositionBefore(oldestMs),
+                Math.max(view.getHorizonPosition(), view.getPositionBefore(startMs)),
+                view.getPosition(),
+                minVerbCount,
+                maxSizeBytes);
+        SegmentPlanner planner = segments.files.getPlanner();
+        planner.deleteExcessSegments(bounds);
+        return planner.buildNextSegment(bounds, new SegmentBuilder(view, segments)::writeRange);
+    }
+
+    /** Returns the keys in the order of {@link MailboxId}. */
+    static long[] sortMailboxIds(Long2LongMap lastPositions) {
+        long[] ids = lastPositions.keySet().toLongArray();
+        LongArrays.quickSort(ids, Long::compareUnsigned);
+        return ids;
+    }
+
+    private void writeRange(long after, long last, SegmentWriter writer) {
+        Long2LongMap lastPositions = Objects.requireNonNullElseGet(
+                segments.files.findLastPositions(after, last), () -> readLastPositions(after, last));
+        for (long id : sortMailboxIds(lastPositions)) {
+            writeMailbox(new MailboxId(id), after, lastPositions.get(id), writer);
+        }
+    }
+
+    private Long2LongMap readLastPositions(long after, long last) {
+        Long2LongMap lastPositions = new Long2LongOpenHashMap();
+        for (List<StoredAccount> page = view.listAccounts(null, ACCOUNT_PAGE_SIZE);
+                !page.isEmpty();
+                page = view.listAccounts(page.getLast().id(), ACCOUNT_PAGE_SIZE)) {
+            for (StoredAccount account : page) {
+                MailboxHead head = view.findHead(account.id());
+                if (head != null && !head.reclaimed && head.version > after) {
+                    lastPositions.put(account.id().value(), Math.min(head.version, last));
+                }
+            }
+        }
+        return lastPositions;
+    }
+
+    private void writeMailbox(MailboxId id, long after, long last, SegmentWriter writer) {
+        try (HistoryRange history = new HistoryRange(view.rows, id, segments.files.getRecentVerbs())) {
+            segments.visitRange(id, after, last, new SegmentReader.Visitor() {
+                @Override
+                public void visitEntry(SegmentEntry entry) {
+                    writer.addEntry(entry);
+                }
+
+                @Override
+                public void visitGap(long gapAfter, long gapLast) {
+                    history.visitRows(
+                            gapAfter,
+                            gapLast,
+                            (bytes, sizeBytes) -> writeRow(Arrays.copyOf(bytes, sizeBytes), history, writer));
+                }
+            });
+        }
+        writer.endMailbox(id.value());
+    }
+
+    private static void writeRow(byte[] row, HistoryRange history, SegmentWriter writer) {
+        Decoder in = new Decoder(row);
+        HistoryTable.readPreamble(in);
+        HistoryRecord record = in.readMessage(HistoryRecord.parser());
+        byte[] header = null;
+        if (record.getVerb().hasDeliver() && record.getVerb().getDeliver().getRepeatOf() == 0) {
+            ByteBuffer stored = history.readHeader(new EmailId(record.getPosition()));
+            header = new byte[stored.remaining()];
+            stored.get(stored.position(), header);
+        }
+        writer.addRow(record.getPosition(), row, header);
+    }
+}
