@@ -10,11 +10,11 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MessageImages;
 
 /** Gives every history record's message images in one form. */
-final class LiveImages {
+public final class LiveImages {
     private LiveImages() {}
 
     /** Returns the record's images. A Cutover stores them only once, as its diff. */
-    static List<MessageImages> list(HistoryRecord record) {
+    public static List<MessageImages> list(HistoryRecord record) {
         if (!record.getVerb().hasCutover()) {
             return record.getImagesList();
         }

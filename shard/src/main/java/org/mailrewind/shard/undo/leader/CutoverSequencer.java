@@ -4,101 +4,95 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.proto.CutoverPart;
-import org.mailrewind.shard.undo.pacing.CutoverPacer;
+import org.mailrewind.shard.undo.state.CutoverApplier;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
-import org.mailrewind.shard.undo.worker.UndoResources;
 
 /**
- * Logs one shard's prepared cutovers and stage parts in rounds. Live requests queue behind them on the apply thread, so
- * one round is in the log at a time, and {@link CutoverPacer} and {@link ApplyBudget} decide its size and start.
- * Commands for a mailbox whose writes are held do not wait here. Thread-safe.
+ * Logs a shard's parts, many to a command. Live requests queue behind a command on the apply thread, so commands are
+ * small and few are in the log at a time. Their rate follows that of the paced workers that build the parts.
  */
 final class CutoverSequencer {
-    private record Item(CutoverPart part, CompletableFuture<CutoverOutcome> outcome) {
-        int getSizeBytes() {
-            return part.getSerializedSize();
+    private static final int MAX_COMMAND_ROW_COUNT = 1024;
+    private static final int MAX_COMMAND_BYTES = 128 << 10;
+    private static final int MAX_PENDING_COMMAND_COUNT = 2;
+
+    private final StepContext step;
+    private final BiConsumer<MailboxId, CutoverOutcome> listener;
+    private final BiConsumer<MailboxId, Throwable> failureListener;
+    private final Deque<CutoverPart> waiting = new ArrayDeque<>();
+    private long waitingRowCount;
+    private long waitingBytes;
+    private int pendingCommandCount;
+
+    CutoverSequencer(
+            StepContext step,
+            BiConsumer<MailboxId, CutoverOutcome> listener,
+            BiConsumer<MailboxId, Throwable> failureListener) {
+        this.step = step;
+        this.listener = listener;
+        this.failureListener = failureListener;
+    }
+
+    void addPart(CutoverPart part) {
+        waiting.add(part);
+        waitingRowCount += part.getRowCount();
+        waitingBytes += part.getSerializedSize();
+    }
+
+    /** Returns whether the next commands are full. Further parts would only wait, and be likelier to conflict. */
+    boolean isFull() {
+        return waitingRowCount >= MAX_PENDING_COMMAND_COUNT * MAX_COMMAND_ROW_COUNT
+                || waitingBytes >= MAX_PENDING_COMMAND_COUNT * MAX_COMMAND_BYTES;
+    }
+
+    void logWaitingParts() {
+        while (pendingCommandCount < MAX_PENDING_COMMAND_COUNT && !waiting.isEmpty()) {
+            logParts(takeParts());
         }
     }
 
-    private final StepLeader leader;
-    private final CutoverPacer pacer = new CutoverPacer();
-    private final Deque<Item> waiting = new ArrayDeque<>();
-    private boolean running;
-
-    CutoverSequencer(StepLeader leader) {
-        this.leader = leader;
+    private void logParts(List<CutoverPart> parts) {
+        pendingCommandCount++;
+        step.logCommand(
+                CutoverApplier.createCommand(step.state().getRepair().getUndo(), parts),
+                outcomes -> endCommand(parts, outcomes),
+                failure -> failCommand(parts, failure));
     }
 
-    /** Returns each cutover's outcome. One fails if any cutover that shares its command throws. */
-    List<CompletableFuture<CutoverOutcome>> submit(List<CutoverPart> cutovers) {
-        List<Item> items = cutovers.stream()
-                .map(cutover -> new Item(cutover, new CompletableFuture<>()))
-                .toList();
-        enqueue(items);
-        return items.stream().map(Item::outcome).toList();
-    }
-
-    private void enqueue(List<Item> items) {
-        synchronized (this) {
-            waiting.addAll(items);
-            if (running) {
-                return;
-            }
-            running = true;
+    /** An exception rolls a whole command back, so its parts are logged alone to find the one that fails. */
+    private void failCommand(List<CutoverPart> parts, Throwable failure) {
+        pendingCommandCount--;
+        if (parts.size() == 1) {
+            failureListener.accept(new MailboxId(parts.getFirst().getMailbox()), failure);
+        } else {
+            parts.forEach(part -> logParts(List.of(part)));
         }
-        runRound();
     }
 
-    private synchronized List<Item> takeRound() {
-        List<Item> round = new ArrayList<>();
-        int remainingBytes = pacer.getMaxRoundSizeBytes();
-        while (!waiting.isEmpty() && (round.isEmpty() || waiting.getFirst().getSizeBytes() <= remainingBytes)) {
-            round.add(waiting.removeFirst());
-            remainingBytes -= round.getLast().getSizeBytes();
+    private List<CutoverPart> takeParts() {
+        List<CutoverPart> parts = new ArrayList<>();
+        long rowCount = 0;
+        long sizeBytes = 0;
+        do {
+            CutoverPart part = waiting.removeFirst();
+            parts.add(part);
+            rowCount += part.getRowCount();
+            sizeBytes += part.getSerializedSize();
+        } while (!waiting.isEmpty()
+                && rowCount + waiting.getFirst().getRowCount() <= MAX_COMMAND_ROW_COUNT
+                && sizeBytes + waiting.getFirst().getSerializedSize() <= MAX_COMMAND_BYTES);
+        waitingRowCount -= rowCount;
+        waitingBytes -= sizeBytes;
+        return parts;
+    }
+
+    private void endCommand(List<CutoverPart> parts, List<CutoverOutcome> outcomes) {
+        pendingCommandCount--;
+        for (int index = 0; index < parts.size(); index++) {
+            listener.accept(new MailboxId(parts.get(index).getMailbox()), outcomes.get(index));
         }
-        running = !round.isEmpty();
-        return round;
-    }
-
-    private void runRound() {
-        List<Item> round = takeRound();
-        if (round.isEmpty()) {
-            return;
-        }
-        UndoResources resources = leader.step.resources;
-        long startNanos = resources.nanoClock().getAsLong();
-        propose(round).whenComplete((_, _) -> {
-            long nowNanos = resources.nanoClock().getAsLong();
-            long applyNanos = leader.getApplyTimer().takeNanos();
-            int sizeBytes = round.stream().mapToInt(Item::getSizeBytes).sum();
-            pacer.recordRound(sizeBytes, applyNanos, nowNanos - startNanos);
-            long delayNanos = resources.applyBudget().charge(sizeBytes, applyNanos, startNanos, nowNanos);
-            if (delayNanos == 0) {
-                resources.urgent().execute(this::runRound);
-            } else {
-                CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, resources.urgent())
-                        .execute(this::runRound);
-            }
-        });
-    }
-
-    private CompletableFuture<Void> propose(List<Item> round) {
-        completeAll(round, leader.proposeCutovers(round.stream().map(Item::part).toList()));
-        return CompletableFuture.allOf(round.stream().map(Item::outcome).toArray(CompletableFuture[]::new));
-    }
-
-    private static void completeAll(List<Item> items, CompletableFuture<List<CutoverOutcome>> command) {
-        command.whenComplete((outcomes, failure) -> {
-            for (int index = 0; index < items.size(); index++) {
-                if (failure == null) {
-                    items.get(index).outcome().complete(outcomes.get(index));
-                } else {
-                    items.get(index).outcome().completeExceptionally(failure);
-                }
-            }
-        });
     }
 }

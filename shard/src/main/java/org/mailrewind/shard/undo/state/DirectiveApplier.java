@@ -6,12 +6,14 @@ import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REPLAY;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REWIND;
 
 import java.time.Instant;
+import java.util.List;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.replay.Diffs;
@@ -80,6 +82,10 @@ public final class DirectiveApplier {
                             .build());
             deleteExpiredRepairs(transaction);
             discardSkippedStages(state, transaction);
+            if (state.hasCommitPosition()) {
+                CutoverApplier.addResults(
+                        transaction, Math.toIntExact(finish.getResults().getMailboxCount()), List.of());
+            }
         } else {
             UndoRows.writeResults(transaction, finish.getResults());
         }
@@ -95,6 +101,7 @@ public final class DirectiveApplier {
         next.setStep(step)
                 .setRepair(repair)
                 .setStepId(directive.getSequence())
+                .clearCommitPosition()
                 .setDone(step == UNDO_STEP_REWIND || step == UNDO_STEP_ABORT);
         UndoRows.writeResults(transaction, StepResults.getDefaultInstance());
         if (step == UNDO_STEP_ABORT) {
@@ -102,6 +109,9 @@ public final class DirectiveApplier {
             return;
         }
         ShardReader reader = transaction.getReader();
+        if (step == UNDO_STEP_COMMIT && reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            next.setCommitPosition(reader.getPosition());
+        }
         long startPosition = ShardPlan.create(reader, next.build()).getStartPosition();
         if (startPosition < reader.getHorizonPosition()) {
             throw createExpiredRefusal(repair.getUndo(), reader);

@@ -49,9 +49,9 @@ record InspectedUndo(UndoState state, ResolvedRepair repair, boolean isOpen, Sha
     }
 
     /** Replays the mailbox up to its Cutover for this undo, or to its end. */
-    MailboxReplayer replayMailbox(String address, StoredMailbox mailbox) {
+    MailboxReplayer replayMailbox(String address, StoredMailbox mailbox, InspectionBudget budget) {
         MailboxReplayer replayer = new MailboxReplayer(plan, new Address(address), mailbox);
-        replayer.catchUp(mailbox, () -> false);
+        budget.catchUp(replayer, mailbox);
         return replayer;
     }
 }

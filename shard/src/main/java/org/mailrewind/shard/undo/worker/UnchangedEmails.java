@@ -42,7 +42,7 @@ final class UnchangedEmails {
     }
 
     /** Lists one page of the shard's emails, by mailbox and email id. */
-    static ControlResponse listPage(ShardView view, InspectUndo request, ByteString page) {
+    static ControlResponse listPage(ShardView view, InspectUndo request, ByteString page, InspectionBudget budget) {
         InspectedUndo undo = InspectedUndo.read(view, request.getUndo());
         String reason = request.getUnchangedReason();
         ControlResponse.Builder response = ControlResponse.newBuilder();
@@ -52,7 +52,7 @@ final class UnchangedEmails {
                     || (!undo.willCutOver(account.address()) && undo.findCutoverPosition(mailbox) == 0)) {
                 return PageToken.MAILBOX_END;
             }
-            MailboxReplayer replayer = undo.replayMailbox(account.address(), mailbox);
+            MailboxReplayer replayer = undo.replayMailbox(account.address(), mailbox, budget);
             for (UnchangedEmail email : replayer.listUnchangedEmails()) {
                 if (email.emailId().value() > lastEmailId
                         && (reason.isEmpty() || reason.equals(email.reason().getName()))) {

@@ -3,18 +3,27 @@ package org.mailrewind.shard.undo.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.InspectUndo;
@@ -31,6 +40,7 @@ import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.replay.ChangesJson;
+import org.mailrewind.replay.LiveImages;
 import org.mailrewind.replay.LiveMailboxView;
 import org.mailrewind.replay.MailboxTimelines;
 import org.mailrewind.replay.SampledMailbox;
@@ -43,22 +53,37 @@ import org.mailrewind.store.StoredMailbox;
 public final class UndoInspector {
     private static final int MAX_LISTED_MESSAGE_COUNT = 500;
 
+    /** A message that a verb or a change names is kept in the sample, in a timeline and in the response. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 400;
+
+    private static final int HEAP_BYTES_PER_SERIALIZED_BYTE = 4;
+
     private final ShardView view;
     private final InspectUndo request;
     private final StoredMailbox mailbox;
+    private final InspectionBudget budget;
     private final LiveMailboxView live;
     private final Map<EmailId, String> subjects = new HashMap<>();
 
-    private UndoInspector(ShardView view, InspectUndo request, StoredMailbox mailbox) {
+    private UndoInspector(ShardView view, InspectUndo request, StoredMailbox mailbox, InspectionBudget budget) {
+        this.budget = budget;
         this.view = view;
         this.request = request;
         this.mailbox = mailbox;
         this.live = new LiveMailboxAdapter(mailbox);
     }
 
-    public static ControlResponse inspect(ShardView view, InspectUndo request, ByteString page) {
+    public static ControlResponse inspect(
+            ShardView view, ControlRequest request, UndoResources resources, BooleanSupplier isCancelled) {
+        try (InspectionBudget budget = new InspectionBudget(resources, isCancelled)) {
+            return inspect(view, request.getInspectUndo(), request.getPage(), budget);
+        }
+    }
+
+    private static ControlResponse inspect(
+            ShardView view, InspectUndo request, ByteString page, InspectionBudget budget) {
         if (request.getAddress().isEmpty()) {
-            return UnchangedEmails.listPage(view, request, page);
+            return UnchangedEmails.listPage(view, request, page, budget);
         }
         StoredMailbox mailbox = view.findMailbox(MailboxId.of(new Address(request.getAddress())));
         if (mailbox == null) {
@@ -66,7 +91,7 @@ public final class UndoInspector {
                     FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX, "mailbox " + request.getAddress() + " does not exist");
         }
         return ControlResponse.newBuilder()
-                .setUndoMailbox(new UndoInspector(view, request, mailbox).describe())
+                .setUndoMailbox(new UndoInspector(view, request, mailbox, budget).describe())
                 .build();
     }
 
@@ -83,7 +108,7 @@ public final class UndoInspector {
         if (cutover == null
                 ? undo.willCutOver(request.getAddress())
                 : repair.getRepair().hasFilterSource()) {
-            MailboxReplayer replayer = undo.replayMailbox(request.getAddress(), mailbox);
+            MailboxReplayer replayer = undo.replayMailbox(request.getAddress(), mailbox, budget);
             if (cutover == null) {
                 diff = replayer.computeDiff(mailbox);
             }
@@ -91,6 +116,7 @@ public final class UndoInspector {
                     .forEach(email ->
                             result.addUnchanged(UnchangedEmails.describeEmail(email, request.getAddress(), mailbox)));
         }
+        budget.charge(estimateSizeBytes(diff.getChangesCount(), diff));
         result.setChangesJson(formatChanges(diff));
         if (request.getIncludeTimelines()) {
             // Once the mailbox is cut over, its live timeline is the one that the cutover ended.
@@ -98,10 +124,11 @@ public final class UndoInspector {
             Set<EmailId> changed = diff.getChangesList().stream()
                     .map(change -> new EmailId(change.getEmailId()))
                     .collect(Collectors.toSet());
-            List<HistoryRecord> records = readRecordsAfter(Math.min(repair.getRewindPosition(), livePosition));
-            SampledMailbox sample = new SampledMailbox(live, records, diff, MAX_LISTED_MESSAGE_COUNT);
-            result.addAllSnapshot(listFolders(rewindTo(sample, records, repair.getRewindPosition()), sample, changed));
-            InMemoryMailbox timeline = rewindTo(sample, records, livePosition);
+            LongList positions = listPositionsAfter(Math.min(repair.getRewindPosition(), livePosition));
+            SampledMailbox sample = new SampledMailbox(live, viewRecords(positions), diff, MAX_LISTED_MESSAGE_COUNT);
+            result.addAllSnapshot(
+                    listFolders(rewindTo(sample, positions, repair.getRewindPosition()), sample, changed));
+            InMemoryMailbox timeline = rewindTo(sample, positions, livePosition);
             result.addAllLive(listFolders(timeline, sample, changed));
             DiffApplier.apply(timeline, diff);
             result.addAllRepaired(listFolders(timeline, sample, changed));
@@ -109,20 +136,47 @@ public final class UndoInspector {
         return result.build();
     }
 
-    private List<HistoryRecord> readRecordsAfter(long position) {
-        List<HistoryRecord> laterRecords = new ArrayList<>();
+    /** Lists the positions of the later verbs, and charges each message that they name once. */
+    private LongList listPositionsAfter(long position) {
+        LongList positions = new LongArrayList();
+        LongSet messageIds = new LongOpenHashSet();
         try (HistoryCursor history = mailbox.getHistory().open(position)) {
-            history.forEachRemaining(laterRecords::add);
+            history.forEachRemaining(record -> {
+                positions.add(record.getPosition());
+                budget.charge(4 * Long.BYTES
+                        + LiveImages.list(record).stream()
+                                .filter(images -> messageIds.add(images.getMessageId()))
+                                .mapToLong(images -> estimateSizeBytes(1, images))
+                                .sum());
+            });
         }
-        return laterRecords;
+        return positions;
     }
 
-    private static InMemoryMailbox rewindTo(SampledMailbox sample, List<HistoryRecord> records, long position) {
+    private static long estimateSizeBytes(int messageCount, MessageLite content) {
+        return (long) MESSAGE_OVERHEAD_BYTES * messageCount
+                + (long) HEAP_BYTES_PER_SERIALIZED_BYTE * content.getSerializedSize();
+    }
+
+    /** Returns a list that reads a record at each access, because a window's records may not fit in the heap. */
+    private List<HistoryRecord> viewRecords(LongList positions) {
+        return new AbstractList<>() {
+            @Override
+            public HistoryRecord get(int index) {
+                budget.charge(0);
+                return Objects.requireNonNull(mailbox.getHistory().find(positions.getLong(index)));
+            }
+
+            @Override
+            public int size() {
+                return positions.size();
+            }
+        };
+    }
+
+    private InMemoryMailbox rewindTo(SampledMailbox sample, LongList positions, long position) {
         return MailboxTimelines.rewind(
-                sample,
-                records.stream()
-                        .filter(record -> record.getPosition() > position)
-                        .toList());
+                sample, viewRecords(LongArrayList.toList(positions.longStream().filter(later -> later > position))));
     }
 
     private List<TimelineFolder> listFolders(InMemoryMailbox timeline, SampledMailbox sample, Set<EmailId> changed) {
@@ -150,11 +204,13 @@ public final class UndoInspector {
     }
 
     private TimelineMessage describeMessage(Message message) {
-        return TimelineMessage.newBuilder()
+        TimelineMessage described = TimelineMessage.newBuilder()
                 .setEmailId(message.emailId().value())
                 .setSubject(getSubject(message.emailId()))
                 .addAllFlags(Flags.toNames(message.flags()))
                 .build();
+        budget.charge(estimateSizeBytes(1, described));
+        return described;
     }
 
     private String formatChanges(MailboxDiff diff) {

@@ -3,57 +3,47 @@ package org.mailrewind.shard.undo.worker;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
-import org.mailrewind.shard.undo.pacing.ApplyBudget;
-import org.mailrewind.shard.undo.pacing.ReplayBatchQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.shard.undo.pacing.Pacer;
+import org.mailrewind.shard.undo.pacing.UndoMemory;
 
 /**
  * What the undo engines of one node share.
  *
- * @param background runs with the CPU time that live traffic leaves
- * @param urgent runs the short tasks during which a mailbox's writes are held
- * @param ownReplays runs the replay batches of this node's leaders on {@code background}
  * @param followerMailboxes counts the mailboxes of the tasks that this node has accepted as a follower
+ * @param backloggedShardCount the number of shards that this node leads and that have mailboxes waiting for its workers
  */
 public record UndoResources(
         UndoOptions options,
-        Executor background,
-        Executor urgent,
-        LongSupplier nanoClock,
-        LongSupplier threadCpuClock,
-        ApplyBudget applyBudget,
-        ReplayBatchQueue ownReplays,
-        AtomicLong cachedBytes,
+        Threads threads,
+        Pacer pacer,
+        UndoMemory memory,
+        AtomicInteger backloggedShardCount,
         Counter replayedVerbs,
         Counter cutoverConflicts,
         Counter followerMailboxes) {
+    /**
+     * The node's executors.
+     *
+     * @param leader the one thread that owns the state of all leaders; its tasks do not block
+     * @param workers run with the CPU time that live traffic leaves
+     * @param urgent runs the short tasks during which a mailbox's writes are held
+     */
+    public record Threads(Executor leader, Executor workers, Executor urgent) {}
 
     public static UndoResources create(
-            UndoOptions options,
-            Executor background,
-            Executor urgent,
-            LongSupplier nanoClock,
-            LongSupplier threadCpuClock,
-            MeterRegistry registry) {
-        AtomicLong cachedBytes = new AtomicLong();
-        registry.gauge("mailrewind.undo.cache.bytes", cachedBytes);
+            UndoOptions options, Threads threads, Pacer pacer, MemoryBudget budget, MeterRegistry registry) {
+        UndoMemory memory = new UndoMemory(budget, options.cacheBytes());
+        registry.gauge("mailrewind.undo.cache.bytes", memory, UndoMemory::getCachedBytes);
         return new UndoResources(
                 options,
-                background,
-                urgent,
-                nanoClock,
-                threadCpuClock,
-                new ApplyBudget(options.workerCount(), nanoClock.getAsLong()),
-                new ReplayBatchQueue(background),
-                cachedBytes,
+                threads,
+                pacer,
+                memory,
+                new AtomicInteger(),
                 registry.counter("mailrewind.undo.verbs.replayed"),
                 registry.counter("mailrewind.undo.cutover.conflicts"),
                 registry.counter("mailrewind.undo.follower.mailboxes"));
-    }
-
-    /** Returns whether the shards that this node leads occupy all of its workers. */
-    public boolean hasOwnReplayBacklog() {
-        return ownReplays.getBatchCount() >= options.workerCount();
     }
 }

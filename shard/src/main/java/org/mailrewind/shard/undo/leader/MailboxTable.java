@@ -1,0 +1,106 @@
+package org.mailrewind.shard.undo.leader;
+
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.mailrewind.model.MailboxId;
+
+/** The {@link MailboxStatus} of each mailbox of a step. Its queues keep the listing's order, so reads are sequential. */
+final class MailboxTable {
+    private final List<MailboxId> ids;
+    private final Long2IntMap indexesById;
+    private final MailboxStatus[] statuses;
+    private final Map<WorkQueue, BitSet> queues = new HashMap<>();
+    private final Map<MailboxId, String> failures = new LinkedHashMap<>();
+    private int finishedCount;
+
+    MailboxTable(List<MailboxId> ids, Function<MailboxId, WorkQueue> initialQueues) {
+        this.ids = ids;
+        indexesById = new Long2IntOpenHashMap(ids.size());
+        indexesById.defaultReturnValue(-1);
+        statuses = new MailboxStatus[ids.size()];
+        for (int index = 0; index < ids.size(); index++) {
+            WorkQueue queue = initialQueues.apply(ids.get(index));
+            indexesById.put(ids.get(index).value(), index);
+            statuses[index] = new MailboxStatus.Queued(queue);
+            getMembers(queue).set(index);
+        }
+    }
+
+    void setStatus(MailboxId id, MailboxStatus next) {
+        int index = indexesById.get(id.value());
+        MailboxStatus previous = statuses[index];
+        if (!previous.canBecome(next)) {
+            throw new IllegalStateException("mailbox " + id + " cannot change from " + previous + " to " + next);
+        }
+        statuses[index] = next;
+        switch (previous) {
+            case MailboxStatus.Queued queued -> getMembers(queued.queue()).clear(index);
+            case MailboxStatus.Failed _ -> failures.remove(id);
+            default -> {}
+        }
+        switch (next) {
+            case MailboxStatus.Queued queued -> getMembers(queued.queue()).set(index);
+            case MailboxStatus.Failed failed -> failures.put(id, failed.message());
+            case MailboxStatus.Finished _ -> finishedCount++;
+            default -> {}
+        }
+    }
+
+    int countQueued(WorkQueue queue) {
+        return getMembers(queue).cardinality();
+    }
+
+    /** Assigns and returns the queue's first {@code maxCount} mailboxes. */
+    List<MailboxId> assignFirst(WorkQueue queue, int maxCount) {
+        return assignFrom(getMembers(queue), 0, maxCount);
+    }
+
+    /** Assigns the queue's last {@code maxCount} mailboxes, and returns them in order. */
+    List<MailboxId> assignLast(WorkQueue queue, int maxCount) {
+        BitSet members = getMembers(queue);
+        int index = ids.size();
+        for (int count = 0; count < maxCount && index > 0; count++) {
+            index = members.previousSetBit(index - 1);
+        }
+        return assignFrom(members, Math.max(index, 0), maxCount);
+    }
+
+    void moveQueued(WorkQueue source, WorkQueue destination) {
+        for (int index : getMembers(source).stream().toArray()) {
+            setStatus(ids.get(index), new MailboxStatus.Queued(destination));
+        }
+    }
+
+    /** Returns a view of the failed mailboxes' messages. */
+    Map<MailboxId, String> getFailures() {
+        return Collections.unmodifiableMap(failures);
+    }
+
+    /** Returns whether every mailbox is finished or has failed. */
+    boolean isIdle() {
+        return finishedCount + failures.size() == ids.size();
+    }
+
+    private List<MailboxId> assignFrom(BitSet members, int startIndex, int maxCount) {
+        List<MailboxId> assigned = new ArrayList<>();
+        for (int index = members.nextSetBit(startIndex);
+                index >= 0 && assigned.size() < maxCount;
+                index = members.nextSetBit(index + 1)) {
+            assigned.add(ids.get(index));
+            setStatus(ids.get(index), new MailboxStatus.Assigned());
+        }
+        return assigned;
+    }
+
+    private BitSet getMembers(WorkQueue queue) {
+        return queues.computeIfAbsent(queue, _ -> new BitSet());
+    }
+}

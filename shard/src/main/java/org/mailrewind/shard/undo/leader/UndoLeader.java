@@ -1,0 +1,259 @@
+package org.mailrewind.shard.undo.leader;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.shard.proto.FinishStep;
+import org.mailrewind.shard.proto.UndoCommand;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.state.LoggedProgress;
+import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.state.UndoRows;
+import org.mailrewind.shard.undo.worker.MailboxListing;
+import org.mailrewind.shard.undo.worker.ReplayCache;
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.shard.undo.worker.StepWorker;
+import org.mailrewind.shard.undo.worker.UndoResources;
+import org.mailrewind.store.ShardView;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the logged step while its replica leads: lists the mailboxes, drives them, and logs that the step is done.
+ *
+ * <p>Any thread may call the public methods. Everything else in this package runs on the node's leader thread. Only a
+ * step's final totals and its cutovers are logged, so a new leader replays again what it needs.
+ */
+public final class UndoLeader {
+    private static final Logger LOG = LoggerFactory.getLogger(UndoLeader.class);
+    private static final long NOT_LEADING = -1;
+
+    private final ShardContext shard;
+    private final UndoResources resources;
+    private final Executor leaderThread;
+    private volatile long term = NOT_LEADING;
+
+    private @Nullable Job job;
+    private @Nullable ReplayCache cache;
+    private Map<MailboxId, WorkQueue> commitQueues = new HashMap<>();
+
+    public UndoLeader(ShardContext shard, UndoResources resources) {
+        this.shard = shard;
+        this.resources = resources;
+        leaderThread = resources.threads().leader();
+    }
+
+    public void startLeading(long newTerm) {
+        term = newTerm;
+        leaderThread.execute(this::reconcileJob);
+    }
+
+    public boolean isLeading() {
+        return term != NOT_LEADING;
+    }
+
+    /** Cancels the running tasks, without waiting for them. */
+    public void stopLeading() {
+        term = NOT_LEADING;
+        leaderThread.execute(this::discardWork);
+    }
+
+    /** Logs the directive if it is new. The future completes when the step ends or {@code wait_ms} has passed. */
+    public CompletableFuture<UndoProgress> handleDirective(UndoDirective directive) {
+        return CompletableFuture.supplyAsync(this::readState, leaderThread)
+                .thenCompose(state -> logIfNewer(directive, state))
+                .thenComposeAsync(_ -> waitForJob(directive.getWaitMs()), leaderThread)
+                .thenComposeAsync(_ -> confirmIfBlocked(getProgress()), leaderThread);
+    }
+
+    private CompletableFuture<?> logIfNewer(UndoDirective directive, UndoState state) {
+        return directive.getSequence() <= state.getSequence()
+                ? CompletableFuture.completedFuture(null)
+                : shard.propose(
+                        UndoCommand.newBuilder().setDirective(directive).build().toByteString());
+    }
+
+    private CompletableFuture<Void> waitForJob(int waitMs) {
+        reconcileJob();
+        return job == null || waitMs == 0
+                ? CompletableFuture.completedFuture(null)
+                : job.end.copy().completeOnTimeout(null, waitMs, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Failed mailboxes end the step for the coordinator, but only this replica has seen them fail. If it has lost its
+     * leadership or found its own data corrupt, the next leader must get its attempt first.
+     */
+    private CompletableFuture<UndoProgress> confirmIfBlocked(UndoProgress progress) {
+        return progress.getBlocked()
+                ? shard.readBarrier().thenApply(_ -> progress)
+                : CompletableFuture.completedFuture(progress);
+    }
+
+    /** Makes the job and the cache match the logged state. */
+    private void reconcileJob() {
+        long currentTerm = term;
+        if (currentTerm == NOT_LEADING) {
+            return;
+        }
+        UndoState state = readState();
+        boolean hasWork = state.getSequence() != 0 && !state.getDone();
+        if (job != null && (!hasWork || job.isStopped() || job.state.getStepId() != state.getStepId())) {
+            stopJob();
+        }
+        if (cache != null && !cache.isUsableIn(state)) {
+            discardWork();
+        }
+        if (job != null) {
+            job.adoptDirective(state);
+        } else if (hasWork) {
+            if (cache == null) {
+                cache = new ReplayCache(state.getRepair());
+            }
+            job = new Job(currentTerm, state, cache);
+            job.start();
+        }
+    }
+
+    private void stopJob() {
+        if (job != null) {
+            job.stop();
+            job = null;
+        }
+    }
+
+    private void discardWork() {
+        stopJob();
+        if (cache != null) {
+            cache.close();
+            cache = null;
+            commitQueues = new HashMap<>();
+        }
+    }
+
+    private UndoProgress getProgress() {
+        try (ShardView view = shard.openView()) {
+            UndoProgress.Builder progress =
+                    LoggedProgress.read(view).setNode(shard.getNodeAddress().toString());
+            if (job != null
+                    && job.driver != null
+                    && !progress.getDone()
+                    && job.state.getSequence() == progress.getSequence()) {
+                job.driver.describeProgress(progress, view);
+            }
+            return progress.build();
+        }
+    }
+
+    private UndoState readState() {
+        try (ShardView view = shard.openView()) {
+            return UndoRows.readState(view);
+        }
+    }
+
+    /** One attempt at one step. */
+    private final class Job {
+        final CompletableFuture<Void> end = new CompletableFuture<>();
+        private final StepContext step;
+        UndoState state;
+
+        /** Null until the mailboxes are listed. */
+        @Nullable
+        StepDriver driver;
+
+        private boolean finishing;
+
+        Job(long jobTerm, UndoState state, ReplayCache replays) {
+            this.state = state;
+            StepEvents events = new StepEvents(leaderThread, this::isStopped, this::advance, this::abandon);
+            step = new StepContext(shard, resources, jobTerm, state, events, replays, commitQueues);
+        }
+
+        void start() {
+            step.events()
+                    .await(
+                            CompletableFuture.supplyAsync(
+                                    this::prepareDriver, resources.threads().workers()),
+                            factory -> {
+                                driver = factory.get();
+                                driver.adoptDirective(state);
+                            });
+        }
+
+        /** Thread-safe. */
+        boolean isStopped() {
+            return end.isDone() || term != step.term();
+        }
+
+        void stop() {
+            if (driver != null) {
+                driver.releaseResources();
+            }
+            end.complete(null);
+        }
+
+        void adoptDirective(UndoState newState) {
+            if (newState.getSequence() > state.getSequence()) {
+                state = newState;
+                if (driver != null) {
+                    driver.adoptDirective(newState);
+                    advance();
+                }
+            }
+        }
+
+        /** Does the step's first reads on a worker. The result creates the driver, on the leader thread. */
+        private Supplier<StepDriver> prepareDriver() {
+            try (ShardView view = shard.openView()) {
+                // A view newer than the step could list this undo as committed.
+                UndoState current = UndoRows.readState(view);
+                if (current.getStepId() != step.state().getStepId() || current.getDone()) {
+                    throw new CancellationException("the step has ended");
+                }
+                ShardPlan plan = ShardPlan.create(view, current);
+                StepWorker worker = new StepWorker(shard, resources, current, plan, step.cache(), this::isStopped);
+                MailboxListing listing = MailboxListing.read(view, current, plan, this::isStopped);
+                // Release 0.1.0 would report a task as completed without seeing its mailboxes.
+                List<NodeAddress> followers =
+                        view.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2) ? shard.listFollowers() : List.of();
+                return () -> new StepDriver(step, worker, listing, followers);
+            }
+        }
+
+        private void advance() {
+            if (driver == null || finishing) {
+                return;
+            }
+            driver.advance();
+            finishing = driver.isFinished();
+            if (finishing) {
+                FinishStep.Builder finish =
+                        FinishStep.newBuilder().setStepId(state.getStepId()).setResults(driver.getUnloggedResults());
+                step.logCommand(UndoCommand.newBuilder().setFinish(finish).build(), _ -> reconcileJob(), this::abandon);
+            }
+        }
+
+        /** A failure outside any one mailbox may have lost track of some. The coordinator's next poll starts a new job. */
+        private void abandon(Throwable failure) {
+            if (isStopped()) {
+                return;
+            }
+            if (!(failure instanceof CancellationException)) {
+                LOG.error("Shard {} restarts its undo step {}", shard.getShard(), state.getStep(), failure);
+                shard.reportIfCorrupt(failure);
+            }
+            discardWork();
+        }
+    }
+}

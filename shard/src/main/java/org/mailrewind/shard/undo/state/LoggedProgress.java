@@ -1,0 +1,35 @@
+package org.mailrewind.shard.undo.state;
+
+import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.shard.proto.StepResults;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.StoredMailbox;
+
+/** Reports the present step from the replicated rows alone. */
+public final class LoggedProgress {
+    private LoggedProgress() {}
+
+    public static UndoProgress.Builder read(ShardReader reader) {
+        UndoState state = UndoRows.readState(reader);
+        StepResults results = UndoRows.readResults(reader);
+        boolean hasResults = state.getDone() && state.getStep() != UndoStep.UNDO_STEP_REWIND;
+        UndoProgress.Builder progress = UndoProgress.newBuilder()
+                .setSequence(state.getSequence())
+                .setDone(state.getDone())
+                .setMailboxesTotal(hasResults ? results.getMailboxCount() : reader.getMailboxCount())
+                .setMailboxesDone(results.getMailboxCount())
+                .setVerbsTotal(reader.getPosition() - state.getRepair().getRewindPosition())
+                .setTotals(results.getTotals());
+        for (String address : state.getSkippedAddressesList()) {
+            StoredMailbox mailbox = reader.findMailbox(MailboxId.of(new Address(address)));
+            if (mailbox != null && mailbox.getLastUndo() == state.getRepair().getUndo()) {
+                progress.addLateSkipAddresses(address);
+            }
+        }
+        return progress;
+    }
+}

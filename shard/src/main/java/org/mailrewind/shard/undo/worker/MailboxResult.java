@@ -1,0 +1,17 @@
+package org.mailrewind.shard.undo.worker;
+
+import org.mailrewind.shard.proto.CutoverPart;
+
+/** What a worker has made of one mailbox. */
+public sealed interface MailboxResult {
+    /** The step has nothing left to do for the mailbox. */
+    record Finished(boolean hasLongHistory) implements MailboxResult {}
+
+    /** The next part of the mailbox's cutover is ready to be logged. */
+    record Built(CutoverPart part, boolean needsExclusiveAccess) implements MailboxResult {}
+
+    /** The mailbox waits for memory or a higher feature level, or is too large for a follower. */
+    record Deferred() implements MailboxResult {}
+
+    record Failed(String message) implements MailboxResult {}
+}

@@ -1,0 +1,28 @@
+package org.mailrewind.shard.undo.worker;
+
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.shard.undo.pacing.UndoMemory;
+
+/** One mailbox's replay, its cutover so far, and their memory. One thread owns it at a time. */
+final class MailboxWork implements AutoCloseable {
+    final MailboxReplayer replayer;
+    final UndoMemory.Lease lease;
+    private @Nullable CutoverBuilder builder;
+
+    MailboxWork(MailboxReplayer replayer, UndoMemory.Lease lease) {
+        this.replayer = replayer;
+        this.lease = lease;
+    }
+
+    CutoverBuilder getBuilder(long undo, UndoOptions options) {
+        if (builder == null) {
+            builder = new CutoverBuilder(undo, replayer, options.maxInlineChangeCount());
+        }
+        return builder;
+    }
+
+    @Override
+    public void close() {
+        lease.close();
+    }
+}

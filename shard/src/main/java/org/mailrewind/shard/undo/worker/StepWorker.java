@@ -1,0 +1,247 @@
+package org.mailrewind.shard.undo.worker;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.UndoTotalsBuilder;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.OverloadedException;
+import org.mailrewind.replay.Diffs;
+import org.mailrewind.shard.proto.CutoverPart;
+import org.mailrewind.shard.proto.StepResults;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.pacing.PacedTask;
+import org.mailrewind.shard.undo.state.DormantMailboxes;
+import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Does one step's reading on one replica: it replays mailboxes, and in a commit builds their cutovers. Thread-safe. */
+public final class StepWorker {
+    private static final Logger LOG = LoggerFactory.getLogger(StepWorker.class);
+
+    /** For whom a task runs. */
+    public enum Mode {
+        LEADER,
+        /** For the leader, while the mailbox's writes are held. The task is not paced. */
+        WRITES_HELD,
+        /** For another replica, which gets back the mailboxes that take long or need several parts. */
+        FOLLOWER
+    }
+
+    /** After this time a task starts no further mailbox, so that shards take turns and a pause takes effect. */
+    private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final long MAX_FOLLOWER_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long LONG_HISTORY_VERB_COUNT = 10_000;
+    private static final long MAX_BUILT_BYTES = 256 << 10;
+
+    /** A mailbox that passed the replay must also commit after its user has added to it. */
+    private static final int COMMIT_MEMORY_FACTOR = 3;
+
+    private static final MailboxResult FINISHED = new MailboxResult.Finished(false);
+    private static final MailboxResult DEFERRED = new MailboxResult.Deferred();
+
+    private final ShardContext shard;
+    private final UndoResources resources;
+    private final UndoState state;
+    private final ShardPlan plan;
+    private final ReplayCache cache;
+    private final BooleanSupplier isStopped;
+    private volatile Set<MailboxId> skippedIds = Set.of();
+
+    public StepWorker(
+            ShardContext shard,
+            UndoResources resources,
+            UndoState state,
+            ShardPlan plan,
+            ReplayCache cache,
+            BooleanSupplier isStopped) {
+        this.shard = shard;
+        this.resources = resources;
+        this.state = state;
+        this.plan = plan;
+        this.cache = cache;
+        this.isStopped = isStopped;
+    }
+
+    /** Sets the mailboxes that stay on their old timeline, and cancels their running replays. */
+    public void setSkippedIds(Set<MailboxId> ids) {
+        skippedIds = ids;
+    }
+
+    public boolean isSkipped(MailboxId id) {
+        return skippedIds.contains(id);
+    }
+
+    /** Processes a prefix of {@code ids}, which is empty only if the step has stopped. */
+    public BatchResult runTask(List<MailboxId> ids, Mode mode) {
+        if (isStopped.getAsBoolean()) {
+            return BatchResult.EMPTY;
+        }
+        try (ShardView view = shard.openView()) {
+            return runTask(view, ids, mode);
+        }
+    }
+
+    BatchResult runTask(ShardView view, List<MailboxId> ids, Mode mode) {
+        try (PacedTask pace = new PacedTask(resources.pacer())) {
+            return new Task(view, pace, mode).processMailboxes(ids);
+        }
+    }
+
+    /** Logs a mailbox's failure, and returns its description for the operator. */
+    public String reportFailure(MailboxId id, Throwable failure) {
+        LOG.error("Undo {} failed for mailbox {}", Diffs.formatUndoId(plan.getUndo()), id, failure);
+        shard.reportIfCorrupt(failure);
+        return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    }
+
+    private final class Task {
+        private final ShardView view;
+        private final PacedTask pace;
+        private final Mode mode;
+        private final UndoTotalsBuilder totals = new UndoTotalsBuilder();
+        private long mailboxCount;
+        private long builtBytes;
+
+        /** The present mailbox's work, while this task owns it. */
+        private @Nullable MailboxWork ownedWork;
+
+        Task(ShardView view, PacedTask pace, Mode mode) {
+            this.view = view;
+            this.pace = pace;
+            this.mode = mode;
+        }
+
+        BatchResult processMailboxes(List<MailboxId> ids) {
+            Map<MailboxId, MailboxResult> results = new LinkedHashMap<>();
+            for (MailboxId id : ids) {
+                results.put(id, processMailbox(id));
+                if (isStopped.getAsBoolean()
+                        || pace.getElapsedNanos() > TIME_SLICE_NANOS
+                        || builtBytes > MAX_BUILT_BYTES) {
+                    break;
+                }
+                awaitAllowance();
+            }
+            return new BatchResult(
+                    results,
+                    StepResults.newBuilder()
+                            .setMailboxCount(mailboxCount)
+                            .setTotals(totals.build())
+                            .build());
+        }
+
+        private MailboxResult processMailbox(MailboxId id) {
+            ownedWork = cache.take(id);
+            try {
+                StoredMailbox mailbox = view.findMailbox(id);
+                // A skip comes too late for a cutover that is published, but whose overlay is not folded yet.
+                if (mailbox == null || (isSkipped(id) && mailbox.getLastUndo() < plan.getUndo())) {
+                    return FINISHED;
+                }
+                return state.getStep() == UndoStep.UNDO_STEP_COMMIT ? buildPart(mailbox) : replayMailbox(mailbox);
+            } catch (CancellationException | OverloadedException e) {
+                return DEFERRED;
+            } catch (RuntimeException e) {
+                return isStopped.getAsBoolean() ? DEFERRED : new MailboxResult.Failed(reportFailure(id, e));
+            } finally {
+                if (ownedWork != null) {
+                    ownedWork.close();
+                }
+            }
+        }
+
+        private MailboxResult replayMailbox(StoredMailbox mailbox) {
+            if (mailbox.getVersion() <= plan.getStartPosition()) {
+                mailboxCount++;
+                return FINISHED;
+            }
+            MailboxWork work = openWork(mailbox);
+            long maxBytes = resources.memory().getLimitBytes();
+            long verbCount = work.replayer.catchUp(mailbox, () -> checkProgress(work, maxBytes));
+            resources.replayedVerbs().increment((double) verbCount);
+            UndoTotals mailboxTotals = work.replayer.computeTotals(mailbox);
+            work.lease.growTo(work.replayer.estimateSizeBytes(), maxBytes);
+            totals.add(mailboxTotals);
+            mailboxCount++;
+            if (state.getStep() == UndoStep.UNDO_STEP_REPLAY && work.lease.tryEnterCache()) {
+                keepWork(work);
+            }
+            return new MailboxResult.Finished(verbCount > LONG_HISTORY_VERB_COUNT);
+        }
+
+        private MailboxResult buildPart(StoredMailbox mailbox) {
+            if (CutoverBuilder.isFinished(mailbox, plan.getUndo())) {
+                return FINISHED;
+            }
+            if (ownedWork == null && DormantMailboxes.isDormant(mailbox, state, plan)) {
+                mailboxCount++;
+                return FINISHED;
+            }
+            MailboxWork work = openWork(mailbox);
+            long maxBytes = COMMIT_MEMORY_FACTOR * resources.memory().getLimitBytes();
+            long previousVerbCount = work.replayer.getVerbCount();
+            CutoverBuilder builder = work.getBuilder(plan.getUndo(), resources.options());
+            CutoverPart part = builder.buildNextPart(mailbox, shard.getTimeMs(), () -> checkProgress(work, maxBytes));
+            resources.replayedVerbs().increment((double) (work.replayer.getVerbCount() - previousVerbCount));
+            if (mode != Mode.FOLLOWER) {
+                work.lease.growTo(work.replayer.estimateSizeBytes(), maxBytes);
+                keepWork(work);
+            }
+            if (part == null || (mode == Mode.FOLLOWER && !builder.isSinglePart())) {
+                return DEFERRED;
+            }
+            builtBytes += part.getSerializedSize();
+            return new MailboxResult.Built(part, builder.needsExclusiveAccess());
+        }
+
+        /** Returns the cached work, or a new one. A follower that was rebuilt can be behind the replay that it kept. */
+        private MailboxWork openWork(StoredMailbox mailbox) {
+            if (ownedWork != null) {
+                if (ownedWork.replayer.getVersion() <= mailbox.getVersion()) {
+                    return ownedWork;
+                }
+                ownedWork.close();
+            }
+            Address address = new Address(
+                    Objects.requireNonNull(view.findAccount(mailbox.getId())).address());
+            ownedWork = new MailboxWork(
+                    new MailboxReplayer(plan, address, mailbox),
+                    resources.memory().openLease());
+            return ownedWork;
+        }
+
+        private void keepWork(MailboxWork work) {
+            ownedWork = null;
+            cache.put(work);
+        }
+
+        /** Accounts for a running replay's memory and time, and returns whether it must be cancelled. */
+        private boolean checkProgress(MailboxWork work, long maxBytes) {
+            work.lease.growTo(work.replayer.estimateSizeBytes(), maxBytes);
+            awaitAllowance();
+            return isStopped.getAsBoolean()
+                    || isSkipped(work.replayer.getId())
+                    || (mode == Mode.FOLLOWER && pace.getElapsedNanos() > MAX_FOLLOWER_TASK_NANOS);
+        }
+
+        private void awaitAllowance() {
+            if (mode != Mode.WRITES_HELD) {
+                pace.awaitAllowance();
+            }
+        }
+    }
+}
