@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.mailrewind.coordinator.node.SlowNodes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -94,7 +95,7 @@ class AdminServerTest {
         StorageAgent agent = register(StorageAgent.open(
                 new StorageAgentOptions(
                         directory, List.of(new InitialNode("storage1", node, "")), 2, Duration.ofMinutes(10)),
-                new ClusterClock(rpcServer, rpc, InstantSource.system(), System::nanoTime),
+                new ClusterClock(rpcServer, rpc, InstantSource.system(), System::nanoTime), new SlowNodes(System::nanoTime),
                 NodeDescription.newBuilder().setName("storage1").build(),
                 raft,
                 rpcServer,

@@ -1,5 +1,6 @@
 package org.mailrewind.raft;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +38,11 @@ public interface RaftNode extends AutoCloseable {
 
     /** Returns the groups that have data on this node, running or not. */
     Set<String> listGroups();
+
+    /** Returns the mean time that writing and syncing the log has taken since the previous call. */
+    default Duration takeLogSyncDelay() {
+        return Duration.ZERO;
+    }
 
     /** Stops all groups as {@link #stopGroup} does. Close the RPC server and client afterwards. */
     @Override

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.mailrewind.admin.AdminServer;
 import org.mailrewind.client.ShardClient;
@@ -86,16 +85,15 @@ final class FrontendNode {
         List<NodeAddress> seeds = configuration.cluster().storageNodes().stream()
                 .map(ClusterSettings.StorageNodeEntry::address)
                 .toList();
-        context.register(FrontendAgent.start(
+        FrontendAgent agent = context.register(FrontendAgent.start(
                 describeFrontend(context), seeds, transport.getClient(), shardClient, context.registry));
 
-        AtomicBoolean draining = new AtomicBoolean();
         context.bindAdminPort(AdminServer.forFrontend(
                 context.credentials.tokens(),
-                () -> !draining.get() && shardClient.hasShardMap(),
+                () -> agent.isReady() && shardClient.hasShardMap(),
                 context.registry::scrape));
         context.register(() -> {
-            draining.set(true);
+            agent.startDraining();
             drainListeners(listeners, mail.drainTimeout());
         });
     }

@@ -1,5 +1,6 @@
 package org.mailrewind.server;
 
+import org.mailrewind.coordinator.node.SlowNodes;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Collections;
@@ -46,6 +47,7 @@ final class StorageNode {
                 JRaftNode.open(createRaftSettings(configuration), rpcServer, transport.getClient(), context.registry));
         ClusterClock clock =
                 new ClusterClock(rpcServer, transport.getClient(), InstantSource.system(), System::nanoTime);
+        SlowNodes slowNodes = new SlowNodes(System::nanoTime);
         UndoService undo = context.register(new UndoService(UndoOptions.defaults(), context.registry));
         ShardHost shards = context.register(new ShardHost(
                 createShardOptions(configuration)
@@ -65,6 +67,7 @@ final class StorageNode {
         StorageAgent agent = context.register(StorageAgent.open(
                 agentOptions,
                 clock,
+ slowNodes,
                 description.build(),
                 raft,
                 rpcServer,

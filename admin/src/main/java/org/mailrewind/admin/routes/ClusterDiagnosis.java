@@ -1,5 +1,6 @@
 package org.mailrewind.admin.routes;
 
+import org.mailrewind.coordinator.proto.NodeReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -38,6 +39,7 @@ final class ClusterDiagnosis {
         checkFrontends();
         checkGroups();
         survey.listNodes().forEach(this::checkReplicas);
+        survey.listNodes().forEach(this::checkSlowness);
         checkPlacement();
         checkUpgrade();
         warnings.addAll(survey.getNodeWarnings());
@@ -133,6 +135,16 @@ final class ClusterDiagnosis {
                         Collectors.mapping(ReplicaReport::getGroup, Collectors.toList())));
         groupsByFailure.forEach((failure, groups) -> addHealthProblem(
                 node.getDescription().getName() + " cannot serve " + describeGroups(groups) + ": " + failure));
+    }
+
+    private void checkSlowness(Node node) {
+        String consequence = node.getDescription().getRole() == NodeRole.NODE_ROLE_FRONTEND
+                ? "it fails /readyz"
+                : "its shard leaderships and undo work go to other nodes";
+        survey.findReport(node)
+                .filter(NodeReport::hasSlowness)
+                .ifPresent(report -> warnings.add(node.getDescription().getName() + " is slow: "
+                        + report.getSlowness().getCause() + "; " + consequence + " until it recovers; check its machine"));
     }
 
     private void checkPlacement() {

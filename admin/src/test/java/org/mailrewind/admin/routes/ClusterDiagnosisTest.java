@@ -63,6 +63,12 @@ class ClusterDiagnosisTest {
     }
 
     @Test
+    void slowNodeIsNamedInAWarning() {
+        status.getFrontendsBuilder(0).getSlownessBuilder().setCause("the cause");
+        assertOnlyWarning("frontend1 is slow: the cause; it fails /readyz");
+    }
+
+    @Test
     void sharedZoneIsAWarning() {
         topology.getShardsBuilder(2).clearReplicas().addAllReplicas(List.of(1, 2, 3));
 

@@ -119,6 +119,7 @@ final class Leadership {
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
         if (state.hasTopology()) {
             monitor.onHeartbeat(report);
+            monitor.addVerdicts(report.getDescription(), response);
             response.setFromLeader(true)
                     .setClockMs(environment.scheduler().getTimeMs())
                     .setUndoRunning(States.findPendingUndo(state)

@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.driver;
 
+import org.mailrewind.coordinator.proto.HeartbeatResponse;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class NodeMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMonitor.class);
     /** A node is down after this long without a heartbeat. A new leader listens as long before it plans. */
-    private static final long DOWN_TIMEOUT_MS = 3_000;
+    static final long DOWN_TIMEOUT_MS = 3_000;
 
     private record Heartbeat(NodeReport report, long receivedMs) {}
 
@@ -37,6 +38,8 @@ final class NodeMonitor {
     private final long rebuildDelayMs;
     private final long startedMs;
     private final Map<Integer, Heartbeat> heartbeats = new HashMap<>();
+    private final SlowNodeDetector storageDetector = new SlowNodeDetector();
+    private final SlowNodeDetector frontendDetector = new SlowNodeDetector();
     private Topology indexedTopology = Topology.getDefaultInstance();
     private Map<String, Node> nodesByKey = Map.of();
     private boolean updateInFlight;
@@ -52,8 +55,9 @@ final class NodeMonitor {
                 report.getDescription().toBuilder().clearPid();
         Node node = indexNodes().get(getKey(report.getDescription()));
         if (node != null) {
-            heartbeats.put(
-                    node.getId(), new Heartbeat(report, environment.scheduler().getMonotonicMs()));
+            long nowMs = environment.scheduler().getMonotonicMs();
+            heartbeats.put(node.getId(), new Heartbeat(report, nowMs));
+            getDetector(report.getDescription()).onReport(getKey(report.getDescription()), report, nowMs);
         }
         if (description.getRole() == NodeRole.NODE_ROLE_STORAGE) {
             if (node == null) {
@@ -69,6 +73,16 @@ final class NodeMonitor {
             // If this is lost, the next heartbeat repeats it.
             var _ = environment.log().apply(Command.newBuilder().setDescribeNode(description));
         }
+    }
+
+    /** Adds the verdicts on slow nodes to the response to a heartbeat of {@code sender}. */
+    void addVerdicts(NodeDescription sender, HeartbeatResponse.Builder response) {
+        response.addAllSlowNodes(storageDetector.listSlowKeys());
+        getDetector(sender).findSlowness(getKey(sender)).ifPresent(response::setSlowness);
+    }
+
+    private SlowNodeDetector getDetector(NodeDescription node) {
+        return node.getRole() == NodeRole.NODE_ROLE_STORAGE ? storageDetector : frontendDetector;
     }
 
     /** Returns the largest difference between the cluster's time on this node and on a storage node that is up. */
@@ -88,6 +102,8 @@ final class NodeMonitor {
         if (updateInFlight || nowMs - startedMs < DOWN_TIMEOUT_MS || topology.getEpoch() == 0) {
             return;
         }
+        storageDetector.releaseNodes(nowMs);
+        frontendDetector.releaseNodes(nowMs);
         planPlacement(topology, nowMs).or(() -> planUpgrade(nowMs)).ifPresent(command -> {
             updateInFlight = true;
             environment

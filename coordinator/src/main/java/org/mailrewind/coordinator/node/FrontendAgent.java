@@ -29,6 +29,10 @@ public final class FrontendAgent implements AutoCloseable {
     private final MeterRegistry registry;
     private final ShardMapPoller poller;
     private final ThreadScheduler thread = new ThreadScheduler("node-heartbeat");
+    private final ThreadScheduler delayThread = new ThreadScheduler("node-delays");
+    private final SlowNodes slowNodes = new SlowNodes(System::nanoTime);
+    private final DelayMeter delayMeter;
+    private volatile boolean draining;
     private Topology topology = Topology.getDefaultInstance();
     private boolean leaderAnswered;
 
@@ -46,6 +50,7 @@ public final class FrontendAgent implements AutoCloseable {
         this.rpc = rpc;
         this.registry = registry;
         this.poller = new ShardMapPoller(rpc, seeds, shardClient::updateShardMap);
+        this.delayMeter = new DelayMeter(delayThread, rpc, DelayMeter::getCollectionTime);
     }
 
     /** Starts without waiting for the cluster. {@code registry} is the one that {@code shardClient} records into. */
@@ -57,12 +62,25 @@ public final class FrontendAgent implements AutoCloseable {
             MeterRegistry registry) {
         FrontendAgent agent = new FrontendAgent(description, seeds, rpc, shardClient, registry);
         agent.thread.repeat(NodeMethods.HEARTBEAT_INTERVAL_MS, () -> agent.sendHeartbeats(shardClient));
+        agent.delayMeter.start();
+        agent.slowNodes.registerMetrics(registry);
         return agent;
+    }
+
+    /** Returns false while this front-end is stopping, or is slow and others can take its clients. */
+    public boolean isReady() {
+        return !draining && slowNodes.findOwnSlowness().isEmpty();
+    }
+
+    /** From now on, this front-end is not ready and does not count as an alternative to a slow one. */
+    public void startDraining() {
+        draining = true;
     }
 
     @Override
     public void close() {
         thread.close();
+        delayThread.close();
         poller.close();
     }
 
@@ -75,15 +93,18 @@ public final class FrontendAgent implements AutoCloseable {
         if (!shardClient.hasShardMap()) {
             shardClient.updateShardMap(Topologies.toShardMap(topology));
         }
-        NodeReport report = NodeReports.startReport(description, topology, thread.getTimeMs())
-                .setClientLatency(summarizeLatency())
-                .build();
+        NodeReport.Builder report = NodeReports.startReport(description, topology, slowNodes, thread.getTimeMs())
+                .setClientLatency(summarizeLatency());
+        delayMeter.takeDelays().filter(_ -> !draining).ifPresent(report::setDelays);
         for (NodeAddress replica :
                 Topologies.listAddresses(topology, Topologies.listHosts(topology.getCoordinator()))) {
-            rpc.call(replica, NodeMethods.HEARTBEAT, report, NodeMethods.PROBE_TIMEOUT)
+            rpc.call(replica, NodeMethods.HEARTBEAT, report.build(), NodeMethods.PROBE_TIMEOUT)
                     .thenAcceptAsync(
                             response -> {
-                                leaderAnswered |= response.getFromLeader();
+                                if (response.getFromLeader()) {
+ leaderAnswered = true;
+ slowNodes.adoptVerdicts(response);
+}
                                 adoptTopology(Topologies.decode(response.getTopology()));
                             },
                             thread);
@@ -93,6 +114,7 @@ public final class FrontendAgent implements AutoCloseable {
     private void adoptTopology(Topology candidate) {
         if (candidate.getEpoch() > topology.getEpoch()) {
             topology = candidate;
+            delayMeter.setPeers(Topologies.listAddresses(topology, topology.getCoordinator().getReplicasList()));
         }
     }
 

@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.node;
 
+import java.util.function.IntSupplier;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,31 +20,35 @@ final class LocalReplica {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReplica.class);
     private static final long MAX_CURRENT_LAG_ENTRIES = 1_000;
     private static final long MAX_CURRENT_SILENCE_MS = 1_500;
-    /** The preferred leader must be current for this long first, so that a node that is stopping gets no leaderships. */
-    private static final long TRANSFER_DELAY_MS = 3_000;
 
     private record Change(Set<NodeAddress> members, CompletableFuture<Void> completion) {}
 
     private final int number;
     private final RaftGroup<?, ?> group;
     private final NodeAddress self;
+    private final TransferPolicy transferPolicy;
     private volatile @Nullable Change change;
-    private long transferDueMs = Long.MAX_VALUE;
+    private CompletableFuture<Void> transfer = CompletableFuture.completedFuture(null);
 
-    LocalReplica(int number, RaftGroup<?, ?> group, NodeAddress self) {
+    LocalReplica(int number, RaftGroup<?, ?> group, NodeAddress self, SlowNodes slowNodes) {
         this.number = number;
         this.group = group;
         this.self = self;
+        // The coordinator serves no mail client, and a new leader would have to observe every node again.
+        this.transferPolicy = new TransferPolicy(self, node -> number != Topologies.COORDINATOR_GROUP && slowNodes.contains(node));
     }
 
     RaftGroup<?, ?> getGroup() {
         return group;
     }
 
-    /** Starts the next step towards {@code required}, whose first element is the preferred leader. */
-    void reconcile(List<NodeAddress> required, boolean transferAllowed, long nowMs) {
+    /**
+     * Starts the next step towards {@code required}, whose first element is the preferred leader. The other parameters
+     * are those of {@link TransferPolicy#chooseSuccessor}.
+     */
+    void reconcile(List<NodeAddress> required, IntSupplier returnRank, boolean undoRunning, long nowMs) {
         if (!group.isLeader()) {
-            transferDueMs = Long.MAX_VALUE;
+            transferPolicy.onFollowing();
             return;
         }
         GroupStatus status = group.getStatus();
@@ -56,16 +61,15 @@ final class LocalReplica {
             change = new Change(members, group.changeReplicas(required));
             return;
         }
-        NodeAddress preferred = required.getFirst();
-        if (!transferAllowed || running != null || preferred.equals(self) || !isCurrent(status, preferred)) {
-            transferDueMs = Long.MAX_VALUE;
-        } else if (nowMs >= transferDueMs) {
-            transferDueMs = Long.MAX_VALUE;
-            LOG.info("Transferring the leadership of {} to {}", Topologies.describeGroup(number), preferred);
-            group.transferLeadership(preferred);
-        } else {
-            transferDueMs = Math.min(transferDueMs, nowMs + TRANSFER_DELAY_MS);
+        // A move can take hours, and a slow leader cannot wait for its end.
+        if (!transfer.isDone() || (running != null && !transferPolicy.isEvacuating())) {
+            return;
         }
+        List<NodeAddress> currentVoters = required.stream().filter(node -> isCurrent(status, node)).toList();
+        transferPolicy.chooseSuccessor(required.getFirst(), currentVoters, returnRank, undoRunning, nowMs).ifPresent(successor -> {
+            LOG.info("Transferring the leadership of {} to {}", Topologies.describeGroup(number), successor);
+            transfer = group.transferLeadership(successor);
+        });
     }
 
     /** Any thread may call. */

@@ -13,12 +13,14 @@ final class NodeReports {
 
     private NodeReports() {}
 
-    static NodeReport.Builder startReport(NodeDescription description, Topology topology, long clockMs) {
-        return NodeReport.newBuilder()
+    static NodeReport.Builder startReport(NodeDescription description, Topology topology, SlowNodes slowNodes, long clockMs) {
+        NodeReport.Builder report = NodeReport.newBuilder()
                 .setDescription(description)
                 .setEpoch(topology.getEpoch())
                 .setClockMs(clockMs)
                 .setVersion(VERSION)
                 .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber());
+        slowNodes.findOwnSlowness().ifPresent(report::setSlowness);
+        return report;
     }
 }

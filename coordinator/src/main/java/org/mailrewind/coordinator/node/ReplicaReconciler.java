@@ -32,13 +32,15 @@ final class ReplicaReconciler {
 
     private final NodeAddress self;
     private final ShardReplicas storage;
+    private final SlowNodes slowNodes;
     private final LongSupplier monotonicMs;
     private final Map<Integer, LocalReplica> replicas = new ConcurrentHashMap<>();
     private volatile Confirmation confirmation = new Confirmation(0, 0, false);
     private long cleanedEpoch;
 
     /** {@code storage} also hosts {@link Topologies#COORDINATOR_GROUP}. */
-    ReplicaReconciler(NodeAddress self, ShardReplicas storage, LongSupplier monotonicMs) {
+    ReplicaReconciler(NodeAddress self, ShardReplicas storage, SlowNodes slowNodes, LongSupplier monotonicMs) {
+        this.slowNodes = slowNodes;
         this.self = self;
         this.storage = storage;
         this.monotonicMs = monotonicMs;
@@ -65,7 +67,7 @@ final class ReplicaReconciler {
         for (int group : hostedGroups) {
             findReplica(group)
                     .ifPresent(
-                            replica -> replica.reconcile(listRequired(topology, group), !latest.undoRunning(), nowMs));
+                            replica -> replica.reconcile(listRequired(topology, group), () -> Topologies.getLeaderRank(topology, group), latest.undoRunning(), nowMs));
         }
         if (cleanedEpoch != topology.getEpoch()) {
             deleteReplicasExcept(hostedGroups);
@@ -129,7 +131,7 @@ final class ReplicaReconciler {
         try {
             replicas.put(
                     group,
-                    new LocalReplica(group, storage.start(group, topology.getShardsCount(), initialVoters), self));
+                    new LocalReplica(group, storage.start(group, topology.getShardsCount(), initialVoters), self, slowNodes));
         } catch (IOException | RuntimeException e) {
             LOG.error("Cannot start the replica of {}; retrying", Topologies.describeGroup(group), e);
         }

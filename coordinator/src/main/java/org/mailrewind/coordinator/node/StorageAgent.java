@@ -63,6 +63,10 @@ public final class StorageAgent implements AutoCloseable {
     private final long startedMs = clockThread.getMonotonicMs();
     private final ThreadScheduler heartbeatThread = new ThreadScheduler("node-heartbeat");
     private final ThreadScheduler replicaThread = new ThreadScheduler("node-replicas");
+    private final ThreadScheduler delayThread = new ThreadScheduler("node-delays");
+    private final RaftNode raft;
+    private final DelayMeter delayMeter;
+    private final SlowNodes slowNodes;
     private final TopologyStore topologyStore;
     private final TopologyDiscovery discovery;
     private final CoordinatorClient coordinatorClient;
@@ -75,7 +79,7 @@ public final class StorageAgent implements AutoCloseable {
 
     private StorageAgent(
             StorageAgentOptions options,
-            ClusterClock clock,
+            ClusterClock clock, SlowNodes slowNodes,
             NodeDescription description,
             RaftNode raft,
             RpcClient rpc,
@@ -88,10 +92,16 @@ public final class StorageAgent implements AutoCloseable {
                 .build();
         this.rpc = rpc;
         this.clock = clock;
+        this.raft = raft;
+        this.slowNodes = slowNodes;
+        delayMeter = new DelayMeter(delayThread, rpc, DelayMeter::getCollectionTime);
         coordinatorThread = new ThreadScheduler("coordinator", clock);
         topologyStore = new TopologyStore(options.directory(), topology -> {
             shardMap = Topologies.toShardMap(topology);
             shardClient.updateShardMap(shardMap);
+            Topologies.findByAddress(topology, raft.getAddress().toString())
+                    .map(node -> Topologies.listAddresses(topology, Topologies.listPeers(topology, node.getId())))
+                    .ifPresent(delayMeter::setPeers);
         });
         discovery = new TopologyDiscovery(rpc, options);
         coordinatorClient = new CoordinatorClient(rpc, topologyStore::get);
@@ -99,7 +109,7 @@ public final class StorageAgent implements AutoCloseable {
                 shards,
                 raft,
                 new Coordinator.Options(coordinatorThread, shardClient, topologyStore::get, options.rebuildDelay()));
-        reconciler = new ReplicaReconciler(raft.getAddress(), groupHost, replicaThread::getMonotonicMs);
+        reconciler = new ReplicaReconciler(raft.getAddress(), groupHost, slowNodes, replicaThread::getMonotonicMs);
     }
 
     /**
@@ -108,7 +118,7 @@ public final class StorageAgent implements AutoCloseable {
      */
     public static StorageAgent open(
             StorageAgentOptions options,
-            ClusterClock clock,
+            ClusterClock clock, SlowNodes slowNodes,
             NodeDescription description,
             RaftNode raft,
             RpcServer server,
@@ -117,7 +127,7 @@ public final class StorageAgent implements AutoCloseable {
             ShardReplicas shards,
             MeterRegistry registry)
             throws IOException {
-        StorageAgent agent = new StorageAgent(options, clock, description, raft, rpc, shardClient, shards);
+        StorageAgent agent = new StorageAgent(options, clock, slowNodes, description, raft, rpc, shardClient, shards);
         agent.topologyStore.load();
         agent.registerMethods(server);
         CoordinatorMetrics.register(
@@ -128,6 +138,7 @@ public final class StorageAgent implements AutoCloseable {
                 agent.reconciler,
                 () -> agent.listLiveFrontends().size());
         CoordinatorMetrics.registerFailedCommands(registry, agent.groupHost);
+        slowNodes.registerMetrics(registry);
         return agent;
     }
 
@@ -136,6 +147,7 @@ public final class StorageAgent implements AutoCloseable {
         clockThread.repeat(CLOCK_INTERVAL_MS, this::synchronizeClock);
         replicaThread.repeat(RECONCILE_INTERVAL_MS, this::reconcileReplicas);
         heartbeatThread.execute(this::joinCluster);
+        delayMeter.start();
     }
 
     /** Returns whether every replica that belongs here has caught up and knows its leader. */
@@ -169,6 +181,7 @@ public final class StorageAgent implements AutoCloseable {
     @Override
     public void close() {
         heartbeatThread.close();
+        delayThread.close();
         clockThread.close();
         replicaThread.close();
         groupHost.stopCoordinator();
@@ -236,17 +249,20 @@ public final class StorageAgent implements AutoCloseable {
     }
 
     private void sendHeartbeat() {
-        NodeReport report = createReport();
+        NodeReport.Builder report = createReport();
+        double logSyncMs = raft.takeLogSyncDelay().toNanos() / 1e6;
+        delayMeter.takeDelays().ifPresent(delays -> report.setDelays(delays.setLogSyncMs(logSyncMs)));
         long sentMs = heartbeatThread.getMonotonicMs();
         long sentTimeMs = clock.millis();
         Optional<HeartbeatResponse> response =
-                coordinatorClient.sendHeartbeat(report).filter(HeartbeatResponse::getFromLeader);
+                coordinatorClient.sendHeartbeat(report.build()).filter(HeartbeatResponse::getFromLeader);
         if (response.isEmpty()) {
             // The coordinator may have moved to other nodes while this one was down.
             discovery.fetchNewer(getTopology()).ifPresent(topologyStore::adopt);
             return;
         }
         clockOffsetMs = computeClockOffsetMs(sentTimeMs, response.get().getClockMs(), clock.millis());
+        slowNodes.adoptVerdicts(response.get());
         Topology newer = Topologies.decode(response.get().getTopology());
         topologyStore.adopt(newer);
         reconciler.confirm(new ReplicaReconciler.Confirmation(
@@ -260,13 +276,12 @@ public final class StorageAgent implements AutoCloseable {
         return Math.max(0, sentMs - leaderClockMs) + Math.min(0, receivedMs - leaderClockMs);
     }
 
-    private NodeReport createReport() {
+    private NodeReport.Builder createReport() {
         Topology topology = getTopology();
         List<ReplicaReport> replicas = reconciler.createReports(topology);
-        return NodeReports.startReport(description, topology, heartbeatThread.getTimeMs())
+        return NodeReports.startReport(description, topology, slowNodes, heartbeatThread.getTimeMs())
                 .addAllReplicas(replicas)
-                .setClockOffsetMs(clockOffsetMs)
-                .build();
+                .setClockOffsetMs(clockOffsetMs);
     }
 
     private StatusResponse createStatus() {

@@ -136,6 +136,21 @@ public final class Topologies {
                 .toList();
     }
 
+    /** Returns the other nodes that are required replicas of a group that {@code nodeId} hosts. */
+    public static List<Integer> listPeers(Topology topology, int nodeId) {
+        return listHostedGroups(topology, nodeId).stream()
+                .flatMap(group -> getPlacement(topology, group).getReplicasList().stream())
+                .filter(id -> id != nodeId)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the number of shards below {@code group} that have the same preferred leader. */
+    public static int getLeaderRank(Topology topology, int group) {
+        int leaderId = getPlacement(topology, group).getReplicas(0);
+        return (int) IntStream.range(0, group).filter(shard -> topology.getShards(shard).getReplicas(0) == leaderId).count();
+    }
+
     public static String describeGroup(int group) {
         return group == COORDINATOR_GROUP ? "the coordinator" : "shard " + group;
     }

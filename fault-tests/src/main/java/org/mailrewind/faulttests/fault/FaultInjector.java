@@ -1,5 +1,6 @@
 package org.mailrewind.faulttests.fault;
 
+import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
@@ -34,6 +35,8 @@ public final class FaultInjector {
     private static final Duration ELECTION_TIME = Duration.ofSeconds(8);
 
     private static final Duration DEMOTION_TIME = Duration.ofSeconds(13);
+    private static final Duration SLOW_NODE_DETECTION_TIME = Duration.ofSeconds(5);
+    private static final Duration STUTTER_PAUSE = Duration.ofMillis(50);
     private static final List<FaultKind> OVERLAPPING_KINDS = List.of(
             FaultKind.FREEZE,
             FaultKind.POWER_LOSS,
@@ -107,6 +110,7 @@ public final class FaultInjector {
                 node.start();
             }
             case FREEZE -> freezeNode(node, hold);
+            case SLOW_NODE -> stutterNode(node, hold);
             case ISOLATE -> holdPartition(List.of(node), others, true, hold);
             case DROP_INBOUND -> holdPartition(others, List.of(node), false, hold);
             case DROP_OUTBOUND -> holdPartition(List.of(node), others, false, hold);
@@ -408,6 +412,18 @@ public final class FaultInjector {
         node.sendSignal("STOP");
         hold.run();
         node.sendSignal("CONT");
+    }
+
+    private static void stutterNode(Node node, Runnable hold) throws IOException {
+        CompletableFuture<Void> held = CompletableFuture.runAsync(() -> {
+            Waits.sleep(SLOW_NODE_DETECTION_TIME);
+            hold.run();
+        }, Thread::startVirtualThread);
+        while (!held.isDone()) {
+            freezeNode(node, () -> Waits.sleep(STUTTER_PAUSE));
+            Waits.sleep(STUTTER_PAUSE.multipliedBy(2));
+        }
+        held.join();
     }
 
     private static void waitUntilListening(Node node) {

@@ -48,6 +48,8 @@ public enum FaultKind {
     HUNG_DISK(false),
     /** Each sync of the target takes up to a second. */
     SLOW_DISK(false),
+    /** The target is stopped for a third of the time, in pauses of 50 ms, for long enough to lose its leaderships. */
+    SLOW_NODE(true),
     /** One peer is down until it is demoted. It returns while the target is damaged, and another peer damaged or empty. */
     DAMAGE_WITH_DEMOTION(false),
     /** As {@link #CLUSTER_POWER_LOSS}, but the target stays down and the operator runs {@code cluster resume}. */

@@ -1,5 +1,6 @@
 package org.mailrewind.raft.jraft;
 
+import java.time.Duration;
 import com.alipay.sofa.jraft.NodeManager;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -246,6 +247,11 @@ public final class JRaftNode implements RaftNode {
             throw new UncheckedIOException(e);
         }
         return groupIds;
+    }
+
+    @Override
+    public Duration takeLogSyncDelay() {
+        return context.syncMonitor().takeMeanDelay();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.mailrewind.raft.jraft;
 
+import org.mailrewind.raft.RaftNode;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.wal.LogWriter;
@@ -29,6 +30,11 @@ final class SyncMonitor implements LogWriter.Change {
             probePending = true;
             writer.submit(this);
         }
+    }
+
+    /** See {@link RaftNode#takeLogSyncDelay}. If no sync has returned, it is the age of the pending one. */
+    Duration takeMeanDelay() {
+        return writer.takeMeanCycleTime().orElseGet(() -> NodeContext.TICK.multipliedBy(pendingTicks));
     }
 
     /** A sync has taken an election timeout, so the node should not become a leader. */

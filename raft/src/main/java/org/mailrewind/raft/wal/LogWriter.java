@@ -1,5 +1,8 @@
 package org.mailrewind.raft.wal;
 
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.time.Duration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +41,8 @@ public final class LogWriter implements AutoCloseable {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("raft-log-writer").daemon().factory());
 
+    private LongSummaryStatistics cycleNanos = new LongSummaryStatistics();
+
     public LogWriter(WriteAheadLog log) {
         this.log = log;
     }
@@ -49,7 +54,19 @@ public final class LogWriter implements AutoCloseable {
         }
     }
 
+    /** Returns the mean duration of the cycles that have ended since the previous call, if there are any. */
+    public synchronized Optional<Duration> takeMeanCycleTime() {
+        LongSummaryStatistics ended = cycleNanos;
+        cycleNanos = new LongSummaryStatistics();
+        return ended.getCount() == 0 ? Optional.empty() : Optional.of(Duration.ofNanos((long) ended.getAverage()));
+    }
+
+    private synchronized void recordCycle(long durationNanos) {
+        cycleNanos.accept(durationNanos);
+    }
+
     private void runCycle() {
+        long startNanos = System.nanoTime();
         cycleScheduled.set(false);
         List<Change> changes = new ArrayList<>();
         queue.drainTo(changes);
@@ -68,6 +85,7 @@ public final class LogWriter implements AutoCloseable {
         } catch (IOException e) {
             syncFailure = e;
         }
+        recordCycle(System.nanoTime() - startNanos);
         for (Change change : written) {
             complete(change, syncFailure);
         }
