@@ -1,5 +1,8 @@
 package org.mailrewind.rpc;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.Bootstrap;
@@ -133,6 +136,10 @@ public final class NettyTransport implements AutoCloseable {
         return client.closed.get();
     }
 
+    void notifyDisconnect(NodeAddress peer) {
+        client.disconnectListeners.forEach(listener -> listener.accept(peer));
+    }
+
     void countFailure(RpcException.Reason reason) {
         registry.counter("mailrewind.rpc.failures", "reason", reason.name().toLowerCase(Locale.ROOT))
                 .increment();
@@ -171,6 +178,7 @@ public final class NettyTransport implements AutoCloseable {
 
     private final class Client implements RpcClient {
         private final Map<LinkKey, PeerLink> links = new ConcurrentHashMap<>();
+        private final List<Consumer<NodeAddress>> disconnectListeners = new CopyOnWriteArrayList<>();
         private final AtomicBoolean closed = new AtomicBoolean();
 
         @Override
@@ -178,6 +186,11 @@ public final class NettyTransport implements AutoCloseable {
                 NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
             return links.computeIfAbsent(new LinkKey(address, method.trafficClass()), this::createLink)
                     .call(method, request, timeout);
+        }
+
+        @Override
+        public void addDisconnectListener(Consumer<NodeAddress> listener) {
+            disconnectListeners.add(listener);
         }
 
         private PeerLink createLink(LinkKey key) {

@@ -40,6 +40,7 @@ final class PeerLink {
 
     private final NettyTransport transport;
     private final NodeAddress address;
+    private final TrafficClass trafficClass;
     private final EventLoop eventLoop;
     private final int maxSilentTicks;
     private final BatchingQueue<Call<?>> submissions;
@@ -58,6 +59,7 @@ final class PeerLink {
     PeerLink(NettyTransport transport, NodeAddress address, TrafficClass trafficClass, EventLoop eventLoop) {
         this.transport = transport;
         this.address = address;
+        this.trafficClass = trafficClass;
         this.eventLoop = eventLoop;
         this.maxSilentTicks = switch (trafficClass) {
             case CONTROL, DEFAULT -> MAX_SILENT_TICKS;
@@ -218,13 +220,17 @@ final class PeerLink {
     }
 
     void onClosed(Reason reasonForUnsentCalls, String cause) {
-        if (connection != null && !connection.isAuthenticated()) {
+        boolean established = connection != null && connection.isAuthenticated();
+        if (connection != null && !established) {
             connectFailure = new RpcException(reasonForUnsentCalls, cause);
             connectFailureNanos = System.nanoTime();
         }
         connection = null;
         suspected = false;
         failAll(reasonForUnsentCalls, cause);
+        if (established && trafficClass == TrafficClass.CONTROL && !transport.isClosed()) {
+            transport.notifyDisconnect(address);
+        }
     }
 
     private void failAll(Reason reasonForUnsentCalls, String cause) {

@@ -1,5 +1,6 @@
 package org.mailrewind.rpc;
 
+import java.util.function.Consumer;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,12 @@ public interface RpcClient extends AutoCloseable {
      */
     <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
             NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout);
+
+    /**
+     * Tells {@code listener}, which must not block, of each peer whose established {@link TrafficClass#CONTROL}
+     * connection ends. It is only a hint: the peer may be alive, and a transport without connections gives none.
+     */
+    default void addDisconnectListener(Consumer<NodeAddress> listener) {}
 
     /** Closes all connections and fails the outstanding calls. */
     @Override

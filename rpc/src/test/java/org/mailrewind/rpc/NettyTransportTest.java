@@ -88,6 +88,16 @@ class NettyTransportTest {
     }
 
     @Test
+    void reportsTheEndOfAnIdleControlConnection() {
+        CompletableFuture<NodeAddress> disconnectedPeer = new CompletableFuture<>();
+        client.addDisconnectListener(disconnectedPeer::complete);
+        client.call(address, ECHO.withTrafficClass(TrafficClass.CONTROL), HELLO, TIMEOUT).join();
+        assertThat(disconnectedPeer).isNotDone();
+        server.close();
+        assertThat(disconnectedPeer.join()).isEqualTo(address);
+    }
+
+    @Test
     void matchesResponsesToConcurrentRequests() {
         List<BytesValue> requests = IntStream.range(0, 3000)
                 .mapToObj(size -> BytesValue.of(ByteString.copyFrom(new byte[size == 7 ? 20 << 20 : size])))

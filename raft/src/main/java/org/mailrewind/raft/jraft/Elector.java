@@ -1,5 +1,8 @@
 package org.mailrewind.raft.jraft;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +33,19 @@ import org.mailrewind.rpc.RpcException;
 final class Elector {
     /** After this many ticks without a heartbeat a follower starts probing, which exposes a dead leader process. */
     private static final int SUSPICION_TICKS = 3;
+
+    /** Keeps the connections to the voters open, so that their end is noticed and an election needs no handshake. */
+    private static final int KEEPALIVE_PROBING_TICKS = 100;
+
+    /** A leader is steady once it has led for this long without a silence of {@link #SUSPICION_TICKS}. */
+    private static final int STEADY_LEADER_TICKS = 50;
+    /** The share of the election timeout for which a steady leader may be silent (journal/failover.md). */
+    private static final int STEADY_TIMEOUT_PERCENT = 80;
+
+    /** The voters notice a leader's loss at slightly different times, so at first a refused pre-vote is soon repeated. */
+    private static final int RAPID_PROBING_TICKS = 3;
+
+    private static final long RAPID_PROBING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final int GRANT_LIFETIME_TICKS = 3;
     private static final int TICKS_PER_RANK = 2;
@@ -66,6 +82,9 @@ final class Elector {
     private volatile boolean retired;
     private long tick;
     private long lastHeartbeatTick = -SUSPICION_TICKS;
+    private long lastHeartbeatNanos = System.nanoTime();
+    private long steadyLeaderTick;
+    private long rapidProbingEndTick;
     private long lastActivityTick;
     private long earliestCampaignTick;
     private long rankDeadlineTick;
@@ -182,15 +201,53 @@ final class Elector {
         long silentTicks = tick - lastHeartbeatTick;
         if (leader != null && silentTicks > context.getElectionTicks()) {
             forgetLeader();
+        } else if (leader != null && silentTicks == NodeContext.toTicks(getSteadyTimeout()) && tick >= steadyLeaderTick) {
+            scheduleSteadyTimeout();
         }
         boolean due = tick - lastActivityTick < EAGER_PROBING_TICKS || tick % SLOW_PROBING_TICKS == 0;
-        if (due && (fence.floors() == null || silentTicks >= SUSPICION_TICKS)) {
+        if (due && (fence.floors() == null || silentTicks >= SUSPICION_TICKS || tick % KEEPALIVE_PROBING_TICKS == 0)) {
             probePeers();
         }
         campaignIfSupported();
     }
 
+    private Duration getSteadyTimeout() {
+        return context.settings().electionTimeout().multipliedBy(STEADY_TIMEOUT_PERCENT).dividedBy(100);
+    }
+
+    /** Ticks have counted all of the timeout but its last fraction of a tick, so a local pause cannot expire it. */
+    private void scheduleSteadyTimeout() {
+        long silentSinceNanos = lastHeartbeatNanos;
+        runAfter(silentSinceNanos + getSteadyTimeout().toNanos() - System.nanoTime(), () -> {
+            if (leader != null && lastHeartbeatNanos == silentSinceNanos) {
+                forgetLeader();
+            }
+        });
+    }
+
+    /** Runs {@code task} under this object's lock, unless the replica has retired by then. */
+    private void runAfter(long delayNanos, Runnable task) {
+        CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Workers::runBlocking).execute(() -> {
+            synchronized (this) {
+                if (!retired) {
+                    task.run();
+                }
+            }
+        });
+    }
+
+    /** A leader whose process has died refuses the probe's new connection. */
+    synchronized void onDisconnect(NodeAddress peer) {
+        if (peer.equals(leader)) {
+            probe(peer, node.getLastEntry());
+        }
+    }
+
     private void recordLeaderContact(@Nullable NodeAddress remoteLeader) {
+        if (!Objects.equals(remoteLeader, leader) || tick - lastHeartbeatTick >= SUSPICION_TICKS) {
+            steadyLeaderTick = tick + STEADY_LEADER_TICKS;
+        }
+        lastHeartbeatNanos = System.nanoTime();
         leader = remoteLeader;
         lastHeartbeatTick = tick;
         lastActivityTick = tick;
@@ -202,6 +259,8 @@ final class Elector {
     private void forgetLeader() {
         deferCampaignByRank(leader, TICKS_PER_RANK);
         leader = null;
+        rapidProbingEndTick = tick + RAPID_PROBING_TICKS;
+        probePeers();
     }
 
     /**
@@ -246,15 +305,15 @@ final class Elector {
                 .setLastLogTerm(lastEntry.term())
                 .setLastLogIndex(lastEntry.index())
                 .build();
-        long sendTick = tick;
+        long sendNanos = System.nanoTime();
         context.client()
                 .call(peer, LibraryProtocol.PROBE, request, PROBE_TIMEOUT)
                 .whenCompleteAsync(
-                        (response, failure) -> onProbeResult(peer, sendTick, response, failure), Workers::runBlocking);
+                        (response, failure) -> onProbeResult(peer, sendNanos, response, failure), Workers::runBlocking);
     }
 
     private synchronized void onProbeResult(
-            NodeAddress peer, long sendTick, @Nullable ProbeResponse response, @Nullable Throwable failure) {
+            NodeAddress peer, long sendNanos, @Nullable ProbeResponse response, @Nullable Throwable failure) {
         probesInFlight.remove(peer);
         if (!node.getNodeState().isActive()) {
             return;
@@ -264,7 +323,7 @@ final class Elector {
                 : RpcException.findIn(failure)
                         .filter(RpcException::isOutcomeUnknown)
                         .isEmpty();
-        if (notLeading && peer.equals(leader) && lastHeartbeatTick < sendTick) {
+        if (notLeading && peer.equals(leader) && lastHeartbeatNanos - sendNanos < 0) {
             forgetLeader();
         }
         grantTicks.remove(peer);
@@ -283,6 +342,8 @@ final class Elector {
             }
             if (response.getWouldVote()) {
                 grantTicks.put(peer, tick);
+            } else if (leader == null && tick < rapidProbingEndTick) {
+                runAfter(RAPID_PROBING_DELAY_NANOS, () -> probe(peer, node.getLastEntry()));
             }
         }
         campaignIfSupported();
@@ -360,7 +421,12 @@ final class Elector {
         if (term < node.getTerm()) {
             return false;
         }
+        boolean leaderChanged = !sender.equals(leader);
         recordLeaderContact(sender);
+        if (leaderChanged) {
+            // Opens the connections, as for KEEPALIVE_PROBING_TICKS.
+            probePeers();
+        }
         addContact(sender);
         return fence.allowsAcknowledgement(term);
     }

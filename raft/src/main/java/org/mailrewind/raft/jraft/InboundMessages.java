@@ -56,6 +56,7 @@ final class InboundMessages {
     }
 
     void register(RpcServer server) {
+        context.client().addDisconnectListener(this::handleDisconnect);
         server.register(LibraryProtocol.APPEND_ENTRIES, this::handleAppendEntries);
         server.register(LibraryProtocol.REQUEST_VOTE, this::handleVoteRequest);
         server.register(LibraryProtocol.TIMEOUT_NOW, this::handleHandOver);
@@ -64,6 +65,12 @@ final class InboundMessages {
         server.register(LibraryProtocol.HEARTBEAT, this::handleHeartbeat);
         server.register(LibraryProtocol.PROBE, this::handleProbe);
         server.register(LibraryProtocol.VERIFY_CHECKPOINT, this::handleVerifyCheckpoint);
+    }
+
+    private void handleDisconnect(NodeAddress peer) {
+        for (String groupId : replicas.keySet()) {
+            Optional.ofNullable(findRunning(groupId)).ifPresent(replica -> replica.elector.onDisconnect(peer));
+        }
     }
 
     private @Nullable Incarnation<?, ?> findRunning(String groupId) {
