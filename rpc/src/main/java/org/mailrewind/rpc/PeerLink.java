@@ -36,6 +36,9 @@ final class PeerLink {
 
     private static final int HANDSHAKE_TICKS_UNTIL_SUSPECTED = 20;
     private static final int MAX_HANDSHAKE_TICKS = 40;
+    /** A connection without calls is closed after one to two of these, so a node keeps only those that it uses. */
+    private static final long IDLE_CHECK_SECONDS = 30;
+
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final NettyTransport transport;
@@ -190,6 +193,18 @@ final class PeerLink {
         connectFailure = null;
         calls.forEach((callId, call) -> send(source, callId, call));
         source.flush();
+        scheduleIdleCheck(source);
+    }
+
+    private void scheduleIdleCheck(ClientConnection checked) {
+        int callIdBefore = nextCallId;
+        eventLoop.schedule(() -> {
+            if (checked.equals(connection) && (nextCallId != callIdBefore || !calls.isEmpty())) {
+                scheduleIdleCheck(checked);
+            } else {
+                checked.close(Reason.UNREACHABLE, "the connection is idle");
+            }
+        }, IDLE_CHECK_SECONDS, TimeUnit.SECONDS);
     }
 
     void onBytesReceived() {

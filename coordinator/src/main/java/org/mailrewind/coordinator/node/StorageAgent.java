@@ -48,7 +48,11 @@ public final class StorageAgent implements AutoCloseable {
     private static final long RECONCILE_INTERVAL_MS = 250;
     private static final long DISCOVERY_INTERVAL_MS = 100;
     private static final long FRONTEND_TIMEOUT_MS = 2_500;
-    private static final long CLOCK_INTERVAL_MS = 200;
+    private static final long MIN_CLOCK_INTERVAL_MS = 200;
+    private static final long MAX_CLOCK_INTERVAL_MS = 4_000;
+    /** All nodes sample the same few clocks. This keeps each of those at 100 requests per second, up to 400 nodes. */
+    private static final long CLOCK_INTERVAL_PER_NODE_MS = 10;
+
     private static final int MAX_CLOCK_SOURCE_COUNT = 7;
     /** How long a starting node waits for a third clock to decide between two that disagree. */
     private static final long CLOCK_DISPUTE_TIMEOUT_MS = 15_000;
@@ -144,7 +148,7 @@ public final class StorageAgent implements AutoCloseable {
 
     /** Starts the replicas and the heartbeats, without waiting for other nodes. */
     public void start() {
-        clockThread.repeat(CLOCK_INTERVAL_MS, this::synchronizeClock);
+        clockThread.execute(this::synchronizeClockRepeatedly);
         replicaThread.repeat(RECONCILE_INTERVAL_MS, this::reconcileReplicas);
         heartbeatThread.execute(this::joinCluster);
         delayMeter.start();
@@ -213,6 +217,15 @@ public final class StorageAgent implements AutoCloseable {
                                 .resumeFromMajority()
                                 .orElse(""))
                         .build()));
+    }
+
+    private void synchronizeClockRepeatedly() {
+        try {
+            synchronizeClock();
+        } finally {
+            int nodeCount = clock.isSynchronized() ? Topologies.listStorageNodes(getTopology()).size() : 0;
+            clockThread.schedule(Math.clamp(nodeCount * CLOCK_INTERVAL_PER_NODE_MS, MIN_CLOCK_INTERVAL_MS, MAX_CLOCK_INTERVAL_MS), this::synchronizeClockRepeatedly);
+        }
     }
 
     /** Every node samples the same sources, so all arrive at the same time. */
