@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.mailrewind.coordinator.node.SlowNodes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -45,6 +44,7 @@ import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.coordinator.node.ClusterClock;
 import org.mailrewind.coordinator.node.InitialNode;
 import org.mailrewind.coordinator.node.ShardReplicas;
+import org.mailrewind.coordinator.node.SlowNodes;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.node.StorageAgentOptions;
 import org.mailrewind.coordinator.proto.NodeDescription;
@@ -95,7 +95,8 @@ class AdminServerTest {
         StorageAgent agent = register(StorageAgent.open(
                 new StorageAgentOptions(
                         directory, List.of(new InitialNode("storage1", node, "")), 2, Duration.ofMinutes(10)),
-                new ClusterClock(rpcServer, rpc, InstantSource.system(), System::nanoTime), new SlowNodes(System::nanoTime),
+                new ClusterClock(rpcServer, rpc, InstantSource.system(), System::nanoTime),
+                new SlowNodes(System::nanoTime),
                 NodeDescription.newBuilder().setName("storage1").build(),
                 raft,
                 rpcServer,

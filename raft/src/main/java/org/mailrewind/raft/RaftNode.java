@@ -1,7 +1,7 @@
 package org.mailrewind.raft;
 
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.mailrewind.rpc.NodeAddress;

@@ -198,13 +198,16 @@ final class PeerLink {
 
     private void scheduleIdleCheck(ClientConnection checked) {
         int callIdBefore = nextCallId;
-        eventLoop.schedule(() -> {
-            if (checked.equals(connection) && (nextCallId != callIdBefore || !calls.isEmpty())) {
-                scheduleIdleCheck(checked);
-            } else {
-                checked.close(Reason.UNREACHABLE, "the connection is idle");
-            }
-        }, IDLE_CHECK_SECONDS, TimeUnit.SECONDS);
+        eventLoop.schedule(
+                () -> {
+                    if (checked.equals(connection) && (nextCallId != callIdBefore || !calls.isEmpty())) {
+                        scheduleIdleCheck(checked);
+                    } else {
+                        checked.close(Reason.UNREACHABLE, "the connection is idle");
+                    }
+                },
+                IDLE_CHECK_SECONDS,
+                TimeUnit.SECONDS);
     }
 
     void onBytesReceived() {

@@ -1,9 +1,9 @@
 package org.mailrewind.rpc;
 
-import java.util.function.Consumer;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Calls methods on other nodes. Connections are opened on demand and shared. Thread-safe. */
 public interface RpcClient extends AutoCloseable {

@@ -91,7 +91,8 @@ class NettyTransportTest {
     void reportsTheEndOfAnIdleControlConnection() {
         CompletableFuture<NodeAddress> disconnectedPeer = new CompletableFuture<>();
         client.addDisconnectListener(disconnectedPeer::complete);
-        client.call(address, ECHO.withTrafficClass(TrafficClass.CONTROL), HELLO, TIMEOUT).join();
+        client.call(address, ECHO.withTrafficClass(TrafficClass.CONTROL), HELLO, TIMEOUT)
+                .join();
         assertThat(disconnectedPeer).isNotDone();
         server.close();
         assertThat(disconnectedPeer.join()).isEqualTo(address);

@@ -1,6 +1,5 @@
 package org.mailrewind.server;
 
-import org.mailrewind.coordinator.node.SlowNodes;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Collections;
@@ -12,6 +11,7 @@ import org.mailrewind.client.ShardClient;
 import org.mailrewind.coordinator.node.ClusterClock;
 import org.mailrewind.coordinator.node.InitialNode;
 import org.mailrewind.coordinator.node.ShardReplicas;
+import org.mailrewind.coordinator.node.SlowNodes;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.node.StorageAgentOptions;
 import org.mailrewind.coordinator.placement.Topologies;
@@ -67,7 +67,7 @@ final class StorageNode {
         StorageAgent agent = context.register(StorageAgent.open(
                 agentOptions,
                 clock,
- slowNodes,
+                slowNodes,
                 description.build(),
                 raft,
                 rpcServer,

@@ -1,6 +1,5 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.coordinator.proto.NodeReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,6 +11,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Node;
+import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.OpenUndoReport;
 import org.mailrewind.coordinator.proto.ReplicaReport;
@@ -144,7 +144,8 @@ final class ClusterDiagnosis {
         survey.findReport(node)
                 .filter(NodeReport::hasSlowness)
                 .ifPresent(report -> warnings.add(node.getDescription().getName() + " is slow: "
-                        + report.getSlowness().getCause() + "; " + consequence + " until it recovers; check its machine"));
+                        + report.getSlowness().getCause() + "; " + consequence
+                        + " until it recovers; check its machine"));
     }
 
     private void checkPlacement() {

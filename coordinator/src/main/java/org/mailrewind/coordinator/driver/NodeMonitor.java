@@ -1,6 +1,5 @@
 package org.mailrewind.coordinator.driver;
 
-import org.mailrewind.coordinator.proto.HeartbeatResponse;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import org.mailrewind.coordinator.placement.PlacementPlanner;
 import org.mailrewind.coordinator.placement.PlacementPlanner.GroupCondition;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.HeartbeatResponse;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;

@@ -95,7 +95,8 @@ final class SlowNodeDetector {
         node.reportedMs = nowMs;
         if (!known && report.hasSlowness()) {
             // The verdict of the coordinator's previous leader.
-            startEpisode(node, report.getSlowness().getCause(), report.getSlowness().getEpisodeCount(), nowMs);
+            startEpisode(
+                    node, report.getSlowness().getCause(), report.getSlowness().getEpisodeCount(), nowMs);
         }
         for (Signal signal : Signal.values()) {
             String cause = describeOutlier(node, signal, nowMs);
@@ -124,7 +125,10 @@ final class SlowNodeDetector {
 
     Optional<Slowness> findSlowness(String key) {
         return Optional.ofNullable(slowNodes.get(key))
-                .map(node -> Slowness.newBuilder().setCause(node.cause).setEpisodeCount(node.episodeCount).build());
+                .map(node -> Slowness.newBuilder()
+                        .setCause(node.cause)
+                        .setEpisodeCount(node.episodeCount)
+                        .build());
     }
 
     private @Nullable String describeOutlier(NodeState node, Signal signal, long nowMs) {
@@ -168,7 +172,8 @@ final class SlowNodeDetector {
 
     /** The others take over a slow node's work, so there is at most one among two to four, then two, then a fifth. */
     private long computeMaxSlowCount(long nowMs) {
-        long nodeCount = nodes.values().stream().filter(node -> node.isComparable(nowMs)).count();
+        long nodeCount =
+                nodes.values().stream().filter(node -> node.isComparable(nowMs)).count();
         return nodeCount < 5 ? Math.min(1, nodeCount / 2) : Math.max(2, nodeCount / 5);
     }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.mailrewind.coordinator.driver.Scheduler;
 import org.mailrewind.coordinator.proto.ClockRequest;

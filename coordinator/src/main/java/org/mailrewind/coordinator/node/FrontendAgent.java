@@ -102,9 +102,9 @@ public final class FrontendAgent implements AutoCloseable {
                     .thenAcceptAsync(
                             response -> {
                                 if (response.getFromLeader()) {
- leaderAnswered = true;
- slowNodes.adoptVerdicts(response);
-}
+                                    leaderAnswered = true;
+                                    slowNodes.adoptVerdicts(response);
+                                }
                                 adoptTopology(Topologies.decode(response.getTopology()));
                             },
                             thread);
@@ -114,7 +114,8 @@ public final class FrontendAgent implements AutoCloseable {
     private void adoptTopology(Topology candidate) {
         if (candidate.getEpoch() > topology.getEpoch()) {
             topology = candidate;
-            delayMeter.setPeers(Topologies.listAddresses(topology, topology.getCoordinator().getReplicasList()));
+            delayMeter.setPeers(
+                    Topologies.listAddresses(topology, topology.getCoordinator().getReplicasList()));
         }
     }
 

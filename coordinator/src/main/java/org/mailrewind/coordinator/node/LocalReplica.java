@@ -1,9 +1,9 @@
 package org.mailrewind.coordinator.node;
 
-import java.util.function.IntSupplier;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,8 @@ final class LocalReplica {
         this.group = group;
         this.self = self;
         // The coordinator serves no mail client, and a new leader would have to observe every node again.
-        this.transferPolicy = new TransferPolicy(self, node -> number != Topologies.COORDINATOR_GROUP && slowNodes.contains(node));
+        this.transferPolicy =
+                new TransferPolicy(self, node -> number != Topologies.COORDINATOR_GROUP && slowNodes.contains(node));
     }
 
     RaftGroup<?, ?> getGroup() {
@@ -65,11 +66,14 @@ final class LocalReplica {
         if (!transfer.isDone() || (running != null && !transferPolicy.isEvacuating())) {
             return;
         }
-        List<NodeAddress> currentVoters = required.stream().filter(node -> isCurrent(status, node)).toList();
-        transferPolicy.chooseSuccessor(required.getFirst(), currentVoters, returnRank, undoRunning, nowMs).ifPresent(successor -> {
-            LOG.info("Transferring the leadership of {} to {}", Topologies.describeGroup(number), successor);
-            transfer = group.transferLeadership(successor);
-        });
+        List<NodeAddress> currentVoters =
+                required.stream().filter(node -> isCurrent(status, node)).toList();
+        transferPolicy
+                .chooseSuccessor(required.getFirst(), currentVoters, returnRank, undoRunning, nowMs)
+                .ifPresent(successor -> {
+                    LOG.info("Transferring the leadership of {} to {}", Topologies.describeGroup(number), successor);
+                    transfer = group.transferLeadership(successor);
+                });
     }
 
     /** Any thread may call. */

@@ -13,7 +13,8 @@ final class NodeReports {
 
     private NodeReports() {}
 
-    static NodeReport.Builder startReport(NodeDescription description, Topology topology, SlowNodes slowNodes, long clockMs) {
+    static NodeReport.Builder startReport(
+            NodeDescription description, Topology topology, SlowNodes slowNodes, long clockMs) {
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setDescription(description)
                 .setEpoch(topology.getEpoch())

@@ -66,8 +66,11 @@ final class ReplicaReconciler {
         }
         for (int group : hostedGroups) {
             findReplica(group)
-                    .ifPresent(
-                            replica -> replica.reconcile(listRequired(topology, group), () -> Topologies.getLeaderRank(topology, group), latest.undoRunning(), nowMs));
+                    .ifPresent(replica -> replica.reconcile(
+                            listRequired(topology, group),
+                            () -> Topologies.getLeaderRank(topology, group),
+                            latest.undoRunning(),
+                            nowMs));
         }
         if (cleanedEpoch != topology.getEpoch()) {
             deleteReplicasExcept(hostedGroups);
@@ -131,7 +134,8 @@ final class ReplicaReconciler {
         try {
             replicas.put(
                     group,
-                    new LocalReplica(group, storage.start(group, topology.getShardsCount(), initialVoters), self, slowNodes));
+                    new LocalReplica(
+                            group, storage.start(group, topology.getShardsCount(), initialVoters), self, slowNodes));
         } catch (IOException | RuntimeException e) {
             LOG.error("Cannot start the replica of {}; retrying", Topologies.describeGroup(group), e);
         }

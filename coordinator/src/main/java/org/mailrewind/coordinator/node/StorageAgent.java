@@ -83,7 +83,8 @@ public final class StorageAgent implements AutoCloseable {
 
     private StorageAgent(
             StorageAgentOptions options,
-            ClusterClock clock, SlowNodes slowNodes,
+            ClusterClock clock,
+            SlowNodes slowNodes,
             NodeDescription description,
             RaftNode raft,
             RpcClient rpc,
@@ -122,7 +123,8 @@ public final class StorageAgent implements AutoCloseable {
      */
     public static StorageAgent open(
             StorageAgentOptions options,
-            ClusterClock clock, SlowNodes slowNodes,
+            ClusterClock clock,
+            SlowNodes slowNodes,
             NodeDescription description,
             RaftNode raft,
             RpcServer server,
@@ -223,8 +225,12 @@ public final class StorageAgent implements AutoCloseable {
         try {
             synchronizeClock();
         } finally {
-            int nodeCount = clock.isSynchronized() ? Topologies.listStorageNodes(getTopology()).size() : 0;
-            clockThread.schedule(Math.clamp(nodeCount * CLOCK_INTERVAL_PER_NODE_MS, MIN_CLOCK_INTERVAL_MS, MAX_CLOCK_INTERVAL_MS), this::synchronizeClockRepeatedly);
+            int nodeCount = clock.isSynchronized()
+                    ? Topologies.listStorageNodes(getTopology()).size()
+                    : 0;
+            clockThread.schedule(
+                    Math.clamp(nodeCount * CLOCK_INTERVAL_PER_NODE_MS, MIN_CLOCK_INTERVAL_MS, MAX_CLOCK_INTERVAL_MS),
+                    this::synchronizeClockRepeatedly);
         }
     }
 

@@ -81,15 +81,12 @@ final class TopologyDiscovery {
                     initialClusterId,
                     seeds.size(),
                     shardCount);
-            Topology topology = InitialTopology.create(initialNodes, shardCount);
-            // A node of release 0.1.0 computes the topology without a level, and all nodes must get the same.
+            // A node of release 0.1.0 computes another topology, and all nodes must get the same.
             boolean allUpgraded = responses.stream()
                     .flatMap(Optional::stream)
                     .allMatch(response -> FeatureLevel.LATEST.isSupportedBy(response.getSupportedFeatureLevel()));
-            return Optional.of(
-                    allUpgraded
-                            ? topology
-                            : topology.toBuilder().clearFeatureLevel().build());
+            return Optional.of(InitialTopology.create(
+                    initialNodes, shardCount, allUpgraded ? FeatureLevel.LATEST : FeatureLevel.RELEASE_0_1));
         }
         if (++attemptCount % ATTEMPTS_PER_WARNING == 0) {
             LOG.warn("Cannot create the cluster yet: {}", String.join("; ", obstacles));

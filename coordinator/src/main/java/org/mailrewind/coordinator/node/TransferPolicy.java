@@ -46,8 +46,13 @@ final class TransferPolicy {
      * @param undoRunning if true, only a slow leader hands over, because its successor must replay again
      */
     Optional<NodeAddress> chooseSuccessor(
-            NodeAddress preferred, List<NodeAddress> currentVoters, IntSupplier returnRank, boolean undoRunning, long nowMs) {
-        List<NodeAddress> candidates = currentVoters.stream().filter(isSlow.negate()).toList();
+            NodeAddress preferred,
+            List<NodeAddress> currentVoters,
+            IntSupplier returnRank,
+            boolean undoRunning,
+            long nowMs) {
+        List<NodeAddress> candidates =
+                currentVoters.stream().filter(isSlow.negate()).toList();
         if (isEvacuating()) {
             return chooseEvacuationTarget(candidates, nowMs);
         }

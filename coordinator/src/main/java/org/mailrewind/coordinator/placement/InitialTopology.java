@@ -20,6 +20,11 @@ public final class InitialTopology {
      * different zones.
      */
     public static Topology create(List<NodeDescription> nodes, int shardCount) {
+        return create(nodes, shardCount, FeatureLevel.LATEST);
+    }
+
+    /** Returns exactly the topology that the release of {@code level} computes. */
+    public static Topology create(List<NodeDescription> nodes, int shardCount, FeatureLevel level) {
         if (nodes.isEmpty() || shardCount < 1) {
             throw new IllegalArgumentException("a cluster needs at least one storage node and one shard, not "
                     + nodes.size() + " nodes and " + shardCount + " shards");
@@ -27,8 +32,10 @@ public final class InitialTopology {
         Topology.Builder topology = Topology.newBuilder()
                 .setEpoch(Topologies.INITIAL_EPOCH)
                 .setClusterId(computeClusterId(nodes, shardCount))
-                .setLastNodeId(nodes.size())
-                .setFeatureLevel(FeatureLevel.LATEST.getNumber());
+                .setLastNodeId(nodes.size());
+        if (level != FeatureLevel.RELEASE_0_1) {
+            topology.setFeatureLevel(level.getNumber());
+        }
         for (NodeDescription node : nodes) {
             int id = topology.getNodesCount() + 1;
             topology.addNodes(Node.newBuilder().setId(id).setDescription(node));

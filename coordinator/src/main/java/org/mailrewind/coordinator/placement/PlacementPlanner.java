@@ -21,6 +21,7 @@ import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.Placement;
 import org.mailrewind.coordinator.proto.PlacementUpdate;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.model.FeatureLevel;
 
 /**
  * Chooses the next changes of placement. In order of priority: replace the replicas of dead and draining nodes, put a
@@ -30,6 +31,12 @@ import org.mailrewind.coordinator.proto.Topology;
 public final class PlacementPlanner {
     /** A node receives at most this many replicas at once, so that transfers leave bandwidth for clients. */
     static final int MAX_INCOMING_REPLICA_COUNT = 4;
+
+    /**
+     * Two nodes that fail together stop a shard only if they share a replica set, so there should be few sets. But a
+     * dead node's replicas are copied from the other members of its sets (journal/replica-sets.md).
+     */
+    private static final int REPLICA_SETS_PER_NODE = 4;
 
     /** What the heartbeats say about a group. */
     public enum GroupCondition {
@@ -65,6 +72,11 @@ public final class PlacementPlanner {
             up = observations.upNodes().contains(id);
         }
 
+        Map<Set<Host>, Long> countShardsByPeers() {
+            return shards.stream()
+                    .collect(Collectors.groupingBy(group -> group.getPeersOf(this), Collectors.counting()));
+        }
+
         boolean isEligible() {
             return up && !leaving;
         }
@@ -89,6 +101,10 @@ public final class PlacementPlanner {
                 }
             }
             return false;
+        }
+
+        Set<Host> getPeersOf(Host host) {
+            return replicas.stream().filter(replica -> replica != host).collect(Collectors.toSet());
         }
 
         /** An optional move waits until the group has no other move and all its replicas are up. */
@@ -144,15 +160,36 @@ public final class PlacementPlanner {
         return deathsChanged || update.getPlacementsCount() > 0 ? Optional.of(update.build()) : Optional.empty();
     }
 
-    /** Returns the replicas of every group of a topology whose placements are empty. */
+    /** Returns the replicas of every group of a topology whose placements are empty, as its feature level's release does. */
     static Map<Integer, List<Integer>> placeNewGroups(Topology topology) {
         Set<Integer> nodeIds = topology.getNodesList().stream().map(Node::getId).collect(Collectors.toSet());
         PlacementPlanner planner =
                 new PlacementPlanner(topology, new Observations(nodeIds, Set.of(), _ -> GroupCondition.SETTLED), false);
-        planner.groups.forEach(planner::replaceLostReplicas);
+        int shardsPerSet = Topologies.getFeatureLevel(topology) == FeatureLevel.RELEASE_0_1
+                        || nodeIds.size() <= 2 * REPLICA_SETS_PER_NODE + 1
+                ? 1
+                : Math.ceilDiv(
+                        Topologies.REPLICA_COUNT * topology.getShardsCount(), REPLICA_SETS_PER_NODE * nodeIds.size());
+        for (int index = 0; index < planner.groups.size(); index++) {
+            Group group = planner.groups.get(index);
+            int indexInSet = Math.max(0, group.number) % shardsPerSet;
+            if (indexInSet == 0) {
+                planner.replaceLostReplicas(group);
+            } else {
+                copyReplicaSet(planner.groups.get(index - indexInSet), group, indexInSet);
+            }
+        }
         planner.balanceReplicas();
         planner.balanceLeaders();
         return planner.groups.stream().collect(Collectors.toMap(group -> group.number, PlacementPlanner::listIds));
+    }
+
+    /** Permutes the members, so that each is the leader, and each leader's first successor, equally often. */
+    private static void copyReplicaSet(Group source, Group target, int indexInSet) {
+        List<Host> members = new ArrayList<>(source.replicas);
+        Collections.rotate(members, indexInSet);
+        Collections.rotate(members.subList(1, members.size()), indexInSet / members.size());
+        members.forEach(host -> addReplica(target, host));
     }
 
     private static Placement toPlacement(Group group, Placement before, long nextEpoch) {
@@ -229,17 +266,32 @@ public final class PlacementPlanner {
                     break;
                 }
                 boolean sameZone = source.zone.equals(destination.zone);
-                for (Group group : source.shards) {
-                    if ((sameZone || !group.occupiesZone(destination, source))
-                            && !group.replicas.contains(destination)
-                            && group.isStable()) {
-                        moveReplica(group, source, destination);
-                        return true;
-                    }
+                List<Group> movable = source.shards.stream()
+                        .filter(group -> (sameZone || !group.occupiesZone(destination, source))
+                                && !group.replicas.contains(destination)
+                                && group.isStable())
+                        .toList();
+                if (!movable.isEmpty()) {
+                    moveReplica(chooseGroupToMove(movable, source, destination), source, destination);
+                    return true;
                 }
             }
         }
         return false;
+    }
+
+    /** Prefers a move that joins an existing replica set, and then one that leaves the smallest set. */
+    private Group chooseGroupToMove(List<Group> movable, Host source, Host destination) {
+        if (!throttled) {
+            // Nodes of release 0.1.0 must compute the same initial placement.
+            return movable.getFirst();
+        }
+        Map<Set<Host>, Long> sourceSets = source.countShardsByPeers();
+        Map<Set<Host>, Long> destinationSets = destination.countShardsByPeers();
+        return Collections.min(
+                movable,
+                Comparator.<Group, Boolean>comparing(group -> !destinationSets.containsKey(group.getPeersOf(source)))
+                        .thenComparingLong(group -> sourceSets.getOrDefault(group.getPeersOf(source), 0L)));
     }
 
     /** Passes leaderships along chains of shards, from each node to one that leads at least two fewer. */

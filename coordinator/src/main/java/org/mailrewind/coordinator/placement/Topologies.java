@@ -148,7 +148,9 @@ public final class Topologies {
     /** Returns the number of shards below {@code group} that have the same preferred leader. */
     public static int getLeaderRank(Topology topology, int group) {
         int leaderId = getPlacement(topology, group).getReplicas(0);
-        return (int) IntStream.range(0, group).filter(shard -> topology.getShards(shard).getReplicas(0) == leaderId).count();
+        return (int) IntStream.range(0, group)
+                .filter(shard -> topology.getShards(shard).getReplicas(0) == leaderId)
+                .count();
     }
 
     public static String describeGroup(int group) {

@@ -23,7 +23,8 @@ class SlowNodeDetectorTest {
 
     @ParameterizedTest
     @CsvSource({"60, 1, 1, network", "20, 33, 20, CPU", "1, 1, 40, disk"})
-    void findsASlowNodeInTwoSecondsAndReleasesItAfterItsProbation(double roundTripMs, double stalledPercent, double syncMs, String cause) {
+    void findsASlowNodeInTwoSecondsAndReleasesItAfterItsProbation(
+            double roundTripMs, double stalledPercent, double syncMs, String cause) {
         runFor(2, node -> node == 3 ? createDelays(roundTripMs, stalledPercent, syncMs) : HEALTHY);
         assertThat(detector.findSlowness("3").orElseThrow().getCause()).contains(cause);
         runFor(9, _ -> HEALTHY);
@@ -43,7 +44,9 @@ class SlowNodeDetectorTest {
         nodeCount = 40;
         Random random = new Random(1);
         runFor(10, _ -> HEALTHY);
-        runFor(600, _ -> createDelays(random.nextDouble(20, 100), random.nextDouble(20, 70), random.nextDouble(20, 100)));
+        runFor(
+                600,
+                _ -> createDelays(random.nextDouble(20, 100), random.nextDouble(20, 70), random.nextDouble(20, 100)));
         runFor(10, _ -> HEALTHY);
         assertThat(episodeCount).isZero();
     }
@@ -80,7 +83,8 @@ class SlowNodeDetectorTest {
 
     @Test
     void adoptsTheVerdictOfThePreviousLeader() {
-        Slowness slowness = Slowness.newBuilder().setCause("cause").setEpisodeCount(3).build();
+        Slowness slowness =
+                Slowness.newBuilder().setCause("cause").setEpisodeCount(3).build();
         detector.onReport("3", NodeReport.newBuilder().setSlowness(slowness).build(), nowMs);
         runFor(39, _ -> HEALTHY);
         assertThat(detector.findSlowness("3")).contains(slowness);
@@ -91,7 +95,12 @@ class SlowNodeDetectorTest {
             nowMs += 500;
             List<String> before = detector.listSlowKeys();
             for (int node = 0; node < nodeCount; node++) {
-                detector.onReport(String.valueOf(node), NodeReport.newBuilder().setDelays(delaysByNode.apply(node)).build(), nowMs);
+                detector.onReport(
+                        String.valueOf(node),
+                        NodeReport.newBuilder()
+                                .setDelays(delaysByNode.apply(node))
+                                .build(),
+                        nowMs);
             }
             episodeCount += detector.listSlowKeys().size() - before.size();
             detector.releaseNodes(nowMs);
@@ -99,6 +108,10 @@ class SlowNodeDetectorTest {
     }
 
     private static NodeDelays createDelays(double roundTripMs, double stalledPercent, double syncMs) {
-        return NodeDelays.newBuilder().setRoundTripMs(roundTripMs).setStalledPercent(stalledPercent).setLogSyncMs(syncMs).build();
+        return NodeDelays.newBuilder()
+                .setRoundTripMs(roundTripMs)
+                .setStalledPercent(stalledPercent)
+                .setLogSyncMs(syncMs)
+                .build();
     }
 }

@@ -26,7 +26,8 @@ class TransferPolicyTest {
     void slowLeaderHandsOverAtOnceDuringAnUndoAndBacksOffIfThatFails() {
         slowNodes.add(SELF);
         undoRunning = true;
-        assertThat(recordTransfers(SELF, 7_000)).containsExactly(entry(0L, SECOND), entry(500L, THIRD), entry(1_500L, SECOND), entry(3_500L, THIRD));
+        assertThat(recordTransfers(SELF, 7_000))
+                .containsExactly(entry(0L, SECOND), entry(500L, THIRD), entry(1_500L, SECOND), entry(3_500L, THIRD));
     }
 
     @Test

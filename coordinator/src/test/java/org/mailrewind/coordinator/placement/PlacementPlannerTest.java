@@ -23,6 +23,7 @@ import org.mailrewind.coordinator.proto.Placement;
 import org.mailrewind.coordinator.proto.PlacementUpdate;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.state.Commands;
+import org.mailrewind.model.FeatureLevel;
 
 class PlacementPlannerTest {
     private final Set<Integer> downNodes = new HashSet<>();
@@ -91,6 +92,49 @@ class PlacementPlannerTest {
         assertThat(moveCount).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"40, 0", "40, 4", "42, 3", "240, 0"})
+    void replicaSetsAreFewAndADeadNodeIsRebuiltByManyNodesAtOnce(int nodeCount, int zoneCount) {
+        createCluster(nodeCount, zoneCount, 8 * nodeCount);
+        assertThat(countReplicaSets()).isLessThanOrEqualTo(2L * nodeCount);
+        downNodes.add(9);
+        deadNodes.add(9);
+
+        apply(plan(GroupCondition.SETTLED).orElseThrow());
+
+        List<Placement> moves = topology.getShardsList().stream()
+                .filter(shard -> shard.getDepartingList().contains(9))
+                .toList();
+        assertThat(moves).hasSize(24);
+        assertThat(moves.stream().map(shard -> shard.getReplicas(2)).distinct())
+                .as("destinations")
+                .hasSizeGreaterThanOrEqualTo(12);
+        assertThat(moves.stream().map(shard -> shard.getReplicas(0)).distinct())
+                .as("sources")
+                .hasSizeGreaterThanOrEqualTo(6);
+
+        converge();
+        addNode(topology.getNodes(8).getDescription().getZone());
+        converge();
+        assertThat(countReplicaSets()).isLessThanOrEqualTo(2L * nodeCount);
+    }
+
+    @Test
+    void upgradeMovesNoReplica() {
+        createCluster(40, 4, 320);
+        topology = InitialTopology.create(
+                        topology.getNodesList().stream()
+                                .map(Node::getDescription)
+                                .toList(),
+                        320,
+                        FeatureLevel.RELEASE_0_1)
+                .toBuilder()
+                .setFeatureLevel(FeatureLevel.LATEST.getNumber())
+                .build();
+        assertThat(countReplicaSets()).isGreaterThan(300);
+        assertThat(plan(GroupCondition.SETTLED)).isEmpty();
+    }
+
     @Test
     void newZoneSeparatesReplicas() {
         createCluster(4, 2, 16);
@@ -134,6 +178,13 @@ class PlacementPlannerTest {
                     .allMatch(shard -> Set.copyOf(Topologies.listHosts(shard)).size() == 3);
             assertBalanced();
         }
+    }
+
+    private long countReplicaSets() {
+        return topology.getShardsList().stream()
+                .map(shard -> Set.copyOf(shard.getReplicasList()))
+                .distinct()
+                .count();
     }
 
     private void createCluster(int nodeCount, int zoneCount, int shardCount) {

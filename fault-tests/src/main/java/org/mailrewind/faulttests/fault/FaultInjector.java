@@ -1,6 +1,5 @@
 package org.mailrewind.faulttests.fault;
 
-import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.mailrewind.faulttests.check.Promise;
@@ -415,10 +415,12 @@ public final class FaultInjector {
     }
 
     private static void stutterNode(Node node, Runnable hold) throws IOException {
-        CompletableFuture<Void> held = CompletableFuture.runAsync(() -> {
-            Waits.sleep(SLOW_NODE_DETECTION_TIME);
-            hold.run();
-        }, Thread::startVirtualThread);
+        CompletableFuture<Void> held = CompletableFuture.runAsync(
+                () -> {
+                    Waits.sleep(SLOW_NODE_DETECTION_TIME);
+                    hold.run();
+                },
+                Thread::startVirtualThread);
         while (!held.isDone()) {
             freezeNode(node, () -> Waits.sleep(STUTTER_PAUSE));
             Waits.sleep(STUTTER_PAUSE.multipliedBy(2));

@@ -1,8 +1,5 @@
 package org.mailrewind.raft.jraft;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,9 +8,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -201,7 +201,9 @@ final class Elector {
         long silentTicks = tick - lastHeartbeatTick;
         if (leader != null && silentTicks > context.getElectionTicks()) {
             forgetLeader();
-        } else if (leader != null && silentTicks == NodeContext.toTicks(getSteadyTimeout()) && tick >= steadyLeaderTick) {
+        } else if (leader != null
+                && silentTicks == NodeContext.toTicks(getSteadyTimeout())
+                && tick >= steadyLeaderTick) {
             scheduleSteadyTimeout();
         }
         boolean due = tick - lastActivityTick < EAGER_PROBING_TICKS || tick % SLOW_PROBING_TICKS == 0;
@@ -212,7 +214,10 @@ final class Elector {
     }
 
     private Duration getSteadyTimeout() {
-        return context.settings().electionTimeout().multipliedBy(STEADY_TIMEOUT_PERCENT).dividedBy(100);
+        return context.settings()
+                .electionTimeout()
+                .multipliedBy(STEADY_TIMEOUT_PERCENT)
+                .dividedBy(100);
     }
 
     /** Ticks have counted all of the timeout but its last fraction of a tick, so a local pause cannot expire it. */
@@ -227,13 +232,14 @@ final class Elector {
 
     /** Runs {@code task} under this object's lock, unless the replica has retired by then. */
     private void runAfter(long delayNanos, Runnable task) {
-        CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Workers::runBlocking).execute(() -> {
-            synchronized (this) {
-                if (!retired) {
-                    task.run();
-                }
-            }
-        });
+        CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Workers::runBlocking)
+                .execute(() -> {
+                    synchronized (this) {
+                        if (!retired) {
+                            task.run();
+                        }
+                    }
+                });
     }
 
     /** A leader whose process has died refuses the probe's new connection. */

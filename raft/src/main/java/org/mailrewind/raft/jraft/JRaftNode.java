@@ -1,12 +1,12 @@
 package org.mailrewind.raft.jraft;
 
-import java.time.Duration;
 import com.alipay.sofa.jraft.NodeManager;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

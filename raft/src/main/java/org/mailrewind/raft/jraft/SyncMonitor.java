@@ -1,8 +1,8 @@
 package org.mailrewind.raft.jraft;
 
-import org.mailrewind.raft.RaftNode;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.wal.LogWriter;
 
 /** Detects a disk that no longer completes the log's writes, by timing an empty change through the log writer. */
