@@ -8,11 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.bench.cluster.ClusterStatus;
-import org.mailrewind.bench.incident.Folder;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.ShardMapPoller;
 import org.mailrewind.rpc.NettyTransport;
@@ -25,7 +22,6 @@ public final class VerbApiService implements MailService {
     private final ShardClient client;
     private final ShardMapPoller poller;
     private final RequestIds requestIds = new RequestIds();
-    private final Map<String, long[]> permanentFolderIds = new ConcurrentHashMap<>();
 
     /** Starts connecting. Until a shard map has arrived, requests are retried like any temporary failure. */
     public VerbApiService(ClusterStatus status, Path secretFile) throws IOException {
@@ -52,13 +48,12 @@ public final class VerbApiService implements MailService {
 
     @Override
     public MailboxSession openMailbox(String address, CommandRunner runner) {
-        long[] folderIds = permanentFolderIds.computeIfAbsent(address, _ -> new long[Folder.values().length]);
-        return new VerbApiSession(client, requestIds, address, folderIds, runner);
+        return new VerbApiSession(client, requestIds, address, runner);
     }
 
     @Override
     public DeliverySession openDelivery(CommandRunner runner) {
-        return new VerbApiSession(client, requestIds, "", new long[0], runner);
+        return new VerbApiSession(client, requestIds, "", runner);
     }
 
     @Override

@@ -62,27 +62,17 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
     private final MailboxClient client;
     private final RequestIds requestIds;
     private final String address;
-    private final long[] permanentFolderIds;
     private final CommandRunner runner;
     private final Map<String, FolderStatus> folders = new HashMap<>();
     private Folder fetchedBodyFolder = Folder.NONE;
     private int fetchedBodyUid;
 
-    /**
-     * A session that only delivers needs neither {@code address} nor {@code permanentFolderIds}.
-     *
-     * @param permanentFolderIds a cache by folder code, with 0 for unknown, that the mailbox's successive sessions share
-     */
-    VerbApiSession(
-            MailboxClient client,
-            RequestIds requestIds,
-            String address,
-            long[] permanentFolderIds,
-            CommandRunner runner) {
+    /** A session that only delivers needs no {@code address}. */
+    VerbApiSession(MailboxClient client, RequestIds requestIds, String address, CommandRunner runner) {
+
         this.client = client;
         this.requestIds = requestIds;
         this.address = address;
-        this.permanentFolderIds = permanentFolderIds;
         this.runner = runner;
     }
 
@@ -129,7 +119,7 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
     @Override
     public List<Listed> list(Folder folder, int firstUid, int lastUid) throws IOException {
         UidSet uids = UidSet.ofRange(firstUid, lastUid);
-        return fetch(getPermanentId(folder), uids, ShownLevel.SHOWN_LEVEL_METADATA, ContentScope.CONTENT_SCOPE_NONE);
+        return fetch(getFolderId(folder), uids, ShownLevel.SHOWN_LEVEL_METADATA, ContentScope.CONTENT_SCOPE_NONE);
     }
 
     @Override
@@ -160,7 +150,7 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
     @Override
     public BodyResult readBody(Folder folder, int uid, Supplier<ByteBuffer> delivered) throws IOException {
         List<Listed> found = fetch(
-                getPermanentId(folder), UidSet.of(uid), ShownLevel.SHOWN_LEVEL_BODY, ContentScope.CONTENT_SCOPE_NONE);
+                getFolderId(folder), UidSet.of(uid), ShownLevel.SHOWN_LEVEL_BODY, ContentScope.CONTENT_SCOPE_NONE);
         if (found.isEmpty()) {
             return BodyResult.MISSING;
         }
@@ -281,18 +271,12 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
 
     private Selection.Builder select(Folder folder, int[] uids) throws IOException {
         return Selection.newBuilder()
-                .setFolderId(getPermanentId(folder))
+                .setFolderId(getFolderId(folder))
                 .setUids(UidSet.of(Arrays.stream(uids).asLongStream().toArray()).toProto());
     }
 
-    private long getPermanentId(Folder folder) throws IOException {
-        if (permanentFolderIds[folder.getCode()] == 0) {
-            for (Folder permanent : Folder.PERMANENT) {
-                permanentFolderIds[permanent.getCode()] =
-                        getStatus(permanent.getImapName()).getId();
-            }
-        }
-        return permanentFolderIds[folder.getCode()];
+    private long getFolderId(Folder folder) throws IOException {
+        return getStatus(folder.getImapName()).getId();
     }
 
     /** Returns the folder's status when this session last listed the folders. */
