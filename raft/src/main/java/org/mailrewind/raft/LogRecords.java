@@ -22,18 +22,6 @@ import org.mailrewind.model.FeatureLevel;
  */
 public final class LogRecords {
     private static final String REMEDY = "; run a later release on this node";
-    private static final Map<Descriptor, Layout> LAYOUTS = new ConcurrentHashMap<>();
-
-    /** The parts of a message type that can hold something unknown. Reflection on the others would only cost time. */
-    private record Layout(List<FieldDescriptor> fields, List<OneofDescriptor> oneofs) {
-        Layout(Descriptor type) {
-            this(
-                    type.getFields().stream()
-                            .filter(field -> field.getRealContainingOneof() == null && isMessageOrEnum(field))
-                            .toList(),
-                    type.getRealOneofs());
-        }
-    }
 
     private LogRecords() {}
 
@@ -51,7 +39,7 @@ public final class LogRecords {
         } catch (InvalidProtocolBufferException e) {
             throw new HaltException("a replicated record has an unknown format (" + e.getMessage() + ")" + REMEDY);
         }
-        String unknownPart = findUnknownPart(message);
+        String unknownPart = WireSchema.findUnknownPart(message.getDescriptorForType(), bytes);
         if (unknownPart != null) {
             throw createHalt(unknownPart);
         }
@@ -72,7 +60,7 @@ public final class LogRecords {
      * @throws IllegalArgumentException if there is one
      */
     public static void checkRequest(Message request) {
-        String unknownPart = findUnknownPart(request);
+        String unknownPart = WireSchema.findUnknownPart(request.getDescriptorForType(), request.toByteString());
         if (unknownPart != null) {
             throw new IllegalArgumentException(
                     "the request has the unknown " + unknownPart + "; upgrade every node first");
@@ -81,51 +69,5 @@ public final class LogRecords {
 
     private static HaltException createHalt(String unknownPart) {
         return new HaltException("a replicated record has the unknown " + unknownPart + REMEDY);
-    }
-
-    private static @Nullable String findUnknownPart(Message message) {
-        if (!message.getUnknownFields().isEmpty()) {
-            return "field " + Collections.min(message.getUnknownFields().asMap().keySet()) + " of "
-                    + message.getDescriptorForType().getFullName();
-        }
-        Layout layout = LAYOUTS.computeIfAbsent(message.getDescriptorForType(), Layout::new);
-        for (OneofDescriptor oneof : layout.oneofs()) {
-            FieldDescriptor field = message.getOneofFieldDescriptor(oneof);
-            String part = field != null && isMessageOrEnum(field) ? findInValue(message.getField(field)) : null;
-            if (part != null) {
-                return part;
-            }
-        }
-        for (FieldDescriptor field : layout.fields()) {
-            String part = !field.hasPresence() || message.hasField(field) ? findInValue(message.getField(field)) : null;
-            if (part != null) {
-                return part;
-            }
-        }
-        return null;
-    }
-
-    private static @Nullable String findInValue(Object value) {
-        return switch (value) {
-            case Message message -> findUnknownPart(message);
-            case EnumValueDescriptor constant
-            when constant.getIndex() < 0 ->
-                "value " + constant.getNumber() + " of " + constant.getType().getFullName();
-            case List<?> elements -> {
-                for (Object element : elements) {
-                    String part = findInValue(element);
-                    if (part != null) {
-                        yield part;
-                    }
-                }
-                yield null;
-            }
-            default -> null;
-        };
-    }
-
-    private static boolean isMessageOrEnum(FieldDescriptor field) {
-        return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
-                || field.getJavaType() == FieldDescriptor.JavaType.ENUM;
     }
 }
