@@ -43,7 +43,8 @@ final class WireSchema {
                 || (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED && field.isPackable());
     }
 
-    private static @Nullable String findInField(FieldDescriptor field, int tag, CodedInputStream input) throws IOException {
+    private static @Nullable String findInField(FieldDescriptor field, int tag, CodedInputStream input)
+            throws IOException {
         FieldDescriptor.Type type = field.getType();
         if (type != FieldDescriptor.Type.MESSAGE && type != FieldDescriptor.Type.ENUM) {
             input.skipField(tag);

@@ -22,12 +22,14 @@ class WireSchemaTest {
         "unknown enum value in a map, 2a060a0412020807, value 7 of google.protobuf.NullValue"
     })
     void findsUnknownPartAtAnyDepth(String description, String hex, String expected) {
-        assertThat(WireSchema.findUnknownPart(Value.getDescriptor(), ByteString.fromHex(hex))).isEqualTo(expected);
+        assertThat(WireSchema.findUnknownPart(Value.getDescriptor(), ByteString.fromHex(hex)))
+                .isEqualTo(expected);
     }
 
     @ParameterizedTest
     @CsvSource({"9a01020102,", "9a01020163, value 99 of google.protobuf.FieldOptions.OptionTargetType"})
     void checksEachValueOfPackedEnum(String hex, String expected) {
-        assertThat(WireSchema.findUnknownPart(FieldOptions.getDescriptor(), ByteString.fromHex(hex))).isEqualTo(expected);
+        assertThat(WireSchema.findUnknownPart(FieldOptions.getDescriptor(), ByteString.fromHex(hex)))
+                .isEqualTo(expected);
     }
 }

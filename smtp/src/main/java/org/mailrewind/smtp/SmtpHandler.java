@@ -142,6 +142,11 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Sends the replies so far, without waiting for those of the commands that are pipelined after them. */
+    void flushReplies() {
+        channel.flush();
+    }
+
     /** Returns whether the client has closed its half of the connection, and all of its input has been consumed. */
     boolean isInputExhausted() {
         return inputEnded && !input.isReadable();
@@ -237,7 +242,10 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
             server.receivePacer().requestTurn(channel.eventLoop(), pacedMailbox, this::startTurn);
         }
         channel.config().setAutoRead(!awaitingTurn && input.readableBytes() < MAX_BUFFERED_INPUT_BYTES);
-        channel.flush();
+        // The replies to a group of pipelined commands share one packet (RFC 2920 section 3.2).
+        if (state != Phase.AWAITING_SHARD || !input.isReadable()) {
+            channel.flush();
+        }
     }
 
     /** A turn lasts for a pass of the event loop. A slow sender keeps the rest of its allowance without holding it. */

@@ -251,6 +251,7 @@ final class SmtpSession {
         transaction = null;
         handler.await(delivery.whenComplete((_, _) -> current.close()), result -> {
             result.replies().forEach(handler::send);
+            handler.flushReplies();
             if (result.closeConnection()) {
                 handler.close();
             }
