@@ -9,6 +9,7 @@ import org.mailrewind.store.kv.Encoder;
 final class Keys {
     // META: a tag, then the fields.
     static final char COUNTERS = 'C';
+    static final char LOST_CONTENT = 'L';
     static final char ACCOUNT = 'a'; // mailbox id
     static final char CLIENT = 'c'; // client id
     static final char DELIVERY_COUNT = 'd'; // bucket start, filter version, folder name

@@ -8,6 +8,7 @@ import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.RowReader;
 import org.mailrewind.store.kv.Snapshot;
 import org.mailrewind.store.kv.WriteBuffer;
 import org.slf4j.Logger;
@@ -23,6 +24,8 @@ public final class LostContent {
     private static final String LINE_END = "\r\n";
     /** Valid in a body, and as the continuation of a header field. */
     private static final String FILLER_LINE = LINE_END + " " + NOTICE;
+
+    private static final byte[] LAST_ID_KEY = Keys.start(Keys.LOST_CONTENT).build();
 
     private final WriteBuffer rows;
 
@@ -51,6 +54,12 @@ public final class LostContent {
         }
     }
 
+    /** Returns the highest id of an email that has a placeholder, or zero. */
+    static long readLastEmailId(RowReader rows) {
+        byte[] value = rows.get(Family.META, LAST_ID_KEY);
+        return value == null ? 0 : new Decoder(value).readVarint();
+    }
+
     private void completeEmail(MailboxId mailbox, EmailId id, StoredEmail email) {
         if (email.isRenderedNotice()) {
             return;
@@ -77,6 +86,12 @@ public final class LostContent {
         }
         if (replaced) {
             LOG.error("A placeholder replaces the lost part of email {} in mailbox {}", id, mailbox);
+            rows.put(
+                    Family.META,
+                    LAST_ID_KEY,
+                    new Encoder()
+                            .putVarint(Math.max(id.value(), readLastEmailId(rows)))
+                            .build());
             rows.commit();
         }
     }

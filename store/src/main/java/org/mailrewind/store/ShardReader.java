@@ -197,6 +197,18 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
                 : new Arrival(getPosition(), getTimeMs());
     }
 
+    /**
+     * Returns the position after which a delivery's filter version still gives its recorded verdict. Release 0.1.0
+     * decodes some emails differently, and a salvage can replace their content.
+     */
+    public long getLastUnreproducibleVerdictPosition() {
+        // A release that changes any verdict must exclude the deliveries before its feature level here.
+        return switch (getFeatureLevel()) {
+            case RELEASE_0_1 -> Long.MAX_VALUE;
+            case RELEASE_0_2 -> Math.max(getLastUntrackedArrival().position(), LostContent.readLastEmailId(rows));
+        };
+    }
+
     /** Returns up to {@code limit} of the tasks that commands have left to the leader. */
     public List<PendingTask> listPendingTasks(int limit) {
         List<PendingTask> tasks = new ArrayList<>();

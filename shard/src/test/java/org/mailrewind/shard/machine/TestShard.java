@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -31,6 +33,7 @@ import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.HistoryCursor;
+import org.mailrewind.store.SegmentBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.kv.Cursor;
@@ -191,6 +194,29 @@ final class TestShard implements AutoCloseable {
     <T> T read(Function<ShardView, T> reader) {
         try (ShardView view = new ShardView(database.openSnapshot())) {
             return reader.apply(view);
+        }
+    }
+
+    ShardView openReplayView() {
+        return new ShardView(database.openBulkSnapshot(), machine.getReplaySegments());
+    }
+
+    /** Brings the replay segments up to the last verb. */
+    void updateSegments(long maxSizeBytes) throws IOException {
+        for (boolean isDue = true; isDue; ) {
+            try (ShardView view = openReplayView()) {
+                isDue = SegmentBuilder.updateSegments(view, 1, maxSizeBytes);
+            }
+        }
+    }
+
+    List<Path> listSegmentFiles() throws IOException {
+        Path segmentDirectory;
+        try (Snapshot snapshot = database.openSnapshot()) {
+            segmentDirectory = Files.createDirectories(snapshot.getDirectory().resolve("replay-segments"));
+        }
+        try (Stream<Path> files = Files.list(segmentDirectory)) {
+            return files.sorted().toList();
         }
     }
 

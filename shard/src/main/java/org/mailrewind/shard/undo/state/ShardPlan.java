@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.ClientAddresses;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.PositionRange;
@@ -26,15 +25,11 @@ public final class ShardPlan {
     private final Map<Long, ReplayFilter> filtersByUndo = new ConcurrentHashMap<>();
 
     private final boolean usesShortcuts;
-
-    /** Release 0.1.0, which decodes some headers differently, may have computed the verdicts up to this position. */
-    private final long lastForeignVerdictPosition;
+    private final long lastUntrustedPosition;
 
     private ShardPlan(ShardReader reader, List<ResolvedRepair> committed, ResolvedRepair open, boolean usesShortcuts) {
         this.usesShortcuts = usesShortcuts;
-        lastForeignVerdictPosition = reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)
-                ? reader.getLastUntrackedArrival().position()
-                : Long.MAX_VALUE;
+        lastUntrustedPosition = reader.getLastUnreproducibleVerdictPosition();
         committed.forEach(repair -> repairsByUndo.put(repair.getUndo(), repair));
         repairsByUndo.put(open.getUndo(), open);
         replayPlan = new ReplayPlan(
@@ -94,7 +89,7 @@ public final class ShardPlan {
     /** Returns whether evaluating the delivery's recorded filter version again would give its recorded verdict. */
     public boolean trustsRecordedVerdict(DeliveryOutline delivery) {
         // A repeat was filtered with its own trace headers, and is replayed with those of the first delivery.
-        return usesShortcuts && delivery.getPosition() > lastForeignVerdictPosition && !delivery.isRepeat();
+        return usesShortcuts && delivery.getPosition() > lastUntrustedPosition && !delivery.isRepeat();
     }
 
     /** Returns whether a filter that was activated after the undo's repair was set decided the delivery. */

@@ -1,0 +1,158 @@
+package org.mailrewind.shard.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.shard.proto.AdvanceHorizon;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.store.ReplayReader;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
+
+class ReplaySegmentsTest extends ShardFixture {
+    @Test
+    void mergedSegmentsHoldEachMailboxsHistory() throws IOException {
+        List<String> addresses = new ArrayList<>();
+        for (int index = 0; index < 30; index++) {
+            addresses.add("user" + index + "@example.org");
+            shard.createMailbox(addresses.getLast());
+        }
+        Random random = new Random(1);
+        for (int index = 0; index < 3000; index++) {
+            shard.write(Requests.deliver("m" + index).setAddress(addresses.get(random.nextInt(30))), "INBOX");
+            if (index % 10 == 9) {
+                shard.updateSegments(Long.MAX_VALUE);
+            }
+        }
+
+        assertThat(shard.listSegmentFiles()).hasSizeBetween(1, 15);
+        List<MailboxId> ids =
+                addresses.stream().map(Address::new).map(MailboxId::of).sorted().toList();
+        try (ShardView view = shard.openReplayView()) {
+            assertThat(view.findMailboxIdsWrittenAfter(0))
+                    .containsExactly(ids.stream().mapToLong(MailboxId::value).toArray());
+            assertThat(view.findMailboxIdsWrittenAfter(2999)).hasSize(1);
+            for (MailboxId id : ids) {
+                long position = random.nextInt(1000);
+                assertThat(readRecords(view.findMailbox(id), position, true))
+                        .isNotEmpty()
+                        .isEqualTo(readRecords(view.findMailbox(id), position, false));
+            }
+        }
+    }
+
+    @Test
+    void rebuildsADamagedSegment() throws IOException {
+        deliverSegments(2, Duration.ZERO);
+        Path file = shard.listSegmentFiles().getFirst();
+        byte[] intact = Files.readAllBytes(file);
+        Files.write(file, new byte[intact.length]);
+
+        try (ShardView view = shard.openReplayView()) {
+            assertThat(view.findMailboxIdsWrittenAfter(0)).isNull();
+        }
+        assertThat(file).doesNotExist();
+        shard.restart();
+        shard.updateSegments(Long.MAX_VALUE);
+
+        assertThat(file).hasBinaryContent(intact);
+    }
+
+    @Test
+    void restartKeepsOnlySegmentsThatTheRowsCover() throws IOException {
+        deliverSegments(1, Duration.ZERO);
+        Path file = shard.listSegmentFiles().getFirst();
+        for (String name : List.of("10-20.replay1", "0-10.replay0", "incomplete")) {
+            Files.copy(file, file.resolveSibling(name));
+        }
+
+        shard.restart();
+
+        assertThat(shard.listSegmentFiles()).containsExactly(file);
+    }
+
+    @Test
+    void checkpointReplacesTheSegments(@TempDir Path directory) throws IOException {
+        deliverSegments(2, Duration.ZERO);
+        Path checkpoint = directory.resolve("checkpoint");
+        shard.getMachine().writeCheckpoint(checkpoint).join();
+
+        shard.getMachine().installCheckpoint(checkpoint);
+        assertThat(shard.listSegmentFiles()).isEmpty();
+        shard.updateSegments(Long.MAX_VALUE);
+
+        assertThat(listSegmentNames()).containsExactly("0-20.replay1");
+    }
+
+    @Test
+    void deletesASegmentOnceTheHorizonEntersIt() throws IOException {
+        shard.deliverMany(5, "INBOX");
+        deliverSegments(2, Duration.ofMinutes(10));
+
+        shard.apply(Command.newBuilder()
+                .setAdvanceHorizon(AdvanceHorizon.newBuilder()
+                        .setElapsedMs(Duration.ofMinutes(20).toMillis())
+                        .setWindowMs(Duration.ofMinutes(15).toMillis())));
+        shard.updateSegments(Long.MAX_VALUE);
+
+        assertThat(shard.read(ShardView::getHorizonPosition)).isEqualTo(5);
+        assertThat(listSegmentNames()).containsExactly("15-25.replay1");
+    }
+
+    @Test
+    void deletesSegmentsAfterADay() throws IOException {
+        deliverSegments(3, Duration.ofHours(13));
+
+        assertThat(listSegmentNames()).containsExactly("10-20.replay1", "20-30.replay1");
+    }
+
+    @Test
+    void evictsTheOldestSegmentsAndDoesNotRebuildThem() throws IOException {
+        deliverSegments(3, Duration.ZERO);
+
+        shard.updateSegments(Files.size(shard.listSegmentFiles().getLast()));
+        shard.updateSegments(Long.MAX_VALUE);
+        assertThat(listSegmentNames()).containsExactly("20-30.replay1");
+
+        shard.deliverMany(10, "INBOX");
+        shard.updateSegments(0);
+        assertThat(listSegmentNames()).isEmpty();
+    }
+
+    private void deliverSegments(int count, Duration interval) throws IOException {
+        for (int index = 0; index < count; index++) {
+            shard.timeMs += interval.toMillis();
+            shard.deliverMany(10, "INBOX");
+            shard.updateSegments(Long.MAX_VALUE);
+        }
+    }
+
+    private List<String> listSegmentNames() throws IOException {
+        return shard.listSegmentFiles().stream()
+                .map(file -> file.getFileName().toString())
+                .toList();
+    }
+
+    /** All records must be deliveries. Only a segment tells a header's size without a read. */
+    private static List<ByteString> readRecords(StoredMailbox mailbox, long position, boolean usesSegments) {
+        List<ByteString> records = new ArrayList<>();
+        try (ReplayReader reader = new ReplayReader(mailbox, usesSegments)) {
+            reader.visitRecords(position, (bytes, start, end) -> {
+                assertThat(reader.getHeaderSizeBytes() > 0).isEqualTo(usesSegments);
+                records.add(ByteString.copyFrom(bytes, start, end - start));
+            });
+        }
+        return records;
+    }
+}

@@ -1,0 +1,208 @@
+package org.mailrewind.shard.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.RulesVersion;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.replay.UnchangedEmail;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.worker.MailboxReplayer;
+import org.mailrewind.sieve.DuplicateTracker;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
+
+/** Compares replays from segments and with detectors with the plain replay that a verification runs. */
+class ReplayShortcutsTest extends ShardFixture {
+    private static final List<String> TESTS = List.of(
+            "header :is \"X-Score\" \"#\"",
+            "address :domain :is \"from\" \"d#.example\"",
+            "header :contains \"Received\" \"by relay#\"",
+            "header :contains \"DKIM-Signature\" \"s=#\"",
+            "envelope :localpart :is \"from\" \"sender#\"",
+            "anyof (size :over 19#, not exists \"Subject\")",
+            "header :regex \"Subject\" \"#$\"");
+    private static final List<String> RARE_TESTS =
+            List.of("body :contains \"word#\"", "mailboxexists \"Work\"", "hasflag \"$Label\"");
+    private static final List<String> ACTIONS = List.of(
+            "discard; stop;", "fileinto \"Junk\"; stop;", "fileinto :create \"Work\"; keep;", "addflag \"$Label\";");
+
+    private Random random = new Random(0);
+    private String activeSource = "";
+    private long activeVersion;
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("shortcuts.seeds", 40));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void shortcutsMatchThePlainReplay(long seed) throws IOException {
+        random = new Random(seed);
+        RandomWrites writes = new RandomWrites(random);
+        List<String> rules = new ArrayList<>();
+        while (rules.size() < 10) {
+            rules.add(generateRule());
+        }
+        for (int round = 0; round < 12; round++) {
+            if (round % 4 == 0) {
+                activateFilter(editScript(rules));
+            }
+            for (int count = random.nextInt(25); count > 0; count--) {
+                shard.apply(random.nextBoolean() ? createDelivery() : createClientWrite(writes));
+            }
+            disturbSegments();
+            String source = editScript(new ArrayList<>(rules));
+            long rewindPosition = random.nextLong(shard.read(ShardView::getPosition) + 1);
+
+            assertThat(replay(source, rewindPosition, true)).isEqualTo(replay(source, rewindPosition, false));
+        }
+    }
+
+    @Test
+    void keepsRecordedVerdictsOnlyOfThisRelease() throws IOException {
+        startShardAt(FeatureLevel.RELEASE_0_1);
+        // The built-in filter, which both deliveries record, would have kept them in INBOX.
+        shard.deliverMany(2, "Junk");
+        shard.featureLevel = FeatureLevel.RELEASE_0_2;
+        shard.deliverMany(3, "Junk");
+
+        assertThat(replay("", 0, true).diff().getChangesCount()).isEqualTo(2);
+        assertThat(replay("", 0, false).diff().getChangesCount()).isEqualTo(5);
+    }
+
+    private record Result(MailboxDiff diff, UndoTotals totals, List<UnchangedEmail> unchangedEmails) {}
+
+    private Result replay(String source, long rewindPosition, boolean usesShortcuts) {
+        ResolvedRepair.Builder repair = ResolvedRepair.newBuilder()
+                .setUndo(1)
+                .setRewindPosition(rewindPosition)
+                .setLastFilterVersion(activeVersion)
+                .setRulesVersion(RulesVersion.LATEST.getStoredNumber());
+        repair.getRepairBuilder().setFilterSource(source);
+        try (ShardView view = shard.openReplayView()) {
+            StoredMailbox mailbox = view.findMailbox(TestShard.MAILBOX);
+            MailboxReplayer replayer = new MailboxReplayer(
+                    ShardPlan.createForRepair(view, repair.build(), usesShortcuts),
+                    new Address(Requests.ADDRESS),
+                    mailbox);
+            replayer.catchUp(mailbox, () -> false);
+            return new Result(
+                    replayer.computeDiff(mailbox), replayer.computeTotals(mailbox), replayer.listUnchangedEmails());
+        }
+    }
+
+    private void disturbSegments() throws IOException {
+        if (random.nextInt(4) > 0) {
+            shard.updateSegments(Long.MAX_VALUE);
+        }
+        List<Path> files = shard.listSegmentFiles();
+        if (!files.isEmpty() && random.nextInt(3) == 0) {
+            Path file = files.get(random.nextInt(files.size()));
+            byte[] bytes = Files.readAllBytes(file);
+            int offset = random.nextInt(bytes.length);
+            bytes[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            switch (random.nextInt(4)) {
+                case 0 -> Files.delete(file);
+                case 1 -> Files.write(file, Arrays.copyOf(bytes, offset + 1));
+                default -> Files.write(file, bytes);
+            }
+        }
+        if (random.nextInt(12) == 0) {
+            shard.restart();
+        }
+    }
+
+    private String generateRule() {
+        String test = pickElement(random.nextInt(15) == 0 ? RARE_TESTS : TESTS);
+        return "if " + insertDigits(test) + " { " + pickElement(ACTIONS) + " }";
+    }
+
+    private String editScript(List<String> rules) {
+        int index = random.nextInt(rules.size());
+        switch (random.nextInt(3)) {
+            case 0 -> rules.remove(index);
+            case 1 -> rules.add(index, generateRule());
+            default -> rules.set(index, generateRule());
+        }
+        return "require [\"body\", \"envelope\", \"fileinto\", \"imap4flags\", \"mailbox\", \"regex\"];"
+                + String.join("\n", rules);
+    }
+
+    private void activateFilter(String source) {
+        activeSource = source;
+        ControlRequest.Builder request = ControlRequest.newBuilder();
+        request.getActivateFilterBuilder().setVersion(++activeVersion).setSource(source);
+        shard.control(request);
+    }
+
+    /** Some are repeats, with other header fields than the first delivery had. */
+    private Command.Builder createDelivery() {
+        StringBuilder text = new StringBuilder();
+        for (String field : List.of(
+                "Received: from a\r\n\tby relay#",
+                "DKIM-Signature: s=#",
+                "not a field\r\n X-Score: #",
+                "received : by relay#",
+                "FROM: Bob <bob@d#.example>",
+                "X-Score: #",
+                "Subject: =?utf-8?q?caf=C3=A9?= #")) {
+            text.append(random.nextInt(6) == 0 ? "" : insertDigits(field) + "\r\n");
+        }
+        text.append(random.nextInt(20) == 0 ? "X-Padding: " + "x".repeat(random.nextInt(80_000)) + "\r\n" : "");
+        ByteString bytes = ByteString.copyFromUtf8(text + insertDigits("\r\nword#\r\n"));
+        MailboxRequest.Builder request = Requests.deliver("m" + random.nextInt(200));
+        request.getDeliverBuilder().getContentBuilder().setData(bytes);
+        request.getDeliverBuilder().getEnvelopeBuilder().setSender(insertDigits("sender#@example.net"));
+        ByteBuffer email = ByteBuffer.wrap(bytes.toByteArray());
+        Command.Builder command = TestShard.prepare(request);
+        command.getMailboxBuilder()
+                .setFilterVersion(activeVersion)
+                .setVerdict(FilterEvaluator.evaluate(
+                        FilterEvaluator.compile(activeSource),
+                        request.getDeliver().getEnvelope(),
+                        bytes.size(),
+                        email,
+                        () -> email,
+                        name -> shard.readMailbox(
+                                mailbox -> mailbox.getFolders().find(name) != null),
+                        DuplicateTracker.EMPTY));
+        return command;
+    }
+
+    private Command.Builder createClientWrite(RandomWrites writes) {
+        Command.Builder write = switch (random.nextInt(12)) {
+            case 0 -> TestShard.prepare(Requests.renameFolder("Work", "Old"));
+            case 1 -> TestShard.prepare(Requests.deleteFolder(pickElement(List.of("Work", "Old"))));
+            default -> writes.next(shard, 4);
+        };
+        return write.getMailbox().getRequest().hasDeliver() ? createDelivery() : write;
+    }
+
+    private String insertDigits(String template) {
+        return template.replace("#", Integer.toString(random.nextInt(8)));
+    }
+
+    private String pickElement(List<String> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
