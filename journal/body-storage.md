@@ -11,6 +11,8 @@ All figures are from 8-core AMD EPYC VMs with 32 GiB, on shared hosts. Their vir
 
 ## BlobDB against segments
 
+[A later comparison](body-segments.md) reversed this decision. The benchmark below is in `a2d0826`.
+
 `BodyStoreBenchmark` drives both layouts with the same bodies, one thread per shard. BlobDB is the product's `Database`.
 `SegmentBodyStore` is a prototype: it appends LZ4 records with a CRC-32C, keeps their locations in RocksDB, syncs at each
 checkpoint and rewrites segments that are half garbage. It has no rollback, crash truncation, snapshot isolation or

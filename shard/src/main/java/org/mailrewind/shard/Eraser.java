@@ -14,7 +14,7 @@ final class Eraser {
     static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);
 
     /** The average rate. It also bounds the replaced files that checkpoints keep on disk until the next one. */
-    private static final long BYTES_PER_SECOND = 16 << 20;
+    static final long BYTES_PER_SECOND = 16 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(Eraser.class);
 

@@ -33,6 +33,7 @@ final class Maintenance {
 
     private final ShardReplica replica;
     private final NodeResources resources;
+    private final BodySegmentCompactor compactor;
     private final AtomicBoolean running = new AtomicBoolean();
     private volatile @Nullable RetentionSchedule retention;
     private volatile boolean overBudget;
@@ -42,6 +43,7 @@ final class Maintenance {
     Maintenance(ShardReplica replica, NodeResources resources) {
         this.replica = replica;
         this.resources = resources;
+        compactor = new BodySegmentCompactor(resources);
     }
 
     /** Returns the size of the history and of removed mail, or zero unless this replica leads. */
@@ -160,7 +162,13 @@ final class Maintenance {
             retention = schedule;
         }
         Command.Builder command = schedule.planNextCommand(view, nowMs);
-        return command == null ? completedFuture(schedule.isSweeping()) : submit(command, schedule.isSweeping());
+        if (command != null) {
+            return submit(command, schedule.isSweeping());
+        }
+        Command.Builder compaction = compactor.planNextCommand(view);
+        return compaction == null
+                ? completedFuture(schedule.isSweeping())
+                : replica.getProposer().submit(compaction).thenApply(result -> result.equals(true));
     }
 
     private CompletableFuture<Boolean> submit(Command.Builder command, boolean hasMore) {

@@ -19,6 +19,9 @@ final class NodeResources implements AutoCloseable {
     final ShardOptions options;
     final RpcClient rpcClient;
     final StorageEngine engine;
+    /** When the shards that this node leads have used up their rate for erasing from segment files. */
+    final AtomicLong nextErasureNanos = new AtomicLong(System.nanoTime());
+
     /** Serves reads and runs the filter. */
     final WorkerPool requestPool;
     /** Runs body tests on uploaded emails, each of which can take seconds. */

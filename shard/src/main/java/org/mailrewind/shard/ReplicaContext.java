@@ -95,6 +95,7 @@ final class ReplicaContext implements ShardContext {
 
     @Override
     public void reportIfCorrupt(Throwable failure) {
-        replica.reportIfCorrupt(failure);
+        // An undo does not repeat a failed mailbox by itself, so another replica must take over.
+        replica.rebuildIfCorrupt(failure);
     }
 }

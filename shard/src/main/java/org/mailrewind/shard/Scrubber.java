@@ -27,6 +27,7 @@ final class Scrubber {
     static final long START_DURATION_SLICES = Duration.ofMinutes(2).dividedBy(SLICE_INTERVAL);
 
     private static final long RETRY_DELAY_SLICES = Duration.ofMinutes(1).dividedBy(SLICE_INTERVAL);
+    private static final long REPAIR_DELAY_SLICES = Duration.ofSeconds(3).dividedBy(SLICE_INTERVAL);
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     private static final Comparator<Progress> PRIORITY = Comparator.comparing(
                     (Progress progress) -> !progress.firstPass)
@@ -86,6 +87,11 @@ final class Scrubber {
                 return;
             }
             replica.reportIfCorrupt(e);
+            if (e.getDamagedValue() != null) {
+                // The pass continues at the same row, because the values near a damaged one are often damaged too.
+                progress.dueSlice = slice + REPAIR_DELAY_SLICES;
+                return;
+            }
         }
         progress.scan = new ChecksumScan();
         progress.firstPass = false;

@@ -76,6 +76,7 @@ public final class ShardHost implements AutoCloseable {
         rpcServer.register(ShardMethods.MAILBOX, this::handle);
         rpcServer.register(ShardMethods.CONTROL, this::handle);
         rpcServer.register(ReplicaContext.CALL_FOLLOWER, this::handle);
+        ValueRepairer.registerMethod(rpcServer, replicas, resources);
         Gauge.builder("mailrewind.shard.over.budget", replicas, ShardHost::countShardsOverBudget)
                 .description("Led shards whose byte budget has shortened the retention window")
                 .register(registry);

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.FolderChanges;
@@ -26,6 +28,8 @@ import org.mailrewind.store.ShardView;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.kv.CachedRows;
 import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.kv.StorageException;
+import org.mailrewind.store.kv.ValuePointer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +50,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     private final ControlService controlService;
     private final Maintenance maintenance;
     private final ReplicaDigests digests;
+    private final Set<ValuePointer> valuesInRepair = ConcurrentHashMap.newKeySet();
     private volatile FeatureLevel knownFeatureLevel = FeatureLevel.RELEASE_0_1;
     private volatile ActiveFilter activeFilter = new ActiveFilter(0, "");
     private volatile boolean leading;
@@ -170,8 +175,36 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         return database;
     }
 
+    /** Repairs a damaged value in place, and otherwise acts like {@link #rebuildIfCorrupt}. It does not block. */
     @Override
     public void reportIfCorrupt(Throwable failure) {
+        ValuePointer pointer = Failures.findCorruption(failure)
+                .map(StorageException::getDamagedValue)
+                .orElse(null);
+        if (pointer == null) {
+            rebuildIfCorrupt(failure);
+        } else if (valuesInRepair.add(pointer)) {
+            List<NodeAddress> peers = getGroup().getStatus().voters().stream()
+                    .filter(voter -> !voter.equals(raftNode.getAddress()))
+                    .toList();
+            var _ = new ValueRepairer(this, resources)
+                    .repairValue(pointer, peers)
+                    .whenComplete((_, repairFailure) -> {
+                        if (repairFailure == null) {
+                            LOG.error(
+                                    "Shard {} has repaired the damaged {} from a peer; check the disk", shard, pointer);
+                            resources.corruptions.increment();
+                        } else {
+                            LOG.warn("Shard {} cannot repair {}: {}", shard, pointer, repairFailure.toString());
+                            rebuildIfCorrupt(failure);
+                        }
+                        valuesInRepair.remove(pointer);
+                    });
+        }
+    }
+
+    /** Takes the replica out of service if {@code failure} was caused by corrupt data. */
+    void rebuildIfCorrupt(Throwable failure) {
         Failures.findCorruption(failure).ifPresent(cause -> {
             LOG.error("Shard {} is corrupt; taking this replica out of service to rebuild it", shard, cause);
             resources.corruptions.increment();

@@ -149,12 +149,12 @@ class PackedEmailTest {
         deliver(email);
         shard.close();
         try (Stream<Path> files = Files.walk(directory)) {
-            Path blobFile = files.filter(file -> file.toString().endsWith(".blob"))
+            Path segmentFile = files.filter(file -> file.toString().endsWith(".segment"))
                     .max(Comparator.comparingLong(file -> file.toFile().length()))
                     .orElseThrow();
-            byte[] bytes = Files.readAllBytes(blobFile);
+            byte[] bytes = Files.readAllBytes(segmentFile);
             bytes[5000] ^= 1;
-            Files.write(blobFile, bytes);
+            Files.write(segmentFile, bytes);
         }
         shard = openShard();
 

@@ -10,13 +10,16 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -31,6 +34,8 @@ import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.CreateMailboxes;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.client.proto.ShardMap;
 import org.mailrewind.client.proto.ShardPlacement;
 import org.mailrewind.model.FeatureLevel;
@@ -153,6 +158,33 @@ class ReplicatedShardTest {
         waitUntilServing(diverged);
         nodes.getLast().host().stopReplica(0);
         assertThat(countMessages()).isEqualTo(2);
+    }
+
+    @Test
+    void damagedBodyIsRepairedInPlaceWhileItsReplicaServes() throws Exception {
+        level = FeatureLevel.RELEASE_0_2;
+        byte[] email = new byte[50_000];
+        new Random(1).nextBytes(email);
+        email[0] = '\n';
+        MailboxRequest.Builder delivery = Requests.deliver("large");
+        delivery.getDeliverBuilder().getContentBuilder().setData(ByteString.copyFrom(email));
+        long emailId = client.call(delivery.build()).join().getDelivered().getEmailId();
+        List<Path> files = new ArrayList<>();
+        for (Node node : nodes) {
+            Path file = node.directory().resolve("shard-0/1/1.segment");
+            waitUntil(() -> file.toFile().length() >= email.length);
+            files.add(getGroup(node, 0).isLeader() ? 0 : files.size(), file);
+        }
+        Files.write(files.getFirst(), new byte[4096], StandardOpenOption.WRITE);
+
+        ReadEmail.Builder read = ReadEmail.newBuilder().setEmailId(emailId).setLength(email.length);
+        assertThat(client.call(Requests.start().setReadEmail(read).build())
+                        .join()
+                        .getEmailBytes())
+                .isEqualTo(ByteString.copyFrom(email));
+        waitUntil(() -> sumCounters("mailrewind.shard.corruptions") > 0);
+        assertThat(files.getFirst()).hasSameBinaryContentAs(files.getLast());
+        assertThat(sumCounters("mailrewind.raft.failures")).isZero();
     }
 
     @Test

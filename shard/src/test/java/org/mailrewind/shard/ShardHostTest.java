@@ -468,12 +468,12 @@ class ShardHostTest {
         call(delivery);
         shard.close();
         try (Stream<Path> files = Files.walk(directory)) {
-            Path blobFile = files.filter(file -> file.toString().endsWith(".blob"))
+            Path segmentFile = files.filter(file -> file.toString().endsWith(".segment"))
                     .findFirst()
                     .orElseThrow();
-            byte[] bytes = Files.readAllBytes(blobFile);
+            byte[] bytes = Files.readAllBytes(segmentFile);
             bytes[bytes.length / 2] ^= 1;
-            Files.write(blobFile, bytes);
+            Files.write(segmentFile, bytes);
         }
         // At this rate the scrub never reaches the body, so the client's read finds the damage.
         shard = new EmbeddedShard(ShardOptions.defaults(directory).withScrubBytesPerSecond(1), undoService);

@@ -115,6 +115,7 @@ public final class LostContent {
                 : !new BodyRow(row, row.length).getRuns().isEmpty() && rows.get(Family.ATTACHMENTS, key) == null;
         if (lost) {
             ByteString content = prefix.concat(createPlaceholder(NOTICE, LINE_END, sizeBytes - prefix.size()));
+            rows.delete(Family.BODIES, key);
             rows.put(Family.BODIES, key, PackedBody.wrap(content).bodyRow().toByteArray());
         }
         return lost;

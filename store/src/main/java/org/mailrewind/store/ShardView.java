@@ -1,7 +1,10 @@
 package org.mailrewind.store;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.store.kv.BodySegment;
+import org.mailrewind.store.kv.BodySegmentTable;
 import org.mailrewind.store.kv.CachedRows;
 import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.RowReader;
@@ -63,5 +66,19 @@ public final class ShardView extends ShardReader implements AutoCloseable {
             segments.close();
         }
         closer.run();
+    }
+
+    public List<BodySegment> listBodySegments() {
+        return BodySegmentTable.listSegments(rows);
+    }
+
+    /** Reads what the next compaction step will move, so that the apply thread finds it cached. Returns its size. */
+    public long prefetchCompactionStep(BodySegment segment) {
+        long sizeBytes = 0;
+        for (BodySegmentTable.Owner owner : BodySegmentTable.listNextCompactedRows(rows, segment)) {
+            rows.get(owner.family(), owner.key());
+            sizeBytes += owner.sizeBytes();
+        }
+        return sizeBytes;
     }
 }

@@ -70,6 +70,18 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         if (counters.retentionClockMs == 0) {
             counters.retentionClockMs = counters.timeMs;
         }
+        configureSegments();
+    }
+
+    private void configureSegments() {
+        if (counters.featureLevel.isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            buffer.getSegmentWriter().enableAt(counters.timeMs);
+        }
+    }
+
+    /** Runs one step of the compaction of a segment file, unless the segment no longer exists. */
+    public void compactSegment(long number) {
+        buffer.getSegmentWriter().compactSegment(number);
     }
 
     /**

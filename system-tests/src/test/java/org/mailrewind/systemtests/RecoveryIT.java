@@ -57,13 +57,13 @@ class RecoveryIT {
         }
         waitUntil(
                 "a checkpoint holds mail",
-                () -> findCheckpointBlob(damagedDirectory).isPresent());
+                () -> findCheckpointSegment(damagedDirectory).isPresent());
 
         killTogether("storage1", "storage2");
-        Path blobFile = findCheckpointBlob(damagedDirectory).orElseThrow();
-        byte[] content = Files.readAllBytes(blobFile);
+        Path segmentFile = findCheckpointSegment(damagedDirectory).orElseThrow();
+        byte[] content = Files.readAllBytes(segmentFile);
         content[1000] ^= 1;
-        Files.write(blobFile, content);
+        Files.write(segmentFile, content);
         Files.move(emptiedDirectory, cluster.getDirectory().resolve("removed-disk"));
         for (String name : List.of("storage1", "storage2", "storage3")) {
             cluster.startNode(name);
@@ -112,9 +112,9 @@ class RecoveryIT {
                 () -> cluster.execute("cluster", "status").stdout().contains(text));
     }
 
-    private static Optional<Path> findCheckpointBlob(Path dataDirectory) throws IOException {
+    private static Optional<Path> findCheckpointSegment(Path dataDirectory) throws IOException {
         try (Stream<Path> files = Files.walk(dataDirectory.resolve("raft/groups"))) {
-            return files.filter(file -> file.toString().matches(".*/snapshot_\\d+/.*\\.blob"))
+            return files.filter(file -> file.toString().matches(".*/snapshot_\\d+/.*\\.segment"))
                     .max(Comparator.comparingLong(file -> file.toFile().length()));
         } catch (UncheckedIOException _) {
             return Optional.empty(); // A checkpoint was replaced meanwhile.

@@ -123,11 +123,10 @@ public final class Disk {
         return getDataDirectory().relativize(file) + " at " + offset + " of " + usedBytes;
     }
 
-    /** Returns the table and blob files of the databases and their checkpoints. The node may be frozen. */
+    /** Returns the table, blob and segment files of the databases and their checkpoints. The node may be frozen. */
     public List<Path> listDataFiles() throws IOException {
         try (Stream<Path> files = Files.walk(mountPoint)) {
-            return files.filter(file ->
-                            file.toString().endsWith(".sst") || file.toString().endsWith(".blob"))
+            return files.filter(file -> file.toString().matches(".*\\.(sst|blob|segment)"))
                     .sorted()
                     .toList();
         }

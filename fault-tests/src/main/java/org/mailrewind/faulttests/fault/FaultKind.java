@@ -42,7 +42,7 @@ public enum FaultKind {
     FLAPPING(false),
     /** As {@link #CLOCK_SKEW}, by 30 days, which is more than the retention window. */
     LARGE_CLOCK_SKEW(false),
-    /** Every read of the target's present table and blob files fails with EIO. */
+    /** Every read of the target's present table, blob and segment files fails with EIO. */
     READ_ERRORS(false),
     /** No sync of the target returns. */
     HUNG_DISK(false),

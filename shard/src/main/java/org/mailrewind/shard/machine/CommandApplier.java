@@ -89,6 +89,10 @@ final class CommandApplier {
             case SETTLE_STAGE -> shard.settleStage(new MailboxId(command.getSettleStage()));
             case FOLLOW_UP -> FollowUps.deliver(shard, command.getFollowUp());
             case CORRECT_TIME_MS -> shard.correctTime(command.getCorrectTimeMs());
+            case COMPACT_SEGMENT -> {
+                shard.compactSegment(command.getCompactSegment());
+                yield true;
+            }
             case DIGEST_RANGE, KIND_NOT_SET -> true;
         };
     }

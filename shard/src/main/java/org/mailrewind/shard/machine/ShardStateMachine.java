@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.raft.GrowingFiles;
 import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.shard.proto.Command;
@@ -146,7 +147,8 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     @Override
     public CompletableFuture<Void> writeCheckpoint(Path directory) {
-        return CompletableFuture.runAsync(() -> database.writeCheckpoint(directory), checkpointExecutor);
+        return CompletableFuture.runAsync(
+                () -> GrowingFiles.writeSizes(directory, database.writeCheckpoint(directory)), checkpointExecutor);
     }
 
     @Override

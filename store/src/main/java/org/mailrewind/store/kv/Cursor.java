@@ -9,7 +9,7 @@ public interface Cursor extends AutoCloseable {
 
     byte[] getValue();
 
-    /** Copies as much of the value as fits to {@code target} at {@code offset}, and returns the value's size. */
+    /** Copies the value, if it fits, to {@code target} at {@code offset}, and returns the value's size. */
     default int readValue(byte[] target, int offset) {
         byte[] value = getValue();
         System.arraycopy(value, 0, target, offset, Math.min(value.length, target.length - offset));

@@ -1,12 +1,13 @@
 package org.mailrewind.store.kv;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,12 +82,18 @@ public final class Database implements AutoCloseable {
         return new WriteBuffer(generation);
     }
 
-    /** Flushes, and hard-links the files into {@code target}, which must not exist. Writes may continue meanwhile. */
-    public void writeCheckpoint(Path target) {
-        generation.writeCheckpoint(target);
+    /**
+     * Flushes, and hard-links the files into {@code target}, which must not exist. Writes may continue meanwhile, but no
+     * other checkpoint. Returns, by name, the included size of each file that later writes may extend.
+     */
+    public Map<String, Long> writeCheckpoint(Path target) {
+        return generation.writeCheckpoint(target);
     }
 
-    /** Replaces all rows with those of a checkpoint, whose files stay unchanged. Open snapshots start to fail. */
+    /**
+     * Replaces all rows with those of a checkpoint, whose content stays unchanged. Open snapshots start to fail. Later
+     * writes extend its segment files, so no other database or later checkpoint may share those.
+     */
     public void install(Path checkpoint) throws IOException {
         replaceWith(listDirectory(checkpoint));
     }
@@ -105,7 +112,7 @@ public final class Database implements AutoCloseable {
                 } else {
                     salvage.copyFrom(checkpoint);
                 }
-            } catch (RocksDBException e) {
+            } catch (RocksDBException | StorageException e) {
                 throw new IOException(e.getMessage(), e);
             }
             install(copy);
@@ -133,7 +140,7 @@ public final class Database implements AutoCloseable {
         Files.createDirectory(temporary);
         for (Path file : files) {
             String name = file.getFileName().toString();
-            if (name.endsWith(".sst") || name.endsWith(".blob")) {
+            if (name.endsWith(".sst") || name.endsWith(".blob") || BodySegmentFiles.isSegmentFile(file)) {
                 Files.createLink(temporary.resolve(name), file);
             } else {
                 sync(Files.copy(file, temporary.resolve(name)));
@@ -149,6 +156,16 @@ public final class Database implements AutoCloseable {
         } finally {
             previous.retire(true);
         }
+    }
+
+    /** Reads a value for a peer whose copy is damaged. */
+    public byte[] readSegmentValue(ValuePointer pointer) {
+        return generation.segmentFiles.readValue(pointer);
+    }
+
+    /** Durably overwrites a damaged value, in the checkpoint too if that shares the file. */
+    public void repairSegmentValue(ValuePointer pointer, byte[] value) {
+        generation.segmentFiles.repairValue(pointer, value);
     }
 
     /** Returns the size of the family's table and blob files. */
@@ -191,14 +208,15 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private static List<Path> listDirectory(Path path) throws IOException {
+    static List<Path> listDirectory(Path path) throws IOException {
         try (Stream<Path> entries = Files.list(path)) {
             return entries.toList();
         }
     }
 
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
+    /** Unlike a {@code FileChannel}, this kind of channel is not closed by an interrupt. */
+    static void sync(Path path) throws IOException {
+        try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(path)) {
             channel.force(true);
         }
     }

@@ -10,7 +10,7 @@ public enum Family {
     HISTORY("history"),
     /** Header blocks in delivery order per mailbox, so that a header filter never reads a body. */
     HEADERS("headers"),
-    /** Bodies and uploaded chunks. Large values are kept in blob files, which compaction does not rewrite. */
+    /** Bodies and uploaded chunks. Large values are kept in segment files, or in blob files by storage format 1. */
     BODIES("bodies"),
     /** The decoded base64 of the BODIES row with the same key, so that a filter on text never reads an attachment. */
     ATTACHMENTS("attachments");
@@ -21,7 +21,7 @@ public enum Family {
         this.rocksName = rocksName;
     }
 
-    boolean hasBlobFiles() {
+    boolean hasLargeValues() {
         return this == BODIES || this == ATTACHMENTS;
     }
 

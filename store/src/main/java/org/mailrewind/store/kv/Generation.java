@@ -6,12 +6,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
+import org.rocksdb.FlushJobInfo;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.ReadOptions;
@@ -33,6 +38,11 @@ final class Generation {
     final RowCache stateCache = new RowCache();
 
     final SpaceReclaimer spaceReclaimer;
+    final BodySegmentFiles segmentFiles;
+    private final BodySegmentReadAhead readAhead;
+    private final FlushListener flushListener = new FlushListener();
+    /** The latest checkpoint, until the segment files that it no longer has are deleted. */
+    private final AtomicReference<@Nullable CheckpointSegments> pendingCleanup = new AtomicReference<>();
 
     private final StorageEngine engine;
     final Path directory;
@@ -43,17 +53,53 @@ final class Generation {
     private volatile boolean deleteOnClose;
     private volatile int openFileLimit;
 
+    /** Syncs the segment files before a flush makes the rows durable that point into them. */
+    private final class FlushListener extends AbstractEventListener {
+        FlushListener() {
+            super(EnabledEventCallback.ON_FLUSH_BEGIN);
+        }
+
+        @Override
+        public void onFlushBegin(RocksDB database, FlushJobInfo flush) {
+            segmentFiles.syncFiles();
+        }
+    }
+
     Generation(StorageEngine engine, Path directory) {
+        this(engine, directory, false);
+        try (Snapshot rows = new Snapshot(this, true)) {
+            List<BodySegment> segments = BodySegmentTable.listSegments(rows);
+            segmentFiles.checkSizes(segments);
+            segmentFiles.deleteOtherFiles(segments, Long.MAX_VALUE);
+        } catch (StorageException e) {
+            retire(false).join();
+            throw e;
+        }
+        engine.addGeneration(this);
+    }
+
+    /** Opens a checkpoint, without the checks that refuse a database with a damaged table file. */
+    static Generation openReadOnly(StorageEngine engine, Path checkpoint) {
+        return new Generation(engine, checkpoint, true);
+    }
+
+    private Generation(StorageEngine engine, Path directory, boolean readOnly) {
+        segmentFiles = new BodySegmentFiles(directory, engine.segmentSyncPool);
+        readAhead = new BodySegmentReadAhead(segmentFiles);
         this.engine = engine;
         this.directory = directory;
         openFileLimit = engine.getOpenFileLimit();
         try (DBOptions options = engine.createDatabaseOptions(openFileLimit)) {
-            rocks = RocksDB.open(options, directory.toString(), engine.listFamilyDescriptors(), handles);
+            List<ColumnFamilyDescriptor> families = engine.listFamilyDescriptors();
+            rocks = readOnly
+                    ? RocksDB.openReadOnly(options.setParanoidChecks(false), directory.toString(), families, handles)
+                    : RocksDB.open(
+                            options.setListeners(List.of(flushListener)), directory.toString(), families, handles);
         } catch (RocksDBException e) {
+            flushListener.close();
             throw StorageException.of(e);
         }
         spaceReclaimer = new SpaceReclaimer(this, directory.toFile());
-        engine.addGeneration(this);
     }
 
     @SuppressWarnings("EnumOrdinal") // The handles are in declaration order; the ordinal is never stored.
@@ -72,8 +118,11 @@ final class Generation {
         if (referenceCount.decrementAndGet() > 0) {
             return;
         }
+        // Closing flushes without calling the listener.
+        segmentFiles.syncFiles();
         handles.forEach(ColumnFamilyHandle::close);
         rocks.close();
+        flushListener.close();
         try {
             if (deleteOnClose) {
                 Database.deleteRecursively(directory);
@@ -107,6 +156,11 @@ final class Generation {
     }
 
     byte @Nullable [] get(ReadOptions options, Family family, byte[] key) {
+        return segmentFiles.loadValue(family, getRow(options, family, key));
+    }
+
+    /** Returns what RocksDB holds, which may be a {@link ValuePointer}. */
+    byte @Nullable [] getRow(ReadOptions options, Family family, byte[] key) {
         checkInService();
         try {
             return rocks.get(getHandle(family), options, key);
@@ -135,9 +189,10 @@ final class Generation {
                     rocks.multiGetAsList(options, Collections.nCopies(keys.size(), getHandle(family)), keys));
             for (int index = 0; index < values.size(); index++) {
                 // The Java binding of MultiGet also returns null for a row whose read failed. Get throws then.
-                if (values.get(index) == null) {
-                    values.set(index, get(options, family, keys.get(index)));
-                }
+                byte[] row = values.get(index);
+                values.set(
+                        index,
+                        row == null ? get(options, family, keys.get(index)) : segmentFiles.loadValue(family, row));
             }
             return values;
         } catch (RocksDBException e) {
@@ -170,14 +225,35 @@ final class Generation {
     }
 
     /** Reclaims space first, because the checkpoint's hard links keep every file until the next checkpoint. */
-    void writeCheckpoint(Path target) {
-        runWithReference(() -> {
+    Map<String, Long> writeCheckpoint(Path target) {
+        return callWithReference(() -> {
             spaceReclaimer.reclaimSpace();
             updateOpenFileLimit();
             try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
                 checkpoint.createCheckpoint(target.toString());
             }
+            segmentFiles.checkSyncsSucceeded();
+            CheckpointSegments segments = CheckpointSegments.read(engine, target);
+            segments.linkFiles(directory, target);
+            pendingCleanup.set(segments);
+            deleteObsoleteSegments();
+            return segments.getFileSizes();
         });
+    }
+
+    /** Deletes the segment files that neither the flushed rows nor an open snapshot can point into. */
+    void deleteObsoleteSegments() {
+        CheckpointSegments flushed = pendingCleanup.get();
+        if (flushed != null) {
+            runWithReference(() -> {
+                // Zero without a snapshot, and for a snapshot of the empty database.
+                long oldestSequence = rocks.getLongProperty("rocksdb.oldest-snapshot-sequence");
+                if ((oldestSequence >= flushed.sequenceNumber() || rocks.getLongProperty("rocksdb.num-snapshots") == 0)
+                        && pendingCleanup.compareAndSet(flushed, null)) {
+                    segmentFiles.deleteOtherFiles(flushed.segments(), flushed.lastSegmentNumber());
+                }
+            });
+        }
     }
 
     synchronized void updateOpenFileLimit() {
@@ -218,6 +294,13 @@ final class Generation {
     Cursor scan(ReadOptions options, Family family, byte[] from, byte[] to) {
         acquire();
         BoundedIterator iterator = new BoundedIterator(this, options, family, new Slice(to));
-        return new RocksCursor(this, iterator, from, BoundedIterator::close);
+        return resolvePointers(new RocksCursor(this, iterator, from, BoundedIterator::close), family, false);
+    }
+
+    /** Returns a cursor on the values that {@code rows} hold or point to. */
+    Cursor resolvePointers(Cursor rows, Family family, boolean readsAhead) {
+        return family.hasLargeValues()
+                ? new BodySegmentCursor(rows, family, segmentFiles, readsAhead ? readAhead : null)
+                : rows;
     }
 }

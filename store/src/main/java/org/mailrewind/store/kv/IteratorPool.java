@@ -34,7 +34,8 @@ final class IteratorPool implements AutoCloseable {
         Entry entry = idle != null ? idle : createEntry(options, family);
         entry.upperBoundBytes().put(0, to);
         entry.upperBound().setLength(to.length);
-        return new RocksCursor(generation, entry.iterator(), from, _ -> releaseEntry(family, entry));
+        Cursor rows = new RocksCursor(generation, entry.iterator(), from, _ -> releaseEntry(family, entry));
+        return generation.resolvePointers(rows, family, true);
     }
 
     private Entry createEntry(ReadOptions options, Family family) {

@@ -2,16 +2,10 @@ package org.mailrewind.store.kv;
 
 import java.math.BigInteger;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.Iterator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteOptions;
@@ -26,46 +20,68 @@ final class Salvage implements AutoCloseable {
 
     private final StorageEngine engine;
     private final Generation target;
+    private final WriteBuffer segmentValues;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
 
     Salvage(StorageEngine engine, Path targetDirectory) {
         this.engine = engine;
         target = new Generation(engine, targetDirectory);
+        segmentValues = new WriteBuffer(target);
+        segmentValues.getSegmentWriter().enableAt(0);
     }
 
     void copyFrom(Generation source) throws RocksDBException {
         source.acquire();
         try {
             for (Family family : Family.values()) {
-                copyFamily(source.rocks, source.getHandle(family), family);
+                copyFamily(source, family);
             }
         } finally {
             source.release();
         }
     }
 
-    /** Opens {@code checkpoint} without the checks that refuse a database with a damaged table file. */
     void copyFrom(Path checkpoint) throws RocksDBException {
-        List<ColumnFamilyHandle> handles = new ArrayList<>();
-        try (DBOptions options = engine.createDatabaseOptions(engine.getOpenFileLimit());
-                RocksDB source = RocksDB.openReadOnly(
-                        options.setParanoidChecks(false),
-                        checkpoint.toString(),
-                        engine.listFamilyDescriptors(),
-                        handles)) {
-            Iterator<ColumnFamilyHandle> handle = handles.iterator();
-            for (Family family : Family.values()) {
-                copyFamily(source, handle.next(), family);
-            }
+        Generation source = Generation.openReadOnly(engine, checkpoint);
+        try {
+            copyFrom(source);
+        } finally {
+            source.retire(false).join();
         }
     }
 
-    private void copyFamily(RocksDB source, ColumnFamilyHandle handle, Family family) throws RocksDBException {
+    /** The values in segments are appended anew, because the rows that describe the old segments may be damaged. */
+    private void copyRow(Generation source, Family family, byte[] key, byte[] row) throws RocksDBException {
+        ValuePointer pointer = ValuePointer.decode(family, row);
+        if (pointer != null) {
+            byte[] value = readIfIntact(source, pointer);
+            if (value != null) {
+                segmentValues.put(family, key, value);
+                segmentValues.commit();
+            }
+        } else if (!BodySegmentTable.containsKey(family, key)) {
+            target.rocks.put(target.getHandle(family), writeOptions, key, row);
+        }
+    }
+
+    private static byte @Nullable [] readIfIntact(Generation source, ValuePointer pointer) {
+        try {
+            return source.segmentFiles.readValue(pointer);
+        } catch (StorageException e) {
+            if (e.getKind() != StorageException.Kind.CORRUPT) {
+                throw e;
+            }
+            LOG.error("Dropping an unreadable row: {}", e.getMessage());
+            return null;
+        }
+    }
+
+    private void copyFamily(Generation source, Family family) throws RocksDBException {
         for (byte[] key = new byte[0]; key != null; ) {
-            try (RocksIterator rows = source.newIterator(handle)) {
+            try (RocksIterator rows = source.rocks.newIterator(source.getHandle(family))) {
                 for (rows.seek(key); rows.isValid(); rows.next()) {
                     key = rows.key();
-                    target.rocks.put(target.getHandle(family), writeOptions, key, rows.value());
+                    copyRow(source, family, key, rows.value());
                 }
                 if (!hasMetDamage(rows)) {
                     return;
@@ -132,6 +148,7 @@ final class Salvage implements AutoCloseable {
     @Override
     public void close() throws RocksDBException {
         try (writeOptions;
+                segmentValues;
                 FlushOptions options = new FlushOptions()) {
             target.rocks.flush(
                     options,

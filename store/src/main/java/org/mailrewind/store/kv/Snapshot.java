@@ -49,7 +49,7 @@ public final class Snapshot implements RowReader, AutoCloseable {
     }
 
     private ReadOptions getPointReadOptions(Family family) {
-        return family.hasBlobFiles() ? scanOptions : cachedOptions;
+        return family.hasLargeValues() ? scanOptions : cachedOptions;
     }
 
     @Override

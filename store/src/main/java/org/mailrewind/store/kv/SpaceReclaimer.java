@@ -144,7 +144,7 @@ final class SpaceReclaimer {
     }
 
     private void rewrite(Family family) throws RocksDBException {
-        if (family.hasBlobFiles()) {
+        if (family.hasLargeValues()) {
             setBlobAgeCutoff(family, 1);
         }
         try (CompactRangeOptions options = new CompactRangeOptions()) {
@@ -163,7 +163,7 @@ final class SpaceReclaimer {
     /** Applies {@link BlobCollectionPolicy} to the later compactions. */
     void updateBlobCollection() throws RocksDBException {
         for (Family family : Family.values()) {
-            if (family.hasBlobFiles()) {
+            if (family.hasLargeValues()) {
                 setBlobAgeCutoff(family, computeBlobAgeCutoff(generation.getHandle(family)));
             }
         }

@@ -8,6 +8,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -40,6 +43,9 @@ public final class StorageEngine implements AutoCloseable {
     private static final int MAX_OPEN_FILES_PER_NODE = 24 * MAX_OPEN_FILES_PER_DATABASE;
 
     final FlushScheduler flushScheduler;
+    /** Syncs and deletes segment files. */
+    final ScheduledExecutorService segmentSyncPool = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("store-segments-", 1).daemon().factory());
 
     private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
     private final Map<Family, ColumnFamilyOptions> familyOptions = new EnumMap<>(Family.class);
@@ -89,6 +95,18 @@ public final class StorageEngine implements AutoCloseable {
         }
         // The write buffer manager starts its own flushes at seven eighths.
         flushScheduler = new FlushScheduler(writeBufferBytes * 3 / 4);
+        segmentSyncPool.scheduleWithFixedDelay(this::deleteObsoleteSegments, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Completes the deletions that an open snapshot has delayed. */
+    private void deleteObsoleteSegments() {
+        for (Generation generation : flushScheduler.listGenerations()) {
+            try {
+                generation.deleteObsoleteSegments();
+            } catch (StorageException e) {
+                LOG.warn("Obsolete segment files stay until the next checkpoint: {}", e.getMessage());
+            }
+        }
     }
 
     private ColumnFamilyOptions createFamilyOptions(Family family) {
@@ -126,9 +144,10 @@ public final class StorageEngine implements AutoCloseable {
                             .setEnabled(true))
                     .setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
         }
-        if (family.hasBlobFiles()) {
+        if (family.hasLargeValues()) {
+            // Only storage format 1 gives RocksDB values this large.
             options.setEnableBlobFiles(true)
-                    .setMinBlobSize(2 * KIB)
+                    .setMinBlobSize(BodySegmentWriter.MIN_VALUE_BYTES)
                     .setEnableBlobGarbageCollection(true)
                     // Each checkpoint sets the cutoff.
                     .setBlobGarbageCollectionAgeCutoff(0)
@@ -194,6 +213,7 @@ public final class StorageEngine implements AutoCloseable {
     @Override
     public synchronized void close() {
         flushScheduler.close();
+        segmentSyncPool.close();
         nativeObjects.reversed().forEach(AbstractNativeReference::close);
         nativeObjects.clear();
     }

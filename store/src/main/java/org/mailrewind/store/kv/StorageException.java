@@ -1,5 +1,7 @@
 package org.mailrewind.store.kv;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -31,6 +33,7 @@ public final class StorageException extends RuntimeException {
     }
 
     private final Kind kind;
+    private transient @Nullable ValuePointer damagedValue;
 
     public StorageException(Kind kind, String message, @Nullable Throwable cause) {
         super(message, cause);
@@ -43,6 +46,24 @@ public final class StorageException extends RuntimeException {
         boolean corrupt = (status != null && status.getCode() == Status.Code.Corruption)
                 || DAMAGE_MESSAGES.stream().anyMatch(message::contains);
         return new StorageException(corrupt ? Kind.CORRUPT : Kind.IO, "RocksDB: " + cause.getMessage(), cause);
+    }
+
+    static StorageException of(Path file, IOException cause) {
+        String message = String.valueOf(cause.getMessage());
+        boolean corrupt = DAMAGE_MESSAGES.stream().anyMatch(message::contains);
+        return new StorageException(corrupt ? Kind.CORRUPT : Kind.IO, "cannot access " + file + ": " + message, cause);
+    }
+
+    static StorageException ofDamagedValue(Path file, ValuePointer pointer) {
+        StorageException exception = new StorageException(
+                Kind.CORRUPT, "the value at offset " + pointer.offset() + " of " + file + " fails its checksum", null);
+        exception.damagedValue = pointer;
+        return exception;
+    }
+
+    /** Returns the value whose checksum does not match, if that is the failure. A peer's copy can repair it. */
+    public @Nullable ValuePointer getDamagedValue() {
+        return damagedValue;
     }
 
     public Kind getKind() {

@@ -31,23 +31,34 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final List<NavigableMap<byte[], Write>> writesByFamily = new ArrayList<>();
     private final List<Rollback> sinceSavepoint = new ArrayList<>();
+    private final BodySegmentWriter segments;
     private long sizeBytes;
 
     WriteBuffer(Generation generation) {
         generation.acquire();
         this.generation = generation;
+        segments = new BodySegmentWriter(this, generation.segmentFiles);
         for (int i = 0; i < Family.values().length; i++) {
             writesByFamily.add(new TreeMap<>(Arrays::compareUnsigned));
         }
     }
 
+    public BodySegmentWriter getSegmentWriter() {
+        return segments;
+    }
+
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
+        return segments.loadValue(family, getRow(family, key));
+    }
+
+    /** Returns what the row holds, which may be a {@link ValuePointer}. */
+    byte @Nullable [] getRow(Family family, byte[] key) {
         Write write = getWrites(family).get(key);
         if (write != null) {
             return write.value();
         }
-        return family == Family.STATE ? readState(key) : generation.get(readOptions, family, key);
+        return family == Family.STATE ? readState(key) : generation.getRow(readOptions, family, key);
     }
 
     private byte @Nullable [] readState(byte[] key) {
@@ -61,18 +72,27 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         if (Arrays.compareUnsigned(from, to) >= 0) {
             return committed;
         }
-        List<Write> writes = List.copyOf(getWrites(family).subMap(from, to).values());
+        List<Write> writes = new ArrayList<>(getWrites(family).subMap(from, to).values());
+        if (family.hasLargeValues()) {
+            writes.replaceAll(write -> new Write(write.key(), segments.loadValue(family, write.value())));
+        }
         return writes.isEmpty() ? committed : new MergingCursor(committed, new WriteCursor(writes));
     }
 
+    /** Delete a row before replacing it if its value may be in a segment, which otherwise counts it as live. */
     @Override
     public void put(Family family, byte[] key, byte[] value) {
+        putRow(family, key, segments.storeValue(family, key, value));
+    }
+
+    void putRow(Family family, byte[] key, byte[] value) {
         add(family, new Write(key, value));
         sizeBytes += value.length;
     }
 
     @Override
     public void delete(Family family, byte[] key) {
+        segments.deleteValue(family, key);
         add(family, new Write(key, null));
     }
 
@@ -83,11 +103,13 @@ public final class WriteBuffer implements Rows, AutoCloseable {
 
     /** Marks the state that {@link #rollBack} returns to. */
     public void setSavepoint() {
+        segments.setSavepoint();
         sinceSavepoint.clear();
     }
 
     /** Discards the writes since the last savepoint or commit. */
     public void rollBack() {
+        segments.rollBack();
         for (Rollback rollback : sinceSavepoint.reversed()) {
             if (rollback.replaced() == null) {
                 getWrites(rollback.family()).remove(rollback.write().key());
@@ -100,12 +122,13 @@ public final class WriteBuffer implements Rows, AutoCloseable {
 
     /** Returns an upper bound of the bytes that await {@link #commit}. */
     public long getSizeBytes() {
-        return sizeBytes;
+        return sizeBytes + segments.getUncommittedBytes();
     }
 
     /** Makes the writes visible to new snapshots, atomically. They are durable after the next flush or checkpoint. */
     public void commit() {
         generation.checkInService();
+        segments.commit();
         BatchEncoder batch =
                 new BatchEncoder(writesByFamily.stream().mapToInt(Map::size).sum());
         for (Family family : Family.values()) {
