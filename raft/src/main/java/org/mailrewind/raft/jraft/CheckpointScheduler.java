@@ -70,6 +70,8 @@ final class CheckpointScheduler {
         boolean followerLags = followerIndex < checkpointIndex;
         if (checkpointIndex != measuredCheckpointIndex) {
             measuredCheckpointIndex = checkpointIndex;
+            // Entries must not be dropped for a size that is outdated.
+            checkpointBytes = Long.MAX_VALUE;
             Workers.runBlocking(this::measureCheckpoint);
         }
         long limitBytes = context.settings().logBytes();
@@ -93,6 +95,7 @@ final class CheckpointScheduler {
                     .map(Checkpoint::readSizeBytes)
                     .orElse(0L);
         } catch (IOException e) {
+            checkpointBytes = 0;
             throw new UncheckedIOException(e);
         }
     }
