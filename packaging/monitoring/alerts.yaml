@@ -26,6 +26,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No front-end is up, so no mail can be delivered or read."
+      - alert: MailrewindSlowNode
+        expr: mailrewind_node_slow > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slower than its peers. `mailrewind cluster status` says why."
       - alert: MailrewindUnderReplicated
         expr: sum(mailrewind_under_replicated_groups) > 0
         for: 15m
