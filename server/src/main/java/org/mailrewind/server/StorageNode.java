@@ -48,7 +48,8 @@ final class StorageNode {
         ClusterClock clock =
                 new ClusterClock(rpcServer, transport.getClient(), InstantSource.system(), System::nanoTime);
         SlowNodes slowNodes = new SlowNodes(System::nanoTime);
-        UndoService undo = context.register(new UndoService(UndoOptions.defaults(), context.registry));
+        UndoService undo = context.register(
+                new UndoService(UndoOptions.defaults().withSlowNodes(slowNodes::contains), context.registry));
         ShardHost shards = context.register(new ShardHost(
                 createShardOptions(configuration)
                         .withClock(clock)

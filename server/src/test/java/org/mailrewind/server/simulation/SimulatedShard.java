@@ -130,7 +130,9 @@ final class SimulatedShard implements AutoCloseable {
         Term() {
             Random random = events.getRandom();
             Executor workers = events.createUnorderedExecutor(MAX_WORKER_DELAY_MS);
-            UndoOptions options = new UndoOptions(2, random.nextBoolean() ? CACHE_BYTES : 0);
+            UndoOptions options = new UndoOptions(2, random.nextBoolean() ? CACHE_BYTES : 0)
+                    // The follower is slow for a quarter of each second.
+                    .withSlowNodes(_ -> getTimeMs() % 1_000 < 250);
             engine = new UndoService(options, workers, new SimpleMeterRegistry()).create(this);
             follower = new UndoService(options, workers, new SimpleMeterRegistry()).create(this);
             machine = new ShardStateMachine(database, engine::apply, this, Runnable::run);

@@ -1,6 +1,7 @@
 package org.mailrewind.shard.undo.leader;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -94,6 +95,7 @@ final class TaskDispatcher {
 
     /** Starts tasks up to this shard's share of the node's workers, and up to each follower's limit. */
     void startTasks() {
+        List<Follower> availableFollowers = withdrawFromSlowFollowers();
         setBacklogged(hasLocalWork());
         int shardCount = Math.max(1, step.resources().backloggedShardCount().get());
         int maxTaskCount = Math.ceilDiv(step.resources().options().workerCount(), shardCount);
@@ -101,7 +103,7 @@ final class TaskDispatcher {
             List<MailboxId> ids = table.assignFirst(WorkQueue.Local.PRIORITY, 1);
             startLocalTask(ids.isEmpty() ? table.assignFirst(WorkQueue.Local.COMMON, getTaskSize(maxTaskCount)) : ids);
         }
-        for (Follower follower : followers) {
+        for (Follower follower : availableFollowers) {
             while (follower.taskCount < follower.maxTaskCount && getNanos() - follower.nextOfferNanos >= 0) {
                 List<MailboxId> ids = step.isCommit()
                         ? table.assignFirst(follower.queue, MAX_COMMIT_TASK_SIZE)
@@ -118,6 +120,19 @@ final class TaskDispatcher {
     /** Leaves this shard's share of the workers to others, until the next {@link #startTasks}. */
     void releaseWorkers() {
         setBacklogged(false);
+    }
+
+    /** Moves the mailboxes that are queued for slow followers to the common queue, and returns the other followers. */
+    private List<Follower> withdrawFromSlowFollowers() {
+        List<Follower> availableFollowers = new ArrayList<>();
+        for (Follower follower : followers) {
+            if (step.resources().options().isSlowNode().test(follower.queue.address())) {
+                table.moveQueued(follower.queue, WorkQueue.Local.COMMON);
+            } else {
+                availableFollowers.add(follower);
+            }
+        }
+        return availableFollowers;
     }
 
     private boolean hasLocalWork() {

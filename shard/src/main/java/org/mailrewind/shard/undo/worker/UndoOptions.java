@@ -1,13 +1,18 @@
 package org.mailrewind.shard.undo.worker;
 
+import java.util.function.Predicate;
+import org.mailrewind.rpc.NodeAddress;
+
 /**
  * The resources that one node gives to undos.
  *
  * @param workerCount the threads that replay mailboxes, for all shards together
  * @param cacheBytes the heap for replays that are kept for the commit; a mailbox that does not fit is replayed again
  * @param maxInlineChangeCount a cutover with more changes is staged
+ * @param isSlowNode tells which followers get no tasks; it must not block
  */
-public record UndoOptions(int workerCount, long cacheBytes, int maxInlineChangeCount) {
+public record UndoOptions(
+        int workerCount, long cacheBytes, int maxInlineChangeCount, Predicate<NodeAddress> isSlowNode) {
     /** Applying this many changes takes a few milliseconds. */
     private static final int DEFAULT_MAX_INLINE_CHANGE_COUNT = 2048;
 
@@ -18,8 +23,16 @@ public record UndoOptions(int workerCount, long cacheBytes, int maxInlineChangeC
         }
     }
 
+    public UndoOptions(int workerCount, long cacheBytes, int maxInlineChangeCount) {
+        this(workerCount, cacheBytes, maxInlineChangeCount, _ -> false);
+    }
+
     public UndoOptions(int workerCount, long cacheBytes) {
         this(workerCount, cacheBytes, DEFAULT_MAX_INLINE_CHANGE_COUNT);
+    }
+
+    public UndoOptions withSlowNodes(Predicate<NodeAddress> isSlow) {
+        return new UndoOptions(workerCount, cacheBytes, maxInlineChangeCount, isSlow);
     }
 
     public static UndoOptions defaults() {
