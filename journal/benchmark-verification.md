@@ -16,7 +16,7 @@ loading the history takes minutes.
 | Keep live traffic away from messages whose verdict changes | Rejected: it avoids exactly the race that matters, "Empty Junk" against the cutover. |
 | Apply each verb to both filters' timelines as it is acknowledged | **Chosen.** |
 
-The incident has no copies or folder verbs, so each message's fate is independent of the others'. Its state on both
+The standard incident ([realistic-benchmark.md](realistic-benchmark.md) has the other) has no copies or folder verbs, so each message's fate is independent of the others'. Its state on both
 timelines packs into 19 bits, and an undo only switches the timeline that is live. Undos can then alternate between the
 two filters on one loaded history, and each is verified.
 
