@@ -28,7 +28,7 @@ public final class AdminServer implements Protocol {
 
     /** {@code scrapeMetrics} returns this node's metrics in the Prometheus text format. */
     public AdminServer(
-            List<AdminToken> tokens, StorageAgent agent, ShardClient shardClient, Supplier<String> scrapeMetrics) {
+            List<AdminToken> tokens, StorageAgent agent, ShardClient shardClient, boolean hasScanner, Supplier<String> scrapeMetrics) {
         this(tokens);
         Backend backend = new Backend(agent, shardClient);
         new NodeRoutes(agent::isReady, scrapeMetrics).register(router);
@@ -39,7 +39,7 @@ public final class AdminServer implements Protocol {
         new OperationRoutes(backend).register(router);
         new FilterRoutes(backend).register(router);
         new DeliveryRoutes(backend).register(router);
-        new UndoRoutes(backend).register(router);
+        new UndoRoutes(backend, hasScanner).register(router);
     }
 
     private AdminServer(List<AdminToken> tokens) {

@@ -641,9 +641,21 @@ components:
         cancel_operations: {type: array, items: {type: string}}
         cancel_clients: {type: array, items: {type: string}}
         revert_undos: {type: array, items: {type: string}}
+        rescan: {type: boolean, description: Asks the spam scanner again. Needs the node setting `scanner.url`.}
+        rescan_if: {type: string, maxLength: 8192, description: A Sieve test that selects the deliveries. Implies `rescan`.}
         override_later_filters:
           type: boolean
           description: Required, unless `until` is set, if `filter` was set after the rewind point and has since been replaced
+    Rescan:
+      type: [object, "null"]
+      properties:
+        state: {enum: [counting, estimated, scanning, paused, done]}
+        selected: {type: integer, description: The deliveries that get new header fields}
+        unknown_client: {type: integer, description: The deliveries that would be selected if their client were known}
+        scans_done: {type: integer}
+        scans_total: {type: integer, description: One for each email and shard}
+        seconds_left: {type: [number, "null"], description: Null until a scan has been timed}
+        error: {type: [string, "null"], description: Why it is paused. It retries by itself.}
     FilterAfterCommit:
       type: [object, "null"]
       description: What the commit will do to the active filter. Null in lists, and once the commit has started.
@@ -671,6 +683,7 @@ components:
         repair_revision: {type: integer, description: Increases with every undo and every revision of a repair}
         activated_filter_version: {type: [integer, "null"]}
         filter_after_commit: {$ref: "#/components/schemas/FilterAfterCommit"}
+        rescan: {$ref: "#/components/schemas/Rescan"}
         started_at: {type: string}
         finished_at: {type: [string, "null"]}
         elapsed_seconds: {type: number}
@@ -729,6 +742,7 @@ components:
               compensations: {type: integer}
         verdict_changes: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}
         filter_after_commit: {$ref: "#/components/schemas/FilterAfterCommit"}
+        rescan: {$ref: "#/components/schemas/Rescan"}
         unchanged_totals:
           type: array
           items: {allOf: [{$ref: "#/components/schemas/VerdictChange"}, {properties: {reason: {$ref: "#/components/schemas/NoChangeReason"}}}]}

@@ -112,6 +112,7 @@ class AdminServerTest {
                         new AdminToken("monitoring", SCRAPER, AdminToken.Role.METRICS)),
                 agent,
                 shards,
+                true,
                 () -> "up 1\n");
         EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
         RESOURCES.push(() -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));

@@ -35,7 +35,7 @@ public final class DomainNames {
     }
 
     /** Returns {@code domain} itself if it has no valid ASCII spelling. */
-    static String toAscii(String domain) {
+    public static String toAscii(String domain) {
         if (isAscii(domain)) {
             return domain;
         }

@@ -84,4 +84,16 @@ final class ActiveRepairs {
         }
         return null;
     }
+
+    /** Rule 1: returns the latest repair before undo {@code endUndo} whose rescan covers the delivery, or null. */
+    @Nullable
+    Repair findRescanning(long position, long endUndo) {
+        for (int index = 0; index < latestFirst.size(); index++) {
+            Repair repair = latestFirst.get(index).repair();
+            if (repair.rescanRange() != null && repair.undo() < endUndo && repair.rescanRange().contains(position)) {
+                return repair;
+            }
+        }
+        return null;
+    }
 }

@@ -52,7 +52,7 @@ final class DiffBuilder {
     DiffBuilder(Divergence divergence, ReplayPlan plan, ReplayMarks marks) {
         this.divergence = divergence;
         this.layout = divergence.layout;
-        this.hasFilter = plan.getOpenRepair().filterRange() != null;
+        this.hasFilter = plan.getOpenRepair().refiltersDeliveries();
         this.rulesVersion = plan.getRulesVersion();
         this.marks = marks;
     }

@@ -33,6 +33,8 @@ import org.mailrewind.model.proto.Verdict;
  * <p>One thread uses an instance at a time. Discard it after an exception.
  */
 public final class MailboxReplay {
+    private record RescannedVerdict(long undo, Verdict verdict) {}
+
     private final Repair open;
     private final ActiveRepairs repairs;
     private final RepairFilter filter;
@@ -43,6 +45,7 @@ public final class MailboxReplay {
     private final DiffBuilder diffBuilder;
     private final Predicate<String> folderExists;
     private final boolean tracksChangedVerdicts;
+    private RescanFilter rescanFilter = RescanFilter.NONE;
     private long reasonStartPosition;
     private long lastPosition;
     private boolean hasBaseDiff;
@@ -67,6 +70,11 @@ public final class MailboxReplay {
         this.folderExists = name -> layout.repairedFolders.containsKey(FolderNames.normalize(name));
         this.reasonStartPosition = plan.getReasonStartPosition();
         this.lastPosition = plan.getStartPosition();
+    }
+
+    /** Sets the filter for the records that follow. It is needed if any repair of the plan has a rescan. */
+    public void setRescanFilter(RescanFilter rescanFilter) {
+        this.rescanFilter = rescanFilter;
     }
 
     /** Returns the position of the last accepted record, or the plan's start position. */
@@ -216,9 +224,15 @@ public final class MailboxReplay {
         Verdict verdict = delivery.getVerdict();
         Repair filtering = repairs.findFiltering(outline.getPosition());
         boolean isFilteredNow = false;
-        if (filtering != null && (!isRepeat || discards.isRepairedDiscarded(emailId.value()))) {
-            verdict = filter.evaluate(filtering.undo(), delivery, folderExists);
-            isFilteredNow = filtering.undo() == open.undo();
+        if (!isRepeat || discards.isRepairedDiscarded(emailId.value())) {
+            long filterUndo = filtering == null ? 0 : filtering.undo();
+            RescannedVerdict rescanned = findRescannedVerdict(delivery, filterUndo);
+            if (rescanned != null) {
+                verdict = rescanned.verdict();
+            } else if (filtering != null) {
+                verdict = filter.evaluate(filterUndo, delivery, folderExists);
+            }
+            isFilteredNow = filterUndo == open.undo() || (rescanned != null && rescanned.undo() == open.undo());
         }
         if (!verdict.equals(delivery.getVerdict()) || !fastPath.matchesLiveOutcome(outline, delivery)) {
             HistoryRecord record = outline.parseRecord();
@@ -231,6 +245,18 @@ public final class MailboxReplay {
                 }
             }
         }
+    }
+
+    private @Nullable RescannedVerdict findRescannedVerdict(DeliveryOutline delivery, long filterUndo) {
+        Repair rescanning = repairs.findRescanning(delivery.getPosition(), Long.MAX_VALUE);
+        while (rescanning != null) {
+            Verdict verdict = rescanFilter.evaluate(rescanning.undo(), filterUndo, delivery, folderExists);
+            if (verdict != null) {
+                return new RescannedVerdict(rescanning.undo(), verdict);
+            }
+            rescanning = repairs.findRescanning(delivery.getPosition(), rescanning.undo());
+        }
+        return null;
     }
 
     private void applyDelivery(HistoryRecord record, EmailId emailId, Verdict verdict, boolean isFilteredNow) {

@@ -83,7 +83,7 @@ public final class RecordOutline {
     }
 
     /** Reads the action of a record whose action is DELIVER. The result is valid until the next record. */
-    DeliveryOutline readDelivery() {
+    public DeliveryOutline readDelivery() {
         return delivery.read(position, timeMs, actionStart, actionEnd);
     }
 
@@ -99,7 +99,7 @@ public final class RecordOutline {
         return ByteString.copyFrom(in.bytes, clientAddressStart, clientAddressEnd - clientAddressStart);
     }
 
-    Verb.ActionCase getAction() {
+    public Verb.ActionCase getAction() {
         Verb.ActionCase action = Verb.ActionCase.forNumber(actionNumber);
         return action == null ? Verb.ActionCase.ACTION_NOT_SET : action;
     }

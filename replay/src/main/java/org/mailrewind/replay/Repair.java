@@ -16,6 +16,7 @@ import org.mailrewind.model.proto.HistoryRecord;
  * @param filterRange the deliveries that the replacement filter decides, or null without a filter
  * @param cancelledClients IP addresses from {@link ClientAddresses#encode}
  * @param clientRange bounds {@code cancelledClients}
+ * @param rescanRange the deliveries that may have a new answer from the spam scanner, or null without a rescan
  */
 public record Repair(
         long undo,
@@ -25,7 +26,8 @@ public record Repair(
         Set<Long> cancelledOperations,
         Set<ByteString> cancelledClients,
         PositionRange clientRange,
-        Set<Long> revertedUndos) {
+        Set<Long> revertedUndos,
+        @Nullable PositionRange rescanRange) {
     /** The {@code cutoverEndPosition} of an undo whose commit has not finished. */
     public static final long OPEN = Long.MAX_VALUE;
 
@@ -40,9 +42,19 @@ public record Repair(
         }
     }
 
+    /** Creates a repair without a rescan. */
+    public Repair(long undo, long rewindPosition, long cutoverEndPosition, @Nullable PositionRange filterRange, Set<Long> cancelledOperations, Set<ByteString> cancelledClients, PositionRange clientRange, Set<Long> revertedUndos) {
+        this(undo, rewindPosition, cutoverEndPosition, filterRange, cancelledOperations, cancelledClients, clientRange, revertedUndos, null);
+    }
+
     /** Returns an open repair that changes nothing. A replay with it verifies the committed ones. */
     public static Repair createEmpty(long undo, long rewindPosition) {
         return new Repair(undo, rewindPosition, OPEN, null, Set.of(), Set.of(), PositionRange.ALL, Set.of());
+    }
+
+    /** Returns whether the repair can change a verdict. */
+    public boolean refiltersDeliveries() {
+        return filterRange != null || rescanRange != null;
     }
 
     boolean filtersDelivery(long position) {

@@ -39,7 +39,8 @@ public final class ReplayPlan {
         this.rulesVersion = rulesVersion;
 
         long revertedStart = findRevertedStart(open);
-        PositionRange filterRange = open.filterRange();
+        // Where both ranges exist, they start at the same position.
+        PositionRange filterRange = open.filterRange() != null ? open.filterRange() : open.rescanRange();
         reasonStartPosition = filterRange == null
                 ? revertedStart
                 : Math.min(revertedStart, Math.max(open.rewindPosition(), filterRange.after()));

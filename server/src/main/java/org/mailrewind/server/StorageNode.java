@@ -1,5 +1,7 @@
 package org.mailrewind.server;
 
+import org.mailrewind.server.config.ScannerSettings;
+import org.mailrewind.shard.undo.rescan.ScannerOptions;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Collections;
@@ -48,8 +50,8 @@ final class StorageNode {
         ClusterClock clock =
                 new ClusterClock(rpcServer, transport.getClient(), InstantSource.system(), System::nanoTime);
         SlowNodes slowNodes = new SlowNodes(System::nanoTime);
-        UndoService undo = context.register(
-                new UndoService(UndoOptions.defaults().withSlowNodes(slowNodes::contains), context.registry));
+        ScannerSettings scanner = configuration.scanner();
+        UndoService undo = context.register(new UndoService(UndoOptions.defaults().withSlowNodes(slowNodes::contains), new ScannerOptions(scanner.url(), scanner.concurrency(), scanner.timeout()), context.registry));
         ShardHost shards = context.register(new ShardHost(
                 createShardOptions(configuration)
                         .withClock(clock)
@@ -79,7 +81,7 @@ final class StorageNode {
         transport.requirePeerLevel(() -> Topologies.getRequiredPeerLevel(agent.getTopology()));
         agent.start();
         context.bindAdminPort(
-                new AdminServer(context.credentials.tokens(), agent, shardClient, context.registry::scrape));
+                new AdminServer(context.credentials.tokens(), agent, shardClient, configuration.scanner().url() != null, context.registry::scrape));
     }
 
     private static RaftSettings createRaftSettings(NodeConfiguration configuration) {

@@ -1,5 +1,7 @@
 package org.mailrewind.shard;
 
+import org.mailrewind.shard.proto.UndoCommand;
+import org.mailrewind.shard.undo.state.RescanRows;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -100,6 +102,10 @@ final class Maintenance {
         }
         List<PendingTask> tasks = view.listPendingTasks(1);
         if (tasks.isEmpty()) {
+            UndoCommand deletion = RescanRows.planDeletion(view);
+            if (deletion != null) {
+                return submit(Command.newBuilder().setUndo(deletion.toByteString()), true);
+            }
             return startRetentionStep(view);
         }
         PendingTask task = tasks.getFirst();

@@ -53,15 +53,31 @@ public final class SieveScript {
 
     /** Compiles {@code source}, or reports its first error, unsupported feature or exceeded limit. */
     public static SieveScript compile(String source) throws SieveSyntaxException {
+        TokenReader reader = openReader(source);
+        ScanPlan.Builder plan = new ScanPlan.Builder();
+        List<Command> commands = new CommandCompiler(reader, new TestCompiler(reader, plan)).compileScript();
+        return new SieveScript(commands, plan.build(), reader.getRequiredLevel());
+    }
+
+    /** Compiles one test, which needs no {@code require}, to a script that discards an email unless the test holds. */
+    public static SieveScript compileTest(String source) throws SieveSyntaxException {
+        TokenReader reader = openReader(source);
+        reader.enableAllExtensions();
+        ScanPlan.Builder plan = new ScanPlan.Builder();
+        Condition test = new TestCompiler(reader, plan).compileTest(1);
+        reader.read(Token.Kind.END, "the end of the test");
+        Command.Branch discard =
+                new Command.Branch(evaluation -> !test.holds(evaluation), List.of(new Command.Discard()));
+        return new SieveScript(List.of(new Command.If(List.of(discard))), plan.build(), reader.getRequiredLevel());
+    }
+
+    private static TokenReader openReader(String source) throws SieveSyntaxException {
         int sizeBytes = source.getBytes(UTF_8).length;
         if (sizeBytes > MAX_SOURCE_BYTES) {
             throw new SieveSyntaxException(
                     1, 1, "the script has " + sizeBytes + " bytes; the limit is " + MAX_SOURCE_BYTES);
         }
-        TokenReader reader = new TokenReader(source);
-        ScanPlan.Builder plan = new ScanPlan.Builder();
-        List<Command> commands = new CommandCompiler(reader, new TestCompiler(reader, plan)).compileScript();
-        return new SieveScript(commands, plan.build(), reader.getRequiredLevel());
+        return new TokenReader(source);
     }
 
     /** Whether the script has a {@code body} test. If not, {@link SieveInput#email} is never called. */

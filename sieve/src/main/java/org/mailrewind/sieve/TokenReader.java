@@ -137,6 +137,10 @@ final class TokenReader {
         extensions.add(name.text());
     }
 
+    void enableAllExtensions() {
+        extensions.addAll(SUPPORTED_EXTENSIONS);
+    }
+
     void checkExtension(Token user, String extension) throws SieveSyntaxException {
         if (!extensions.contains(extension)) {
             throw user.createError(user.describe() + " needs an extension; add require \"" + extension

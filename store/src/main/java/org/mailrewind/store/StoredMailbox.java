@@ -36,6 +36,10 @@ public sealed class StoredMailbox permits MailboxWriter {
         history = new HistoryTable(rows, id, head);
     }
 
+    public ShardReader getShard() {
+        return reader;
+    }
+
     public MailboxId getId() {
         return id;
     }

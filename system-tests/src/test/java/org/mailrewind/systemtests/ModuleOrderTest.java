@@ -83,14 +83,15 @@ class ModuleOrderTest {
         allowShardDependencies("undo.pacing");
         allowShardDependencies("undo.state", "machine");
         allowShardDependencies("undo.worker", "machine", "undo.state", "undo.pacing");
-        allowShardDependencies("undo.leader", "machine", "undo.state", "undo.pacing", "undo.worker");
+        allowShardDependencies("undo.rescan", "machine", "undo.state", "undo.pacing", "undo.worker");
+        allowShardDependencies("undo.leader", "machine", "undo.state", "undo.pacing", "undo.worker", "undo.rescan");
     }
 
     /** Forbids {@code source} to use the shard's root package, and any of its layers but {@code targets}. */
     private static void allowShardDependencies(String source, String... targets) {
         String root = "org.mailrewind.shard";
         Stream<String> forbidden = Stream.of(
-                        "machine", "undo", "undo.pacing", "undo.state", "undo.worker", "undo.leader")
+                        "machine", "undo", "undo.pacing", "undo.state", "undo.worker", "undo.leader", "undo.rescan")
                 .filter(layer -> !layer.equals(source) && !List.of(targets).contains(layer))
                 .map(layer -> root + "." + layer);
         noClasses()

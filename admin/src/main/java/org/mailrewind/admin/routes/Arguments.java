@@ -17,6 +17,8 @@ import org.mailrewind.sieve.SieveSyntaxException;
 /** Parses the values that operators type. Every method throws {@link ApiException} with the accepted forms. */
 final class Arguments {
 
+    private static final int MAX_CONDITION_LENGTH = 8192;
+
     private Arguments() {}
 
     static long parseDurationMs(String name, String text) {
@@ -85,6 +87,19 @@ final class Arguments {
             throw ApiException.invalid(String.valueOf(e.getMessage()))
                     .with("line", e.getLine())
                     .with("column", e.getColumn());
+        }
+    }
+
+    /** Returns {@code source} if it is one valid Sieve test. */
+    static String checkRescanCondition(String source) {
+        if (source.length() > MAX_CONDITION_LENGTH) {
+            throw ApiException.invalid("rescan_if must not exceed " + MAX_CONDITION_LENGTH + " characters");
+        }
+        try {
+            SieveScript.compileTest(source);
+            return source;
+        } catch (SieveSyntaxException e) {
+            throw ApiException.invalid("rescan_if is not a Sieve test such as `header :is \"X-Spam\" \"Yes\"`: " + e.getMessage());
         }
     }
 

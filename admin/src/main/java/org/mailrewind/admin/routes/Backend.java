@@ -137,6 +137,13 @@ public final class Backend {
         return Topologies.getFeatureLevel(getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2);
     }
 
+    /** Refuses {@code feature} as retryable until every node has left release 0.1.0. */
+    void checkUpgraded(String feature) {
+        if (!isUpgraded()) {
+            throw new UnavailableException(feature + " is available once every node runs release 0.2.0", false);
+        }
+    }
+
     /** Returns the id of the request's shard write number {@code sequence}, from 1. It is the same on every node. */
     static RequestId createRequestId(Request request, int sequence) {
         UUID key = UUID.fromString(request.idempotencyKey());

@@ -1,5 +1,6 @@
 package org.mailrewind.admin.routes;
 
+import org.mailrewind.client.proto.RescanProgress;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +72,7 @@ final class UndoJson {
         json.set("domains", Json.toArray(undo.getScope().getDomainsList()));
         json.set("repair", describeRepair(undo.getRepair()));
         json.set("filter_after_commit", describeFilterForecast(undo));
+        json.set("rescan", describeRescan(undo));
         List<String> skipped = new ArrayList<>(undo.getSkippedAddressesList());
         skipped.removeAll(undo.getSummary().getLateSkipAddressesList());
         json.set("skipped_mailboxes", Json.toArray(skipped));
@@ -94,10 +96,39 @@ final class UndoJson {
                 .put("compensations", totals.getCompensations())
                 .put("folder_changes", totals.getFolderChanges());
         json.set("filter_after_commit", describeFilterForecast(undo));
+        json.set("rescan", describeRescan(undo));
         json.set("totals", Json.toArray(totals.getChangeTotalsList(), UndoJson::describeChangeTotal));
         json.set("unchanged_totals", Json.toArray(totals.getUnchangedTotalsList(), UnchangedVerdicts::describeTotal));
         json.set("verdict_changes", Json.toArray(totals.getVerdictChangesList(), MailJson::describeVerdictChange));
         return json.set("most_changed", Json.toArray(totals.getMostChangedList(), UndoJson::describeMailboxTotal));
+    }
+
+    private static @Nullable ObjectNode describeRescan(Undo undo) {
+        if (!undo.getRepair().hasRescan() || undo.getState() == UndoState.UNDO_STATE_ABORTED) {
+            return null;
+        }
+        RescanProgress rescan = undo.getSummary().getRescan();
+        return Json.createObject()
+                .put("state", getRescanState(undo, rescan))
+                .put("selected", rescan.getSelectedDeliveries())
+                .put("unknown_client", rescan.getUnknownClientDeliveries())
+                .put("scans_done", rescan.getScansDone())
+                .put("scans_total", rescan.getScansTotal())
+                .put("seconds_left", rescan.hasRemainingMs() ? rescan.getRemainingMs() / 1e3 : null)
+                .put("error", Json.toNullIfEmpty(rescan.getError()));
+    }
+
+    private static String getRescanState(Undo undo, RescanProgress rescan) {
+        if (undo.getState() != UndoState.UNDO_STATE_REWOUND && undo.getState() != UndoState.UNDO_STATE_REPLAYING) {
+            return "done";
+        } else if (!rescan.getError().isEmpty()) {
+            return "paused";
+        } else if (!rescan.getCounted()) {
+            return "counting";
+        } else if (undo.getState() == UndoState.UNDO_STATE_REWOUND) {
+            return "estimated";
+        }
+        return rescan.getScansDone() < rescan.getScansTotal() ? "scanning" : "done";
     }
 
     private static @Nullable ObjectNode describeFilterForecast(Undo undo) {
@@ -192,6 +223,8 @@ final class UndoJson {
         ObjectNode json = Json.createObject()
                 .put("filter", repair.hasFilterSource() ? repair.getFilterSource() : null)
                 .put("override_later_filters", repair.getOverridesLaterFilters())
+                .put("rescan", repair.hasRescan())
+                .put("rescan_if", Json.toNullIfEmpty(repair.getRescan().getCondition()))
                 .put("since", Json.toNullIfEmpty(Names.formatPoint(repair.getSince())))
                 .put("until", Json.toNullIfEmpty(Names.formatPoint(repair.getUntil())));
         json.set("cancel_operations", Json.toArray(repair.getCancelledOperationsList(), Names::formatOperation));

@@ -1,5 +1,7 @@
 package org.mailrewind.admin.routes;
 
+import org.mailrewind.client.proto.Rescan;
+import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
@@ -34,8 +36,12 @@ import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.model.DomainNames;
 
-/** The undo commands. Each logs one coordinator command; the coordinator's leader does the rest. */
-public record UndoRoutes(Backend backend) {
+/**
+ * The undo commands. Each logs one coordinator command; the coordinator's leader does the rest.
+ *
+ * @param hasScanner whether this node has the setting {@code scanner.url}
+ */
+public record UndoRoutes(Backend backend, boolean hasScanner) {
     private static final int MAX_LIST_LENGTH = 1_000;
     /** A shard that cannot answer this quickly does not delay the rewind; the coordinator waits for it instead. */
     private static final Duration POINT_CHECK_TIMEOUT = Duration.ofMillis(500);
@@ -45,6 +51,8 @@ public record UndoRoutes(Backend backend) {
     private static final List<String> REPAIR_FIELDS = List.of(
             "filter",
             "override_later_filters",
+            "rescan",
+            "rescan_if",
             "since",
             "until",
             "cancel_operations",
@@ -203,7 +211,7 @@ public record UndoRoutes(Backend backend) {
         };
     }
 
-    private static Repair parseRepair(Fields fields, long nowMs) {
+    private Repair parseRepair(Fields fields, long nowMs) {
         Repair.Builder repair = Repair.newBuilder()
                 .setOverridesLaterFilters(fields.getBoolean("override_later_filters", false))
                 .addAllCancelledOperations(parseList(
@@ -215,6 +223,16 @@ public record UndoRoutes(Backend backend) {
         fields.findText("filter").map(Arguments::checkFilter).ifPresent(repair::setFilterSource);
         fields.findText("since").ifPresent(text -> repair.setSince(Arguments.parsePoint("since", text, nowMs)));
         fields.findText("until").ifPresent(text -> repair.setUntil(Arguments.parsePoint("until", text, nowMs)));
+        Optional<String> condition = fields.findText("rescan_if").map(Arguments::checkRescanCondition);
+        if (fields.getBoolean("rescan", condition.isPresent())) {
+            if (!hasScanner) {
+                throw ApiException.invalid("a rescan needs the setting scanner.url on every storage node");
+            }
+            backend.checkUpgraded("a rescan");
+            repair.setRescan(Rescan.newBuilder().setCondition(condition.orElse("")));
+        } else if (condition.isPresent()) {
+            throw ApiException.invalid("the field 'rescan_if' contradicts 'rescan': false");
+        }
         return repair.build();
     }
 

@@ -14,7 +14,7 @@ import { getOpenUndo, state } from "./monitor.js";
  *
  * @typedef {{to: string, mailboxes: string, domains: string, replacesFilter: boolean | null, source: string | null,
  *   activeVersion: number | null, since: string, until: string, cancelOperations: string[], cancelClients: string,
- *   revertUndos: string[]}} Draft
+ *   revertUndos: string[], rescan: boolean, rescanIf: string}} Draft
  */
 
 /**
@@ -37,6 +37,8 @@ const EMPTY_DRAFT = {
   cancelOperations: [],
   cancelClients: "",
   revertUndos: [],
+  rescan: false,
+  rescanIf: "",
 };
 
 /**
@@ -74,6 +76,8 @@ export function createDraft({ to, mailboxes, domains, repair }) {
     cancelOperations: repair.cancel_operations,
     cancelClients: repair.cancel_clients.join(", "),
     revertUndos: repair.revert_undos,
+    rescan: repair.rescan,
+    rescanIf: repair.rescan_if ?? "",
   };
 }
 
@@ -165,14 +169,14 @@ export function hasDifferentDraft(undo) {
 }
 
 /**
- * Unless the operator has chosen, only a rewind to a filter change that cancels nothing replaces the filter.
+ * Unless the operator has chosen, only a rewind to a filter change with no other repair replaces the filter.
  *
  * @param {Draft} draft
  */
 export function replacesFilter(draft) {
   const cancellationCount =
     draft.cancelOperations.length + draft.revertUndos.length + splitList(draft.cancelClients).length;
-  return draft.replacesFilter ?? (/^filter:/i.test(draft.to) && cancellationCount === 0);
+  return draft.replacesFilter ?? (/^filter:/i.test(draft.to) && cancellationCount === 0 && !draft.rescan);
 }
 
 /** @param {string} text */
@@ -198,5 +202,7 @@ export function buildRepairRequest(draft) {
     cancel_operations: draft.cancelOperations.toSorted(),
     cancel_clients: splitList(draft.cancelClients),
     revert_undos: draft.revertUndos.toSorted(),
+    rescan: draft.rescan || null,
+    rescan_if: (draft.rescan && draft.rescanIf) || null,
   };
 }

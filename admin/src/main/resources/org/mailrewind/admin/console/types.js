@@ -36,7 +36,14 @@
 
 /**
  * @typedef {{filter: string | null, since: string | null, until: string | null, cancel_operations: string[],
- *   cancel_clients: string[], revert_undos: string[], override_later_filters: boolean}} Repair
+ *   cancel_clients: string[], revert_undos: string[], override_later_filters: boolean, rescan: boolean,
+ *   rescan_if: string | null}} Repair
+ */
+
+/**
+ * @typedef {{state: "counting" | "estimated" | "scanning" | "paused" | "done", selected: number,
+ *   unknown_client: number, scans_done: number, scans_total: number, seconds_left: number | null,
+ *   error: string | null}} Rescan
  */
 
 /** @typedef {"rewound" | "replaying" | "replayed" | "committing" | "committed" | "aborted"} UndoState */
@@ -60,7 +67,7 @@
  *   seconds_left: number | null, mailboxes_done: number, mailboxes_total: number, mailboxes_changed: number,
  *   changes: number, compensations: number, shards_done: number, shards_total: number, blocked_shards: number[],
  *   failed_mailboxes: {address: string, error: string}[], skipped_mailboxes: string[], nodes: NodeProgress[],
- *   verification: Verification | null}} Undo
+ *   verification: Verification | null, rescan: Rescan | null}} Undo
  */
 
 /** @typedef {Undo & {in_force: boolean, reverted_by: string[]}} ListedUndo */

@@ -5,6 +5,7 @@
 import { renderBadge, renderCard, renderEmptyState, renderLinkButton, renderProgressBar } from "./components.js";
 import { dd, div, dl, dt, p, pre, span, strong } from "./dom.js";
 import { describeScope, formatCount, formatDuration, formatPercent, formatQuantity, formatTime } from "./format.js";
+import { describeRescanCounts, renderRescanProgress } from "./rescan.js";
 
 /** @type {Record<UndoState, Tone>} */
 const STATE_TONES = {
@@ -50,6 +51,8 @@ export function renderRepairSummary(undo) {
     ["Scope", describeScope(undo) || "All mailboxes"],
     ["Filter", repair.filter === null ? "Not replaced" : pre({ class: "script", tabindex: 0 }, repair.filter)],
     ["Active filter", renderFilterOutcome(undo)],
+    ["Rescan", undo.rescan && describeRescanCounts(undo.rescan)],
+    ["Rescan if", repair.rescan_if],
     ["Repair from", repair.since],
     ["Repair until", repair.until],
     ["Cancels", [...repair.cancel_operations, ...repair.cancel_clients].join(", ")],
@@ -71,6 +74,9 @@ export function renderRepairSummary(undo) {
  * @param {Undo} undo
  */
 export function renderProgress(undo) {
+  if (undo.rescan && undo.rescan.state !== "done" && ["rewound", "replaying"].includes(undo.state)) {
+    return renderRescanProgress(undo.rescan, undo.paused);
+  }
   const { mailboxes_done: done, mailboxes_total: total } = undo.verification ?? undo;
   const phase = undo.verification ? "Verification" : undo.state.startsWith("commit") ? "Cutover" : "Replay";
   const details = [

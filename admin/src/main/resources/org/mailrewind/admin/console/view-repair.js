@@ -33,6 +33,7 @@ import { describeOperationEffect, describeUndoEffect, fetchHistory } from "./eve
 import { formatTime } from "./format.js";
 import { changeUndo, getOpenUndo, state, watchState } from "./monitor.js";
 import { createFilterRepair, findActiveVersion } from "./repair-filter.js";
+import { renderRescanRepair } from "./rescan.js";
 
 const MAX_CHOICE_COUNT = 100;
 
@@ -116,7 +117,7 @@ function renderScope(undo) {
       renderDraftField("mailboxes", "Only these mailboxes", "All", isFixed),
       renderDraftField("domains", "Only these domains", "All", isFixed),
     ),
-    p("muted small", "The range limits the filter and the cancelled clients. Separate list items with commas."),
+    p("muted small", "The range limits the filter, rescan and cancelled clients. Separate list items with commas."),
   );
 }
 
@@ -255,6 +256,7 @@ export function renderRepairView({ signal, readOnly }) {
       }
       return [
         div({ class: "columns", oninput: filter.refresh }, renderScope(undo), renderCancellations(history)),
+        div({ oninput: filter.refresh }, renderRescanRepair()),
         filter.element,
       ];
     });

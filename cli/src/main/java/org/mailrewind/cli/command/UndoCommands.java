@@ -69,13 +69,25 @@ final class UndoCommands extends BaseCommand {
         boolean overrideLaterFilters;
 
         @Option(
+                names = "--rescan",
+                description = "Ask the spam scanner again, and let the filter see its new header fields in place of the old ones.")
+        boolean rescan;
+
+        @Option(
+                names = "--rescan-if",
+                paramLabel = "TEST",
+                description = "Rescan only the deliveries whose stored email passes this Sieve test. Implies --rescan.")
+        @Nullable
+        String rescanCondition;
+
+        @Option(
                 names = "--since",
                 paramLabel = "POINT",
-                description = "Where --filter and --cancel-client begin. Default: the rewind point.")
+                description = "Where --filter, --rescan and --cancel-client begin. Default: the rewind point.")
         @Nullable
         String since;
 
-        @Option(names = "--until", paramLabel = "POINT", description = "Where --filter and --cancel-client end.")
+        @Option(names = "--until", paramLabel = "POINT", description = "Where --filter, --rescan and --cancel-client end.")
         @Nullable
         String until;
 
@@ -102,6 +114,8 @@ final class UndoCommands extends BaseCommand {
             ObjectNode body = Json.createObject()
                     .put("filter", filterFile == null ? null : readTextFile(filterFile))
                     .put("override_later_filters", overrideLaterFilters ? true : null)
+                    .put("rescan", rescan ? true : null)
+                    .put("rescan_if", rescanCondition)
                     .put("since", since)
                     .put("until", until);
             body.set("cancel_operations", Json.createArray(operationIds));

@@ -25,7 +25,8 @@ final class UndoText {
             return "No undo has run.";
         }
         ObjectNode view = undo.deepCopy();
-        view.put("state", undo.path("state").asText() + (undo.path("paused").asBoolean() ? " (paused)" : ""));
+        boolean isPaused = undo.path("paused").asBoolean() || undo.path("rescan").hasNonNull("error");
+        view.put("state", undo.path("state").asText() + (isPaused ? " (paused)" : ""));
         view.set("rewind_point", undo.path("to").isMissingNode() ? null : undo.path("to"));
         view.put("elapsed", formatSeconds(undo.path("elapsed_seconds").asDouble()));
         view.put(
@@ -55,12 +56,18 @@ final class UndoText {
                         "skipped_mailboxes",
                         "verification",
                         "error")
+                + RescanText.formatSummary(undo.path("rescan"))
                 + formatSection("Failed mailboxes", undo.path("failed_mailboxes"), "address", "error")
                 + formatSection("Differences", undo.path("verification").path("differences"), "address", "changes")
                 + describeNextStep(undo);
     }
 
     static void showProgress(ProgressBar progress, JsonNode undo) {
+        if (!undo.path("paused").asBoolean()
+                && undo.path("state").asText().matches("rewound|replaying")
+                && RescanText.showProgress(progress, undo.path("rescan"))) {
+            return;
+        }
         boolean verifying = isVerifying(undo);
         JsonNode counts = verifying ? undo.path("verification") : undo;
         long doneCount = counts.path("mailboxes_done").asLong();
@@ -96,6 +103,7 @@ final class UndoText {
                         "changes_total",
                         "folder_changes",
                         "compensations")
+                + RescanText.formatSummary(report.path("rescan"))
                 + formatSection(
                         "Changes",
                         report.path("totals"),

@@ -138,6 +138,9 @@ final class UndoTask implements ShardTask {
                                 node.getVerbsReplayed() + progress.getTotals().getVerbsReplayed());
             }
         }
+        if (undo.getRepair().hasRescan()) {
+            summary.setRescan(RescanTotals.sum(progressByShard));
+        }
         nodes.values().forEach(summary::addNodes);
         blockedShards.stream().forEach(summary::addBlockedShards);
         return summary.setTotals(totals.build())

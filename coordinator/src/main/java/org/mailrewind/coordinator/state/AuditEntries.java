@@ -141,6 +141,10 @@ final class AuditEntries {
         if (repair.getOverridesLaterFilters()) {
             detail.append(" --override-later-filters");
         }
+        if (repair.hasRescan()) {
+            String condition = repair.getRescan().getCondition();
+            detail.append(condition.isEmpty() ? " --rescan" : " --rescan-if " + condition.replaceAll("\\p{Cc}+", " "));
+        }
         if (repair.hasSince()) {
             detail.append(" --since ").append(Names.formatPoint(repair.getSince()));
         }

@@ -54,10 +54,8 @@ final class UndoCommands {
                 .setGoal(request.getGoal())
                 .setRewindPoint(request.getRewindPoint())
                 .setScope(request.getScope())
-                .setRepair(request.getRepair())
-                .setRepairRevision(States.getNextNumber(state, previous.getRepairRevision()))
-                .setRepairOrigin(origin)
                 .setClockSkewMs(clockSkewMs);
+        setRepair(undo, request.getRepair(), previous.getRepairRevision());
         startStep(undo);
         state.addUndos(undo);
         if (state.getUndosCount() > MAX_UNDO_COUNT) {
@@ -165,11 +163,9 @@ final class UndoCommands {
         switch (action) {
             case UNDO_ACTION_REPAIR -> {
                 new RepairValidator(state, undo.getRewindPoint(), undo.getClockSkewMs()).validate(repair);
+                setRepair(undo, repair, undo.getRepairRevision());
                 // Nobody has seen the revised repair's report, so the undo no longer continues by itself.
-                startStep(undo.setRepair(repair)
-                        .setRepairRevision(States.getNextNumber(state, undo.getRepairRevision()))
-                        .setRepairOrigin(origin)
-                        .setGoal(UndoGoal.UNDO_GOAL_MANUAL)
+                startStep(undo                        .setGoal(UndoGoal.UNDO_GOAL_MANUAL)
                         .clearSummary());
             }
             case UNDO_ACTION_REPLAY -> startStep(undo.setPaused(false).clearSummary());
@@ -193,6 +189,15 @@ final class UndoCommands {
             }
             case UNDO_ACTION_VERIFY -> startStep(undo.setVerification(StepSummary.getDefaultInstance()));
             case UNRECOGNIZED -> throw new IllegalStateException("UndoTransitions accepted an unknown action");
+        }
+    }
+
+    /** Each revision scans anew, because the scanner's configuration may have changed since the last one. */
+    private void setRepair(Undo.Builder undo, Repair repair, long previousRevision) {
+        long revision = States.getNextNumber(state, previousRevision);
+        undo.setRepair(repair).setRepairRevision(revision).setRepairOrigin(origin);
+        if (repair.hasRescan()) {
+            undo.getRepairBuilder().getRescanBuilder().setId(revision);
         }
     }
 

@@ -1,5 +1,6 @@
 package org.mailrewind.server.config;
 
+import java.net.URI;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.InvocationTargetException;
@@ -194,6 +195,8 @@ public final class ConfigurationReader {
             return ByteSize.parse(text);
         } else if (type == NodeAddress.class) {
             return NodeAddress.parse(text);
+        } else if (type == URI.class) {
+            return URI.create(text);
         } else if (type == IpNetwork.class) {
             return IpNetwork.parse(text);
         }

@@ -33,6 +33,9 @@ public record NodeConfiguration(
         @Setting("Resources and retention of a storage node.")
         StorageSettings storage,
 
+        @Setting("The spam scanner that a storage node asks during an undo with `--rescan`.")
+        ScannerSettings scanner,
+
         @Setting("The mail ports of a front-end.") List<ListenerSettings> listeners,
         @Setting("Protocol settings of a front-end.") MailSettings mail,
         @Setting("Logging, to standard error.") LogSettings log) {

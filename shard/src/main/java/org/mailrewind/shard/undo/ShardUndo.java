@@ -1,5 +1,7 @@
 package org.mailrewind.shard.undo;
 
+import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.shard.undo.rescan.SpamScanner;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,10 +37,10 @@ public final class ShardUndo {
     private final FollowerWorker followerWorker;
     private final UndoLeader leader;
 
-    ShardUndo(ShardContext shard, UndoResources resources) {
+    ShardUndo(ShardContext shard, UndoResources resources, SpamScanner scanner) {
         this.shard = shard;
         this.resources = resources;
-        leader = new UndoLeader(shard, resources);
+        leader = new UndoLeader(shard, resources, scanner);
         followerWorker = new FollowerWorker(shard, resources);
     }
 
@@ -63,6 +65,10 @@ public final class ShardUndo {
             case FINISH -> {
                 DirectiveApplier.applyFinish(command.getFinish(), transaction);
                 followerWorker.releaseUnused(UndoRows.readState(transaction.getReader()));
+                yield List.of();
+            }
+            case RESCAN -> {
+                RescanRows.apply(command.getRescan(), transaction);
                 yield List.of();
             }
             case KIND_NOT_SET -> throw new IllegalArgumentException("the undo command has an unknown kind");

@@ -1,5 +1,7 @@
 package org.mailrewind.shard.undo;
 
+import org.mailrewind.shard.undo.rescan.SpamScanner;
+import org.mailrewind.shard.undo.rescan.ScannerOptions;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -23,8 +25,14 @@ public final class UndoService implements ShardUndo.Factory, AutoCloseable {
 
     private final List<ExecutorService> ownedExecutors;
     private final UndoResources resources;
+    private final SpamScanner scanner;
 
     public UndoService(UndoOptions options, MeterRegistry registry) {
+        this(options, ScannerOptions.NONE, registry);
+    }
+
+    public UndoService(UndoOptions options, ScannerOptions scannerOptions, MeterRegistry registry) {
+        scanner = new SpamScanner(scannerOptions);
         ScheduledExecutorService leader = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("undo-leader").daemon().factory());
         ExecutorService workers =
@@ -48,6 +56,7 @@ public final class UndoService implements ShardUndo.Factory, AutoCloseable {
 
     /** Runs all work on a single-threaded {@code executor} and measures no time, so that the caller decides the order. */
     public UndoService(UndoOptions options, Executor executor, MeterRegistry registry) {
+        scanner = new SpamScanner(ScannerOptions.NONE);
         ownedExecutors = List.of();
         resources = UndoResources.create(
                 options,
@@ -59,12 +68,13 @@ public final class UndoService implements ShardUndo.Factory, AutoCloseable {
 
     @Override
     public ShardUndo create(ShardContext context) {
-        return new ShardUndo(context, resources);
+        return new ShardUndo(context, resources, scanner);
     }
 
     /** Waits for the running tasks. Stop the replicas first, which makes their tasks return. */
     @Override
     public void close() {
         ownedExecutors.forEach(ExecutorService::close);
+        scanner.close();
     }
 }

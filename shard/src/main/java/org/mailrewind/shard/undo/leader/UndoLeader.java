@@ -1,5 +1,8 @@
 package org.mailrewind.shard.undo.leader;
 
+import org.mailrewind.shard.undo.rescan.SpamScanner;
+import org.mailrewind.shard.undo.rescan.ShardRescan;
+import org.mailrewind.shard.undo.state.RescanRows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +44,7 @@ public final class UndoLeader {
 
     private final ShardContext shard;
     private final UndoResources resources;
+    private final ShardRescan rescan;
     private final Executor leaderThread;
     private volatile long term = NOT_LEADING;
 
@@ -48,10 +52,11 @@ public final class UndoLeader {
     private @Nullable ReplayCache cache;
     private Map<MailboxId, WorkQueue> commitQueues = new HashMap<>();
 
-    public UndoLeader(ShardContext shard, UndoResources resources) {
+    public UndoLeader(ShardContext shard, UndoResources resources, SpamScanner scanner) {
         this.shard = shard;
         this.resources = resources;
         leaderThread = resources.threads().leader();
+        rescan = new ShardRescan(shard, scanner, () -> leaderThread.execute(this::reconcileJob));
     }
 
     public void startLeading(long newTerm) {
@@ -66,6 +71,7 @@ public final class UndoLeader {
     /** Cancels the running tasks, without waiting for them. */
     public void stopLeading() {
         term = NOT_LEADING;
+        leaderThread.execute(rescan::stop);
         leaderThread.execute(this::discardWork);
     }
 
@@ -86,6 +92,9 @@ public final class UndoLeader {
 
     private CompletableFuture<Void> waitForJob(int waitMs) {
         reconcileJob();
+        if (rescan.isRunning()) {
+            return new CompletableFuture<Void>().completeOnTimeout(null, waitMs, TimeUnit.MILLISECONDS);
+        }
         return job == null || waitMs == 0
                 ? CompletableFuture.completedFuture(null)
                 : job.end.copy().completeOnTimeout(null, waitMs, TimeUnit.MILLISECONDS);
@@ -108,7 +117,8 @@ public final class UndoLeader {
             return;
         }
         UndoState state = readState();
-        boolean hasWork = state.getSequence() != 0 && !state.getDone();
+        rescan.reconcile(state);
+ boolean hasWork = state.getSequence() != 0 && !state.getDone() && !RescanRows.isPending(state);
         if (job != null && (!hasWork || job.isStopped() || job.state.getStepId() != state.getStepId())) {
             stopJob();
         }

@@ -147,6 +147,7 @@ public final class DirectiveApplier {
                 resolved.setUntilPosition(transaction.resolvePoint(repair.getUntil()));
             }
             repair.getRevertedUndosList().forEach(undo -> getCommittedRepair(undo, reader));
+            resolved.setRescanEndPosition(repair.hasRescan() ? reader.getPosition() : 0);
         }
         long supersedingVersion = directive.getRepair().getSupersedingFilterVersion();
         return resolved.setScope(directive.getScope())

@@ -1,5 +1,7 @@
 package org.mailrewind.shard.undo.state;
 
+import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.sieve.SieveScript;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import org.mailrewind.store.ShardReader;
 /** Everything that a step's replays have in common: the repairs and their compiled filters. Thread-safe. */
 public final class ShardPlan {
     private final ReplayPlan replayPlan;
+    private final Map<Long, SieveScript> filtersByVersion = new ConcurrentHashMap<>();
     private final Map<Long, ResolvedRepair> repairsByUndo = new HashMap<>();
     private final Map<Long, ReplayFilter> filtersByUndo = new ConcurrentHashMap<>();
 
@@ -105,6 +108,21 @@ public final class ShardPlan {
                         undo, _ -> new ReplayFilter(getRepair(undo).getRepair().getFilterSource()));
     }
 
+    /** Returns a filter version that the shard has activated. */
+    public SieveScript getRecordedFilter(ShardReader reader, long version) {
+        return filtersByVersion.computeIfAbsent(version, _ -> FilterEvaluator.compile(reader.getFilterSource(version)));
+    }
+
+    public long getRescanId(long undo) {
+        return RescanRows.getRescanId(getRepair(undo));
+    }
+
+    public static PositionRange getRescanRange(ResolvedRepair repair) {
+        return new PositionRange(
+                Math.max(repair.getRewindPosition(), repair.getSincePosition()),
+                Math.min(repair.getRescanEndPosition(), repair.hasUntilPosition() ? repair.getUntilPosition() : Long.MAX_VALUE));
+    }
+
     private ResolvedRepair getRepair(long undo) {
         return Objects.requireNonNull(repairsByUndo.get(undo));
     }
@@ -124,6 +142,7 @@ public final class ShardPlan {
                         .map(ClientAddresses::encode)
                         .collect(Collectors.toSet()),
                 range,
-                Set.copyOf(requested.getRevertedUndosList()));
+                Set.copyOf(requested.getRevertedUndosList()),
+ requested.hasRescan() ? getRescanRange(resolved) : null);
     }
 }

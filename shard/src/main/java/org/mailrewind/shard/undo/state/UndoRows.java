@@ -71,7 +71,10 @@ public final class UndoRows {
     }
 
     private static ByteString getCommittedKey(long undo) {
-        return COMMITTED_PREFIX.concat(ByteString.copyFrom(
-                ByteBuffer.allocate(Long.BYTES).putLong(undo).flip()));
+        return appendNumber(COMMITTED_PREFIX, undo);
+    }
+
+    static ByteString appendNumber(ByteString prefix, long number) {
+        return prefix.concat(ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(number).flip()));
     }
 }

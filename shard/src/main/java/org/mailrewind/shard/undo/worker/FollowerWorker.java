@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.worker;
 
+import org.mailrewind.shard.undo.state.RescanRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -67,7 +68,7 @@ public final class FollowerWorker {
     private FollowerResult runTask(FollowerTask task) {
         try (ShardView view = shard.openView()) {
             UndoState state = UndoRows.readState(view);
-            Session current = state.getStepId() == task.getStepId() && !state.getDone()
+            Session current = state.getStepId() == task.getStepId() && !state.getDone() && !RescanRows.isPending(state)
                     ? openSession(task.getTerm(), state, view)
                     : null;
             if (current == null) {

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.worker;
 
+import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.FailureCode;
@@ -27,6 +28,11 @@ record InspectedUndo(UndoState state, ResolvedRepair repair, boolean isOpen, Sha
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
                     "undo " + Diffs.formatUndoId(undo) + " was aborted, or its history has been reclaimed");
+        }
+        if (isOpen && RescanRows.isPending(state)) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NOT_PERMITTED,
+                    "the rescan of undo " + Diffs.formatUndoId(undo) + " has not finished; see `undo status`");
         }
         return new InspectedUndo(state, repair, isOpen, ShardPlan.createForRepair(view, repair));
     }

@@ -1,5 +1,7 @@
 package org.mailrewind.shard.undo.worker;
 
+import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.replay.RescanFilter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -80,6 +82,9 @@ public final class MailboxReplayer {
     private @Nullable RepairEvaluator evaluator;
 
     public MailboxReplayer(ShardPlan plan, Address address, StoredMailbox mailbox) {
+        if (plan.getReplayPlan().getOpenRepair().rescanRange() != null) {
+            RescanRows.checkComplete(mailbox.getShard(), plan.getRescanId(plan.getUndo()));
+        }
         this.plan = plan;
         this.id = mailbox.getId();
         this.address = address;
@@ -125,6 +130,7 @@ public final class MailboxReplayer {
         RecordOutline outline = new RecordOutline();
         try (ReplayReader reader = new ReplayReader(mailbox, plan.usesShortcuts())) {
             evaluator = new RepairEvaluator(plan, mailbox, reader, trackedIdsByUndo);
+        replay.setRescanFilter(this::evaluateRescanned);
             checkedBytes = recordBytes;
             reader.visitRecords(replay.getLastPosition(), (bytes, start, end) -> {
                 countRecord(end - start, isCancelled);
@@ -132,6 +138,7 @@ public final class MailboxReplayer {
             });
         } finally {
             evaluator = null;
+            replay.setRescanFilter(RescanFilter.NONE);
             previouslyChangedEmailIds = LongSets.EMPTY_SET;
         }
         return verbCount - previousVerbCount;
@@ -234,6 +241,15 @@ public final class MailboxReplayer {
     public static String readSubject(StoredMailbox mailbox, EmailId emailId) {
         return Objects.requireNonNullElse(
                 HeaderBlock.of(mailbox.getEmails().readHeader(emailId)).findText("Subject"), "");
+    }
+
+    private @Nullable Verdict evaluateRescanned(
+            long rescanUndo, long filterUndo, DeliveryOutline delivery, Predicate<String> folderExists) {
+        Verdict verdict = Objects.requireNonNull(evaluator).evaluateRescanned(rescanUndo, filterUndo, delivery, folderExists);
+        if (verdict != null && (rescanUndo == plan.getUndo() || filterUndo == plan.getUndo())) {
+            verdicts.add(delivery.getVerdict(), verdict);
+        }
+        return verdict;
     }
 
     private final class EmailAccess implements RepairFilter {

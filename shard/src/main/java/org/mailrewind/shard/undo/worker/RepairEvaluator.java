@@ -1,5 +1,9 @@
 package org.mailrewind.shard.undo.worker;
 
+import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.shard.undo.state.ScannerFields;
+import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.model.EmailId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -68,6 +72,31 @@ final class RepairEvaluator {
                         .startStoredDelivery(mailbox, delivery.getEmailId())
                 : DuplicateTracker.EMPTY;
         return runProgram(filter.getProgram(), delivery, folderExists, duplicates);
+    }
+
+    /** Implements {@link RescanFilter}. It takes no shortcut, because the recorded verdict saw other header fields. */
+    @Nullable
+    Verdict evaluateRescanned(long rescanUndo, long filterUndo, DeliveryOutline delivery, Predicate<String> folderExists) {
+        EmailId emailId = delivery.getEmailId();
+        ScanAnswer answer = RescanRows.findAnswer(mailbox.getShard(), plan.getRescanId(rescanUndo), emailId.value());
+        if (answer == null) {
+            return null;
+        }
+        boolean usesRecordedFilter = filterUndo == 0 || plan.isSuperseded(filterUndo, delivery);
+        SieveScript script = usesRecordedFilter
+                ? plan.getRecordedFilter(mailbox.getShard(), delivery.getFilterVersion())
+                : plan.getFilter(filterUndo).getProgram().script();
+        TrackedIds trackedIds = usesRecordedFilter ? new TrackedIds() : trackedIdsByUndo.computeIfAbsent(filterUndo, _ -> new TrackedIds());
+        searchedBytes += script.readsBody() ? delivery.getSizeBytes() : 0;
+        ByteBuffer header = reader.readHeader(emailId, delivery.isRepeat());
+        return FilterEvaluator.evaluate(
+                script,
+                delivery.parseEnvelope(),
+                delivery.getSizeBytes(),
+                ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(header), answer)),
+                reader.openEmail(emailId, header),
+                folderExists,
+                trackedIds.startStoredDelivery(mailbox, emailId));
     }
 
     /** Returns the size of the emails that were given to a script with a body test. */

@@ -107,7 +107,7 @@ public final class UndoInspector {
         UndoMailboxView.Builder result = UndoMailboxView.newBuilder();
         if (cutover == null
                 ? undo.willCutOver(request.getAddress())
-                : repair.getRepair().hasFilterSource()) {
+                : repair.getRepair().hasFilterSource() || repair.getRepair().hasRescan()) {
             MailboxReplayer replayer = undo.replayMailbox(request.getAddress(), mailbox, budget);
             if (cutover == null) {
                 diff = replayer.computeDiff(mailbox);

@@ -1,0 +1,181 @@
+package org.mailrewind.shard.undo.rescan;
+
+import org.mailrewind.sieve.DuplicateTracker;
+import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.replay.DeliveryOutline;
+import org.mailrewind.shard.undo.state.ScannerFields;
+import org.mailrewind.store.ReplayReader;
+import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.sieve.SieveSyntaxException;
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.mime.EmailSource;
+import java.util.Collection;
+import org.mailrewind.store.EmailReader;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.sieve.SieveScript;
+import java.nio.ByteBuffer;
+import org.mailrewind.store.StoredMailbox;
+import java.util.ArrayList;
+import org.mailrewind.store.StoredAccount;
+import org.mailrewind.client.UndoScopes;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.replay.PositionRange;
+import org.mailrewind.client.proto.RescanProgress;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CancellationException;
+import org.mailrewind.replay.RecordOutline;
+import java.util.HashSet;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.store.EmailTable;
+import org.mailrewind.shard.undo.state.ShardPlan;
+import java.util.Set;
+import org.mailrewind.model.proto.Deliver;
+import java.util.List;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.HeaderCursor;
+
+/**
+ * One pass over a shard's history that finds the deliveries of a rescan, and groups those of the same email by a hash.
+ * To bound memory it keeps only a range of hashes; a further pass continues at {@link #getEndHash}.
+ */
+final class Selection {
+    /** Hashes are below this. */
+    static final long HASH_LIMIT = 1L << 62;
+
+    private static final int MAILBOXES_PER_VIEW = 64;
+
+    /** The history record of a selected delivery. */
+    record Delivery(long mailboxId, long position) {}
+
+    private final UndoState state;
+    private final @Nullable SieveScript condition;
+    private final int maxDeliveryCount;
+    private final long startHash;
+    private final PositionRange range;
+    private final NavigableMap<Long, List<Delivery>> groupsByHash = new TreeMap<>();
+    private long endHash = HASH_LIMIT;
+    private int keptCount;
+    private long selectedCount;
+    private long unknownClientCount;
+
+    Selection(UndoState state, long startHash, int maxDeliveryCount) {
+        this.state = state;
+        this.startHash = startHash;
+        this.maxDeliveryCount = maxDeliveryCount;
+        String source = state.getRepair().getRepair().getRescan().getCondition();
+        condition = source.isEmpty() ? null : compileCondition(source);
+        range = ShardPlan.getRescanRange(state.getRepair());
+    }
+
+    private static SieveScript compileCondition(String source) {
+        try {
+            return SieveScript.compileTest(source);
+        } catch (SieveSyntaxException e) {
+            throw new IllegalArgumentException("the rescan's condition is invalid: " + e.getMessage(), e);
+        }
+    }
+
+    /** Throws {@link CancellationException} once {@code isStopped} returns true. */
+    Selection read(ShardContext shard, BooleanSupplier isStopped) {
+        MailboxId lastId = null;
+        while (true) {
+            try (ShardView view = shard.openView()) {
+                List<StoredAccount> accounts = view.listAccounts(lastId, MAILBOXES_PER_VIEW);
+                if (accounts.isEmpty()) {
+                    return this;
+                }
+                for (StoredAccount account : accounts) {
+                    StoredMailbox mailbox = isInScope(account.address()) ? view.findMailbox(account.id()) : null;
+                    if (mailbox != null && mailbox.getVersion() > range.after()) {
+                        readMailbox(mailbox, isStopped);
+                    }
+                }
+                lastId = accounts.getLast().id();
+            }
+        }
+    }
+
+    /** Returns the groups in an order that is random with respect to size, mailbox and time. */
+    Collection<List<Delivery>> getGroups() {
+        return groupsByHash.values();
+    }
+
+    long getEndHash() {
+        return endHash;
+    }
+
+    /** Returns the counts of the whole shard. Scans are extrapolated from this pass's share of the remaining hashes. */
+    RescanProgress computeCounts(long earlierGroupCount) {
+        double share = (double) (endHash - startHash) / (double) (HASH_LIMIT - startHash);
+        return RescanProgress.newBuilder()
+                .setCounted(true)
+                .setSelectedDeliveries(selectedCount)
+                .setUnknownClientDeliveries(unknownClientCount)
+                .setScansTotal(Math.min(selectedCount, earlierGroupCount + Math.round(groupsByHash.size() / share)))
+                .build();
+    }
+
+    private boolean isInScope(String address) {
+        return UndoScopes.contains(state.getRepair().getScope(), address)
+                && !state.getSkippedAddressesList().contains(address);
+    }
+
+    private void readMailbox(StoredMailbox mailbox, BooleanSupplier isStopped) {
+        Set<EmailId> earlierEmailIds = new HashSet<>();
+        RecordOutline outline = new RecordOutline();
+        try (ReplayReader reader = new ReplayReader(mailbox, true)) {
+            reader.visitRecords(range.after(), (bytes, start, end) -> {
+                if (isStopped.getAsBoolean()) {
+                    throw new CancellationException("the rescan has stopped");
+                }
+                if (outline.read(bytes, start, end).getAction() != Verb.ActionCase.DELIVER) {
+                    return;
+                }
+                DeliveryOutline delivery = outline.readDelivery();
+                EmailId emailId = delivery.getEmailId();
+                // A repeat uses the answer for the email's first delivery, unless that precedes the range.
+                if (range.contains(delivery.getPosition())
+                        && (!delivery.isRepeat() || (!range.contains(emailId.value()) && earlierEmailIds.add(emailId)))) {
+                    ByteBuffer header = reader.readHeader(emailId, delivery.isRepeat());
+                    if (isSelected(mailbox, delivery, header, reader.openEmail(emailId, header))) {
+                        addDelivery(mailbox.getId(), delivery, ScannerFields.copyBytes(header));
+                    }
+                }
+            });
+        }
+    }
+
+    private boolean isSelected(StoredMailbox mailbox, DeliveryOutline delivery, ByteBuffer header, EmailSource email) {
+        if (condition == null) {
+            return true;
+        }
+        Predicate<String> folderExists = name -> mailbox.getFolders().find(name) != null;
+        Verdict verdict = FilterEvaluator.evaluate(
+                condition, delivery.parseEnvelope(), delivery.getSizeBytes(), header, email, folderExists, DuplicateTracker.EMPTY);
+        return verdict.getTargetsCount() > 0;
+    }
+
+    private void addDelivery(MailboxId mailboxId, DeliveryOutline delivery, byte[] header) {
+        ScanInput input = ScanInput.parse(delivery.parseEnvelope().getSender(), header);
+        if (input == null) {
+            unknownClientCount++;
+            return;
+        }
+        selectedCount++;
+        long hash = Math.floorMod(input.computeHash() + delivery.getSizeBytes() - header.length, HASH_LIMIT);
+        if (hash >= startHash && hash < endHash) {
+            groupsByHash.computeIfAbsent(hash, _ -> new ArrayList<>(1)).add(new Delivery(mailboxId.value(), delivery.getPosition()));
+            keptCount++;
+        }
+        while (keptCount > maxDeliveryCount && groupsByHash.size() > 1) {
+            endHash = groupsByHash.lastKey();
+            keptCount -= groupsByHash.pollLastEntry().getValue().size();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package org.mailrewind.shard.undo.rescan;
+
+import org.mailrewind.client.proto.RescanProgress;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.shard.proto.UndoState;
+/** Keeps a {@link RescanJob} running on a leader while the logged state needs one. Thread-safe. */
+public final class ShardRescan {
+    private final ShardContext shard;
+    private final SpamScanner scanner;
+    private final Runnable onFinished;
+    private @Nullable RescanJob job;
+
+    /** {@code onFinished} runs when the replay can start. */
+    public ShardRescan(ShardContext shard, SpamScanner scanner, Runnable onFinished) {
+        this.shard = shard;
+        this.scanner = scanner;
+        this.onFinished = onFinished;
+    }
+
+    /** Starts, pauses or stops the job according to the leader's {@code state}. */
+    public synchronized void reconcile(UndoState state) {
+        if (!RescanRows.isPending(state)) {
+            stop();
+        } else if (job == null || !job.update(state)) {
+            stop();
+            job = new RescanJob(shard, scanner, state);
+            job.start(onFinished);
+        }
+    }
+
+    /** Adds the rescan's counts. The REWIND step counts as done only once it has its estimate. */
+    public synchronized void describe(UndoState state, UndoProgress.Builder progress) {
+        if (RescanRows.isPending(state)) {
+            RescanJob current = job != null && job.update(state) ? job : null;
+            progress.setDone(progress.getDone() && current != null && current.hasEstimate())
+                    .setRescan(current == null ? RescanProgress.getDefaultInstance() : current.getProgress());
+        } else if (state.getRepair().getRepair().hasRescan()) {
+            progress.setRescan(state.getFinishedRescan().getCounts());
+        }
+    }
+
+    public synchronized boolean isRunning() {
+        return job != null;
+    }
+
+    public synchronized void stop() {
+        if (job != null) {
+            job.stop();
+            job = null;
+        }
+    }
+}

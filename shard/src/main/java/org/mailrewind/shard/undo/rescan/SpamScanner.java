@@ -1,0 +1,88 @@
+package org.mailrewind.shard.undo.rescan;
+
+import org.mailrewind.shard.proto.ScanAnswer;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.ExecutorService;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CancellationException;
+import org.mailrewind.shard.undo.pacing.BackgroundThreads;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+/** One node's access to the spam scanner, and the threads that its shards' rescans share. Thread-safe. */
+public final class SpamScanner implements AutoCloseable {
+    /** An answer, and how long its request occupied one of the scanner's slots. */
+    record TimedAnswer(ScanAnswer answer, long durationNanos) {}
+
+    private final ScannerOptions options;
+    private final @Nullable RspamdClient client;
+    private final Semaphore slots;
+    private final ExecutorService selectionThreads;
+    private final ExecutorService scanThreads;
+
+    public SpamScanner(ScannerOptions options) {
+        this.options = options;
+        client = options.url() == null ? null : new RspamdClient(options.url(), options.timeout());
+        slots = new Semaphore(options.concurrency(), true);
+        selectionThreads = createPool(
+                Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
+                BackgroundThreads.createFactory("rescan-selection-"));
+        scanThreads = createPool(getPipelineDepth(), Thread.ofPlatform().name("rescan-", 0).daemon().factory());
+    }
+
+    private static ExecutorService createPool(int threadCount, ThreadFactory threads) {
+        ThreadPoolExecutor pool =
+                new ThreadPoolExecutor(threadCount, threadCount, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threads);
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    int getConcurrency() {
+        return options.concurrency();
+    }
+
+    /** Returns how many emails must be in progress for every slot to stay busy while others are read or logged. */
+    int getPipelineDepth() {
+        return 2 * options.concurrency() + 2;
+    }
+
+    ExecutorService getSelectionThreads() {
+        return selectionThreads;
+    }
+
+    ExecutorService getScanThreads() {
+        return scanThreads;
+    }
+
+    /** Waits for a slot and scans. Throws {@link CancellationException} if {@code isNeeded} is false by then. */
+    TimedAnswer scan(ScanInput input, List<String> recipients, BooleanSupplier isNeeded)
+            throws IOException, InterruptedException {
+        if (client == null) {
+            throw new IOException("the setting scanner.url is missing");
+        }
+        slots.acquire();
+        try {
+            if (!isNeeded.getAsBoolean()) {
+                throw new CancellationException("the rescan is stopped or paused");
+            }
+            long startNanos = System.nanoTime();
+            return new TimedAnswer(client.scan(input, recipients), System.nanoTime() - startNanos);
+        } finally {
+            slots.release();
+        }
+    }
+
+    /** Waits for the running tasks. Stop the replicas first. */
+    @Override
+    public void close() {
+        if (client != null) {
+            client.close();
+        }
+        selectionThreads.close();
+        scanThreads.close();
+    }
+}

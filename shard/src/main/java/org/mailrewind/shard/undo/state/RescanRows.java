@@ -1,0 +1,145 @@
+package org.mailrewind.shard.undo.state;
+
+import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.store.ShardReader;
+import java.util.ArrayList;
+import org.mailrewind.shard.proto.DeleteAnswers;
+import org.mailrewind.shard.proto.RescanCommand;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.shard.proto.UndoCommand;
+import com.google.protobuf.ByteString;
+import org.mailrewind.shard.proto.ScannedEmail;
+import org.mailrewind.shard.machine.ShardTransaction;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.shard.proto.FinishedRescan;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.shard.proto.UndoState;
+
+/** The logged answers of rescans, by rescan id and email id. An email id is a position, so it is unique in its shard. */
+public final class RescanRows {
+    private static final ByteString ANSWER_PREFIX = ByteString.copyFromUtf8("a");
+
+    /** Has one empty row for each rescan that has answers. */
+    private static final ByteString INDEX_PREFIX = ByteString.copyFromUtf8("i");
+
+    /** Bounds the time that one deletion occupies the apply thread. */
+    private static final int DELETE_COUNT = 500;
+
+    private RescanRows() {}
+
+    /** Returns whether the replay must wait for answers. */
+    public static boolean isPending(UndoState state) {
+        Repair repair = state.getRepair().getRepair();
+        return (state.getStep() == UndoStep.UNDO_STEP_REWIND || state.getStep() == UndoStep.UNDO_STEP_REPLAY)
+                && repair.hasRescan()
+                && repair.getRescan().getId() != state.getFinishedRescan().getId();
+    }
+
+    /** Throws if the rescan may still get answers. A replay would take those emails as not selected. */
+    public static void checkComplete(ShardReader reader, long rescanId) {
+        UndoState state = UndoRows.readState(reader);
+        if (isPending(state) && getRescanId(state.getRepair()) == rescanId) {
+            throw new IllegalStateException("this replica does not have every answer of rescan " + rescanId);
+        }
+    }
+
+    /** Returns zero for a repair without a rescan. */
+    public static long getRescanId(ResolvedRepair repair) {
+        return repair.getRepair().getRescan().getId();
+    }
+
+    public static boolean hasAnswer(ShardReader reader, long rescanId, long emailId) {
+        return reader.findExtensionRow(getKey(rescanId, emailId)) != null;
+    }
+
+    public static @Nullable ScanAnswer findAnswer(ShardReader reader, long rescanId, long emailId) {
+        ByteString row = reader.findExtensionRow(getKey(rescanId, emailId));
+        if (row == null) {
+            return null;
+        }
+        ScanAnswer answer = UndoRows.parse(ScanAnswer.parser(), row);
+        return answer.getSameAsEmailId() == 0 ? answer : findAnswer(reader, rescanId, answer.getSameAsEmailId());
+    }
+
+    /** An email's first answer stays, and a finished rescan takes no more, so every replay sees the same answers. */
+    public static void apply(RescanCommand command, ShardTransaction transaction) {
+        long rescanId = command.getRescanId();
+        UndoState state = UndoRows.readState(transaction.getReader());
+        boolean isCurrent = isPending(state) && getRescanId(state.getRepair()) == rescanId;
+        switch (command.getKindCase()) {
+            case SCANNED -> {
+                if (isCurrent) {
+                    putAnswer(rescanId, command.getScanned(), transaction);
+                }
+            }
+            case FINISH -> {
+                if (isCurrent) {
+                    FinishedRescan.Builder finished =
+                            FinishedRescan.newBuilder().setId(rescanId).setCounts(command.getFinish());
+                    UndoRows.writeState(transaction, state.toBuilder().setFinishedRescan(finished).build());
+                }
+            }
+            case DELETE -> deleteAnswers(rescanId, command.getDelete().getEmailIdsList(), transaction);
+            case KIND_NOT_SET -> throw new IllegalArgumentException("the rescan command has an unknown kind");
+        }
+    }
+
+    /** Returns a command that deletes answers of an aborted, revised or expired repair, or null if there are none. */
+    public static @Nullable UndoCommand planDeletion(ShardReader reader) {
+        for (long rescanId : listIds(reader, INDEX_PREFIX, Integer.MAX_VALUE)) {
+            if (!isNeeded(reader, rescanId)) {
+                DeleteAnswers.Builder delete = DeleteAnswers.newBuilder().addAllEmailIds(listIds(reader, UndoRows.appendNumber(ANSWER_PREFIX, rescanId), DELETE_COUNT));
+                return UndoCommand.newBuilder()
+                        .setRescan(RescanCommand.newBuilder().setRescanId(rescanId).setDelete(delete))
+                        .build();
+            }
+        }
+        return null;
+    }
+
+    /** Once this is false, it stays false: ids are not reused, and the horizon only advances. */
+    private static boolean isNeeded(ShardReader reader, long rescanId) {
+        for (ResolvedRepair committed : UndoRows.listCommitted(reader)) {
+            if (getRescanId(committed) == rescanId) {
+                return committed.getRescanEndPosition() > reader.getHorizonPosition();
+            }
+        }
+        return getRescanId(UndoRows.readState(reader).getRepair()) == rescanId;
+    }
+
+    private static void putAnswer(long rescanId, ScannedEmail scanned, ShardTransaction transaction) {
+        ScanAnswer row = scanned.getAnswer();
+        for (long emailId : scanned.getEmailIdsList()) {
+            if (!hasAnswer(transaction.getReader(), rescanId, emailId)) {
+                transaction.putRow(getKey(rescanId, emailId), row.toByteString());
+                if (row.getSameAsEmailId() == 0) {
+                    row = ScanAnswer.newBuilder().setSameAsEmailId(emailId).build();
+                }
+            }
+        }
+        transaction.putRow(UndoRows.appendNumber(INDEX_PREFIX, rescanId), ByteString.EMPTY);
+    }
+
+    private static void deleteAnswers(long rescanId, List<Long> emailIds, ShardTransaction transaction) {
+        emailIds.forEach(emailId -> transaction.deleteRow(getKey(rescanId, emailId)));
+        if (emailIds.isEmpty()) {
+            transaction.deleteRow(UndoRows.appendNumber(INDEX_PREFIX, rescanId));
+        }
+    }
+
+    /** Returns the numbers that follow {@code prefix} in the first keys. */
+    private static List<Long> listIds(ShardReader reader, ByteString prefix, int maxCount) {
+        List<Long> ids = new ArrayList<>();
+        reader.visitExtensionRows(prefix, (key, _) -> {
+            ids.add(key.substring(prefix.size()).asReadOnlyByteBuffer().getLong());
+            return ids.size() < maxCount;
+        });
+        return ids;
+    }
+
+    private static ByteString getKey(long rescanId, long emailId) {
+        return UndoRows.appendNumber(UndoRows.appendNumber(ANSWER_PREFIX, rescanId), emailId);
+    }
+}

@@ -1,0 +1,275 @@
+package org.mailrewind.shard.undo.rescan;
+
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.shard.machine.Requests;
+import java.net.InetSocketAddress;
+import org.mailrewind.store.ShardView;
+import org.junit.jupiter.api.BeforeEach;
+import java.io.IOException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.mailrewind.client.proto.EmailContent;
+import com.google.protobuf.ByteString;
+import org.mailrewind.shard.undo.state.UndoRows;
+import org.mailrewind.client.proto.UndoStep;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import org.mailrewind.client.proto.ControlRequest;
+import java.time.Duration;
+import java.net.URI;
+import org.mailrewind.shard.undo.UndoService;
+import java.net.InetAddress;
+import java.util.function.Predicate;
+import org.mailrewind.shard.undo.worker.UndoOptions;
+import java.util.ArrayList;
+import org.mailrewind.client.proto.Rescan;
+import org.mailrewind.shard.undo.state.RescanRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.shard.EmbeddedShard;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
+import org.mailrewind.shard.proto.UndoCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.mailrewind.client.proto.UndoProgress;
+import org.junit.jupiter.api.Timeout;
+import org.mailrewind.shard.ShardOptions;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.Point;
+import org.junit.jupiter.api.Test;
+import java.util.Set;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.List;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import org.mailrewind.client.proto.Repair;
+
+/** One shard's rescans, against a scanner whose verdict the test sets. */
+@Timeout(120)
+class RescanTest {
+    private static final String ANN = "ann@example.org";
+    private static final String BOB = "bob@example.org";
+    private static final String RECEIVED = "Received: from helo.test (host.test [192.0.2.1]) by mx (Postfix)\r\n";
+
+    private final List<Headers> requests = new CopyOnWriteArrayList<>();
+    private final UndoDirective.Builder directive = UndoDirective.newBuilder()
+            .setRewindPoint(Point.newBuilder().setFilterVersion(0))
+            .setWaitMs(10);
+    private volatile String action = "no action";
+    private volatile boolean isHanging;
+    private HttpServer scanner;
+    private UndoService service;
+    private EmbeddedShard shard;
+    private ShardContext context;
+    private int deliveryCount;
+
+    @BeforeEach
+    void startShard(@TempDir Path directory) throws IOException {
+        scanner = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/checkv2", this::answerScan);
+        scanner.start();
+        ScannerOptions options = new ScannerOptions(getScannerUrl(), 2, Duration.ofMinutes(1));
+        service = new UndoService(UndoOptions.defaults(), options, new SimpleMeterRegistry());
+        shard = new EmbeddedShard(ShardOptions.defaults(directory), created -> {
+            context = created;
+            return service.create(created);
+        });
+        shard.createMailbox(ANN, "", 0);
+        shard.createMailbox(BOB, "", 0);
+        activateFilter("Junk");
+    }
+
+    @AfterEach
+    void closeShard() {
+        shard.close();
+        service.close();
+        scanner.stop(0);
+    }
+
+    @Test
+    void equalEmailsShareAScanAndOthersDoNot() {
+        deliver(ANN, RECEIVED, "same");
+        deliver(BOB, RECEIVED, "same");
+        deliver(BOB, RECEIVED, "diff");
+        deliver(BOB, "", "unknown client");
+        setRepair(createRescan(""));
+        deliver(BOB, RECEIVED, "after the repair");
+
+        UndoProgress progress = commit();
+
+        assertThat(listMoves(progress)).containsExactly("3 from Junk to INBOX");
+        assertThat(progress.getRescan().getSelectedDeliveries()).isEqualTo(3);
+        assertThat(progress.getRescan().getUnknownClientDeliveries()).isEqualTo(1);
+        assertThat(requests).map(request -> Set.copyOf(request.get("Rcpt"))).containsExactlyInAnyOrder(Set.of(ANN, BOB), Set.of(BOB));
+        assertThat(requests.getFirst().getFirst("IP")).isEqualTo("192.0.2.1");
+    }
+
+    @Test
+    void filterInForceAndLatestAnswerDecide() {
+        deliver(ANN, RECEIVED, "first");
+        activateFilter("Trash");
+        deliver(ANN, RECEIVED, "second");
+        action = "add header";
+        setRepair(createRescan(""));
+        assertThat(listMoves(commit())).as("each recorded version").isEmpty();
+
+        setRepair(Repair.newBuilder().setFilterSource(createFilter("Archive")));
+        commit();
+        setRepair(createRescan(""));
+        assertThat(listMoves(commit())).as("the latest repair's filter").isEmpty();
+
+        action = "no action";
+        setRepair(createRescan("body :raw :contains \"first\""));
+        assertThat(listMoves(commit())).containsExactly("1 from Archive to INBOX");
+        setRepair(createRescan("false").setFilterSource(createFilter("Junk")));
+        assertThat(listMoves(commit())).as("the earlier answers").containsExactly("1 from Archive to Junk");
+        assertThat(listMoves(runStep(UndoStep.UNDO_STEP_VERIFY, UndoProgress::getDone))).isEmpty();
+        assertThat(requests).hasSize(5);
+        assertThat(findDeletion()).isNull();
+    }
+
+    @Test
+    void failingScannerPausesTheReplayUntilItAnswers() {
+        deliver(ANN, RECEIVED, "first");
+        action = "soft reject";
+        setRepair(createRescan(""));
+
+        UndoProgress paused = runStep(UndoStep.UNDO_STEP_REPLAY, _ -> true);
+        assertThat(paused.getRescan().getError()).contains("soft reject", ANN);
+        assertThat(paused.getDone() || paused.getBlocked()).isFalse();
+
+        action = "no action";
+        assertThat(listMoves(commit())).containsExactly("1 from Junk to INBOX");
+    }
+
+    @Test
+    void skippedMailboxIsNotScanned() {
+        deliver(ANN, RECEIVED, "first");
+        action = "soft reject";
+        setRepair(createRescan(""));
+
+        directive.addSkippedAddresses(ANN);
+
+        assertThat(listMoves(commit())).isEmpty();
+    }
+
+    @Test
+    void unfinishedReplyTimesOut() {
+        isHanging = true;
+        try (RspamdClient client = new RspamdClient(getScannerUrl(), Duration.ofMillis(100))) {
+            ScanInput input = ScanInput.parse("jörg@bücher.example", RECEIVED.getBytes(UTF_8));
+            assertThatThrownBy(() -> client.scan(input, List.of(ANN))).hasMessageContaining("no reply within 100 ms");
+        }
+    }
+
+    @Test
+    void answersOfAnAbortedUndoAreDeleted() {
+        deliver(ANN, RECEIVED, "first");
+        setRepair(createRescan(""));
+        runStep(UndoStep.UNDO_STEP_REPLAY, UndoProgress::getDone);
+        assertThat(findDeletion()).isNull();
+        assertThat(countAnswers()).isEqualTo(1);
+
+        runStep(UndoStep.UNDO_STEP_ABORT, UndoProgress::getDone);
+        for (UndoCommand deletion = findDeletion(); deletion != null; deletion = findDeletion()) {
+            context.propose(deletion.toByteString()).join();
+        }
+
+        assertThat(countAnswers()).isZero();
+    }
+
+    @Test
+    void boundedPassesFindEachGroupOnce() {
+        for (int index = 0; index < 20; index++) {
+            deliver(ANN, RECEIVED + "Subject: " + index + "\r\n", "body");
+            deliver(BOB, RECEIVED + "Subject: " + index + "\r\n", "body");
+        }
+        setRepair(createRescan(""));
+        List<List<Selection.Delivery>> groups = new ArrayList<>();
+        try (ShardView view = context.openView()) {
+            for (long startHash = 0; startHash < Selection.HASH_LIMIT; ) {
+                Selection pass = new Selection(UndoRows.readState(view), startHash, 7).read(context, () -> false);
+                assertThat(pass.getGroups()).hasSizeLessThanOrEqualTo(3);
+                groups.addAll(pass.getGroups());
+                startHash = pass.getEndHash();
+            }
+        }
+        assertThat(groups).hasSize(20).doesNotHaveDuplicates().allMatch(group -> group.size() == 2);
+    }
+
+    private URI getScannerUrl() {
+        return URI.create("http://127.0.0.1:" + scanner.getAddress().getPort());
+    }
+
+    private void answerScan(HttpExchange exchange) throws IOException {
+        requests.add(exchange.getRequestHeaders());
+        exchange.sendResponseHeaders(200, 0);
+        if (!isHanging) {
+            exchange.getResponseBody().write(("{\"action\": \"" + action + "\"}").getBytes(UTF_8));
+            exchange.close();
+        }
+    }
+
+    private @Nullable UndoCommand findDeletion() {
+        try (ShardView view = context.openView()) {
+            return RescanRows.planDeletion(view);
+        }
+    }
+
+    private long countAnswers() {
+        try (ShardView view = context.openView()) {
+            return LongStream.rangeClosed(1, view.getPosition())
+                    .filter(emailId -> RescanRows.hasAnswer(view, directive.getUndo(), emailId))
+                    .count();
+        }
+    }
+
+    private void deliver(String address, String fields, String body) {
+        MailboxRequest.Builder request = Requests.deliver("email " + ++deliveryCount).setAddress(address);
+        request.getDeliverBuilder().getEnvelopeBuilder().setRecipient(address);
+        request.getDeliverBuilder().setContent(EmailContent.newBuilder()
+                .setData(ByteString.copyFromUtf8("Delivered-To: " + address + "\r\n" + fields + "X-Spam: Yes\r\n\r\n" + body)));
+        shard.call(request.build()).join();
+    }
+
+    private static String createFilter(String folder) {
+        return "require \"fileinto\"; if header :is \"X-Spam\" \"Yes\" { fileinto \"" + folder + "\"; }";
+    }
+
+    private void activateFilter(String folder) {
+        directive.getActiveFilterBuilder().setVersion(directive.getActiveFilter().getVersion() + 1).setSource(createFilter(folder));
+        runStep(UndoStep.UNDO_STEP_ABORT, UndoProgress::getDone);
+    }
+
+    private Repair.Builder createRescan(String condition) {
+        return Repair.newBuilder().setRescan(Rescan.newBuilder().setId(directive.getUndo() + 1).setCondition(condition));
+    }
+
+    private void setRepair(Repair.Builder repair) {
+        directive.setUndo(directive.getUndo() + 1).setRepair(repair);
+        runStep(UndoStep.UNDO_STEP_REWIND, UndoProgress::getDone);
+    }
+
+    private UndoProgress commit() {
+        runStep(UndoStep.UNDO_STEP_REPLAY, UndoProgress::getDone);
+        return runStep(UndoStep.UNDO_STEP_COMMIT, UndoProgress::getDone);
+    }
+
+    private UndoProgress runStep(UndoStep step, Predicate<UndoProgress> isReached) {
+        directive.setStep(step).setSequence(directive.getSequence() + 1);
+        ControlRequest request = ControlRequest.newBuilder().setDirectUndo(directive).build();
+        UndoProgress progress;
+        do {
+            progress = shard.call(request, Duration.ofMinutes(1)).join().getUndoProgress();
+            assertThat(progress.getErrorsList()).isEmpty();
+        } while (!isReached.test(progress));
+        return progress;
+    }
+
+    private static List<String> listMoves(UndoProgress progress) {
+        return progress.getTotals().getChangeTotalsList().stream()
+                .map(total -> total.getCount() + " from " + total.getFromFolder() + " to " + total.getToFolder())
+                .toList();
+    }
+}
