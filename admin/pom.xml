@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
       <artifactId>mailrewind-security</artifactId>
       <version>${project.version}</version>
     </dependency>

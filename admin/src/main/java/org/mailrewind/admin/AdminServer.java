@@ -1,5 +1,6 @@
 package org.mailrewind.admin;
 
+import org.mailrewind.admin.routes.NoticeRoutes;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -39,6 +40,7 @@ public final class AdminServer implements Protocol {
         new OperationRoutes(backend).register(router);
         new FilterRoutes(backend).register(router);
         new DeliveryRoutes(backend).register(router);
+        new NoticeRoutes(backend).register(router);
         new UndoRoutes(backend, hasScanner).register(router);
     }
 

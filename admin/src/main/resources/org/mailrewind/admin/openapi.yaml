@@ -265,6 +265,38 @@ paths:
       parameters: [{$ref: "#/components/parameters/Wait"}]
       responses: {"200": {$ref: "#/components/responses/Operation"}, default: {$ref: "#/components/responses/Error"}}
 
+  /api/v1/notice:
+    get:
+      summary: The notice wordings of the cluster, the domains and the undo that awaits its commit
+      responses: {"200": {$ref: "#/components/responses/NoticeSettings"}, default: {$ref: "#/components/responses/Error"}}
+    post:
+      summary: Change the given parts of the wording of a domain, of an undo, or else of the cluster
+      parameters:
+        - {name: domain, in: query, schema: {type: string}}
+        - {name: undo, in: query, schema: {type: string}}
+        - {name: replace, in: query, schema: {type: boolean}, description: Removes the parts that are not given}
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/NoticeWording"}}}}
+      responses: {"200": {$ref: "#/components/responses/NoticeSettings"}, default: {$ref: "#/components/responses/Error"}}
+    delete:
+      summary: Remove the wording of a domain, of an undo, or else of the cluster
+      parameters:
+        - {name: domain, in: query, schema: {type: string}}
+        - {name: undo, in: query, schema: {type: string}}
+      responses: {"200": {$ref: "#/components/responses/NoticeSettings"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/notice/preview:
+    get:
+      summary: The notice that a commit would send now, with a mailbox's changes or with an example
+      parameters:
+        - {name: mailbox, in: query, schema: {type: string}}
+        - {name: domain, in: query, schema: {type: string}}
+        - {name: follow_up, in: query, schema: {type: boolean}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {properties: {from: {type: string}, to: {type: string}, subject: {type: string}, text: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/filters:
     get:
       summary: Every filter version, oldest first, with its verdict counts
@@ -505,6 +537,19 @@ components:
               code: {type: string}
               line: {type: integer, description: Of a Sieve error}
               column: {type: integer}
+    NoticeSettings:
+      description: OK
+      content:
+        application/json:
+          schema:
+            properties:
+              default_phrases: {type: object, additionalProperties: {type: string}}
+              wordings:
+                type: array
+                items:
+                  allOf:
+                    - {$ref: "#/components/schemas/NoticeWording"}
+                    - {properties: {scope: {enum: [cluster, domain, undo]}, name: {type: [string, "null"]}}}
     ClusterStatus: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}}
     Mailbox: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Mailbox"}}}}
     Filter: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Filter"}}}}
@@ -641,11 +686,18 @@ components:
         cancel_operations: {type: array, items: {type: string}}
         cancel_clients: {type: array, items: {type: string}}
         revert_undos: {type: array, items: {type: string}}
+        notice: {$ref: "#/components/schemas/NoticeWording", description: Only in requests}
         rescan: {type: boolean, description: Asks the spam scanner again. Needs the node setting `scanner.url`.}
         rescan_if: {type: string, maxLength: 8192, description: A Sieve test that selects the deliveries. Implies `rescan`.}
         override_later_filters:
           type: boolean
           description: Required, unless `until` is set, if `filter` was set after the rewind point and has since been replaced
+    NoticeWording:
+      properties:
+        sender: {type: [string, "null"], examples: ["Help desk <help@example.com>"]}
+        subject: {type: [string, "null"]}
+        text: {type: [string, "null"]}
+        phrases: {type: object, additionalProperties: {type: string}, description: By the names in `default_phrases`}
     Rescan:
       type: [object, "null"]
       properties:

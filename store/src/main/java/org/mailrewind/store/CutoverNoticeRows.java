@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import org.mailrewind.model.proto.NoticeWording;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -63,7 +64,7 @@ final class CutoverNoticeRows {
     /** Writes the pages that were put since the last call. */
     void writeChangePages(StoredMailbox draft) {
         NoticeRenderer renderer =
-                StoredNotice.createRenderer(draft.rows, new NoticeSummary().buildRoot(header.toBuilder()));
+                NoticeRenderer.of(new NoticeSummary().buildRoot(header.toBuilder()), NoticeWording.getDefaultInstance());
         unwrittenPages.forEach((pageIndex, page) -> {
             changePageSizes.size(Math.max(changePageSizes.size(), pageIndex + 1));
             changePageSizes.set(

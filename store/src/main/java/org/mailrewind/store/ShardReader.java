@@ -1,5 +1,7 @@
 package org.mailrewind.store;
 
+import org.mailrewind.store.notice.NoticeRenderer;
+import org.mailrewind.model.proto.NoticeRoot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
@@ -183,6 +185,11 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
                         new Decoder(cursor.getValue()).readVarint()));
             }
         }
+    }
+
+    /** Returns a renderer with the wording that the notice's undo has for its recipient. */
+    public NoticeRenderer createNoticeRenderer(NoticeRoot root) {
+        return StoredNotice.createRenderer(rows, root);
     }
 
     /** Returns this shard's part of a purge or a mailbox deletion. */

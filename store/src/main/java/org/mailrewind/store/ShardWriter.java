@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import org.mailrewind.model.proto.NoticeSettings;
 import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
 
@@ -254,6 +255,11 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         byte[] value = buffer.get(META, key);
         long count = value == null ? 0 : new Decoder(value).readVarint();
         buffer.put(META, key, new Encoder(10).putVarint(count + 1).build());
+    }
+
+    /** Fixes the wording of an undo's notices, before its first cutover. */
+    public void putNoticeSettings(long undo, NoticeSettings settings) {
+        NoticeWordingTable.put(buffer, undo, settings);
     }
 
     public void putOperation(long operationId, StoredOperation operation) {

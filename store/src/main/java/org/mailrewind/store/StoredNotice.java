@@ -46,7 +46,7 @@ final class StoredNotice {
     }
 
     static NoticeRenderer createRenderer(Rows rows, NoticeRoot root) {
-        return NoticeRenderer.of(root, NoticeWording.getDefaultInstance());
+        return NoticeRenderer.of(root, NoticeWordingTable.read(rows, root.getUndo(), root.getRecipient()));
     }
 
     /** The root's key is a prefix of the pages' keys. */

@@ -171,6 +171,26 @@ class ConsoleIT {
     }
 
     @Test
+    void wordsTheNoticeAndRequestsARescan() throws Exception {
+        openReplayedUndo();
+        signIn("admin.token");
+        browser.clickElement("nav a", "Preview");
+        browser.clickElement("a", "Edit notice");
+        browser.replaceValue("sender", "Help desk <help@example.com>");
+        browser.replaceValue("text", "<b>Sorry</b>");
+        browser.clickElement("button", "Save");
+        browser.waitForText(".email-preview", "From: Help desk <help@example.com>");
+        browser.waitForText(".email-preview", "<b>Sorry</b>");
+
+        browser.clickElement("nav a", "Repair");
+        browser.clickElement("label", "Rescan the deliveries");
+        browser.replaceValue("rescanIf", "misspelled");
+        browser.clickElement("button", "Replay and preview");
+        browser.waitForText("[role='alert']", "rescan_if is not a Sieve test");
+        assertThat(getUndoState()).isEqualTo("replayed");
+    }
+
+    @Test
     void refusesToCommitARepairThatWasRevisedDuringTheConfirmation() throws Exception {
         openReplayedUndo();
         signIn("admin.token");

@@ -1,5 +1,8 @@
 package org.mailrewind.systemtests;
 
+import org.mailrewind.systemtests.fixture.Transcript;
+import jakarta.mail.internet.InternetAddress;
+import jakarta.mail.Multipart;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -80,6 +83,44 @@ class FilterUndoIT {
 
             deliverAll("misfiled after the undo");
             assertThat(client.listSubjects("INBOX")).contains("misfiled after the undo");
+        }
+    }
+
+    @Test
+    void noticeHasTheWordingThatWasPreviewedAndKeepsIt() throws Exception {
+        deliverAll("misfiled");
+        CLUSTER.run("notice", "set", "--sender", "Cluster <all@example.org>", "--phrase", "sent_by=Von");
+        CLUSTER.run("notice", "set", "--domain", "other.example", "--sender", "other@example.org");
+        CLUSTER.run("notice", "set", "--domain", "EXAMPLE.com", "--sender", "Jörg vom Support <hilfe@example.com>");
+        CLUSTER.run("notice", "set", "--domain", "example.com", "--subject", "Replaced by the undo's");
+        String id = CLUSTER.run("undo", "rewind", "--to", rewindPoint).get("id").asText();
+        CLUSTER.run("undo", "repair", "--filter", CLUSTER.writeFile(REPAIRED_FILTER), "--notice-subject", "Grüße");
+        CLUSTER.run("undo", "replay");
+        CLUSTER.run("notice", "set", "--undo", id, "--text", CLUSTER.writeFile("\uFEFFUnser Fehler.\r\n"));
+        JsonNode preview = CLUSTER.run("notice", "preview", "--mailbox", address);
+        assertThat(preview.get("text").asText())
+                .startsWith("Unser Fehler.\n\n")
+                .contains("* \"misfiled\"\n  Von \"sender@example.org\", 2027-01-05 09:30 UTC");
+
+        try (Transcript behind = CLUSTER.openImap(address)) {
+            behind.runImap("SELECT Junk");
+            CLUSTER.run("undo", "commit");
+            CLUSTER.run("notice", "reset");
+            assertThat(CLUSTER.run("notice", "reset", "--domain", "example.com").get("wordings")).hasSize(2);
+            behind.runImap("UID MOVE 1 Trash");
+        }
+
+        try (MailClient client = CLUSTER.login(address)) {
+            Message[] messages = client.openFolder("INBOX").getMessages();
+            assertThat(messages).hasSize(3);
+            List<String> texts = new ArrayList<>();
+            for (Message notice : List.of(messages[1], messages[2])) {
+                assertThat(notice.getSubject()).isEqualTo("Grüße");
+                assertThat(((InternetAddress) notice.getFrom()[0]).getPersonal()).isEqualTo("Jörg vom Support");
+                texts.add(((Multipart) notice.getContent()).getBodyPart(0).getContent().toString());
+            }
+            assertThat(texts.getFirst()).isEqualToNormalizingNewlines(preview.get("text").asText());
+            assertThat(texts.getLast()).contains("We kept them", "Unser Fehler.");
         }
     }
 

@@ -48,6 +48,10 @@ public final class Fields {
                 .toList();
     }
 
+    public Optional<Fields> findObject(String name, String... fieldNames) {
+        return find(name, JsonNode::isObject, "an object").map(value -> new Fields(value, List.of(fieldNames)));
+    }
+
     public List<Fields> getObjects(String name, int maxCount, String... fieldNames) {
         return getElements(name, maxCount, JsonNode::isObject, "objects")
                 .map(element -> new Fields(element, List.of(fieldNames)))

@@ -57,7 +57,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
             "until",
             "cancel_operations",
             "cancel_clients",
-            "revert_undos");
+            "revert_undos", "notice");
 
     public void register(Router router) {
         router.addQuery("/undos", _ -> listUndos());
@@ -91,11 +91,12 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
     }
 
     private JsonNode repair(Request request) throws InterruptedException {
-        Repair repair = parseRepair(request.readFields(REPAIR_FIELDS.toArray(String[]::new)), backend.getTimeMs());
+        Fields fields = request.readFields(REPAIR_FIELDS.toArray(String[]::new));
+        Repair repair = parseRepair(fields, backend.getTimeMs());
         checkTimesUsable(repair.getSince(), repair.getUntil());
-        return change(
-                request,
-                ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_REPAIR).setRepair(repair),
+        ChangeUndo.Builder change = ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_REPAIR).setRepair(repair);
+        NoticeRoutes.findUndoWording(backend, fields).ifPresent(change::setNotice);
+        return change(request, change,
                 REWIND_WAIT_MS);
     }
 
@@ -133,6 +134,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
                 .setRewindPoint(Arguments.parsePoint("the rewind point", fields.getText("to"), nowMs))
                 .setRepair(parseRepair(fields, nowMs))
                 .setScope(parseScope(backend, fields));
+        NoticeRoutes.findUndoWording(backend, fields).ifPresent(open::setNotice);
         checkTimesUsable(
                 open.getRewindPoint(),
                 open.getRepair().getSince(),
@@ -332,7 +334,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
         return request.findParameter("id").map(UndoRoutes::parseUndoId).orElse(0L);
     }
 
-    private static long parseUndoId(String text) {
+    static long parseUndoId(String text) {
         return Arguments.parseId("undo", Names.UNDO_PREFIX, text);
     }
 }

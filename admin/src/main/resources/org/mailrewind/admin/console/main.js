@@ -13,6 +13,7 @@ import { renderAuditView } from "./view-audit.js";
 import { renderClusterBadge, renderClusterView } from "./view-cluster.js";
 import { renderCommitView } from "./view-commit.js";
 import { renderDeliveriesView } from "./view-deliveries.js";
+import { renderNoticeView } from "./view-notice.js";
 import { renderPreviewView } from "./view-preview.js";
 import { renderRepairView } from "./view-repair.js";
 import { renderTraceView } from "./view-trace.js";
@@ -25,6 +26,7 @@ const ROUTES = [
   { path: "repair", title: "Repair", step: 2, render: renderRepairView },
   { path: "preview", title: "Preview", step: 3, render: renderPreviewView },
   { path: "commit", title: "Commit", step: 4, render: renderCommitView },
+  { path: "notice", title: "Notice", render: renderNoticeView },
   { path: "cluster", title: "Cluster", render: renderClusterView },
   { path: "trace", title: "Message trace", render: renderTraceView },
   { path: "audit", title: "Audit log", render: renderAuditView },

@@ -114,6 +114,14 @@
 /** @typedef {{time: string, actor: string, client_address: string, action: string, detail: string}} AuditEntry */
 
 /**
+ * @typedef {{default_phrases: Record<string, string>, wordings: {scope: string, name: string | null,
+ *   sender: string | null, subject: string | null, text: string | null,
+ *   phrases: Record<string, string>}[]}} NoticeSettings
+ */
+
+/** @typedef {{from: string, to: string, subject: string, text: string}} NoticePreview */
+
+/**
  * What the router passes to a view. `signal` aborts when the operator leaves the view.
  *
  * @typedef {{signal: AbortSignal, parameters: URLSearchParams, readOnly: boolean}} ViewContext

@@ -15,7 +15,7 @@ import {
   renderStatistics,
   renderTable,
 } from "./components.js";
-import { button, createRegion, div } from "./dom.js";
+import { button, createRegion, details, div, summary as disclosureTitle } from "./dom.js";
 import { renderRevisionNotices } from "./draft-notices.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { getReportedUndo, watchState } from "./monitor.js";
@@ -24,6 +24,17 @@ import { renderUnchangedEmails, renderUnchangedTotals } from "./preview-unchange
 import { getControlsKey, getProblemsKey, renderControls, renderProblems } from "./undo-actions.js";
 import { renderNoUndo, renderProgress, renderRepairSummary } from "./undo-status.js";
 import { renderVerdictChanges } from "./verdicts.js";
+import { renderNoticePreview } from "./view-notice.js";
+
+/** @param {string} mailbox */
+function renderOwnNotice(mailbox) {
+  const loader = createLoader();
+  return details(
+    { ontoggle: () => void loader.load(() => renderNoticePreview({ mailbox })) },
+    disclosureTitle({}, "The notice that this user will get"),
+    loader.element,
+  );
+}
 
 /**
  * @param {Undo} undo
@@ -49,6 +60,7 @@ function renderMailboxes(undo, report, parameters) {
         "stack",
         renderInspection(result),
         result.unchanged.length > 0 && renderUnchangedEmails(result.unchanged),
+        undo.state === "replayed" && result.changes.length + result.folders.length > 0 && renderOwnNotice(mailbox),
       );
     });
   }
@@ -142,6 +154,7 @@ export function renderPreviewView({ signal, parameters, readOnly }) {
     actions.update(undo && getControlsKey(undo), () => {
       if (undo?.state === "replayed") {
         return [
+          renderLinkButton(`#notice?undo=${undo.id}`, "Edit notice"),
           renderLinkButton("#repair", "Revise repair"),
           renderLinkButton("#commit", "Continue to commit", "primary"),
         ];

@@ -47,6 +47,7 @@ public final class RootCommand {
             FilterCommands.class,
             SnapshotCommands.class,
             UndoCommands.class,
+            NoticeCommands.class,
             OperationCommands.class,
             MessageCommands.class,
             AuditCommands.class,

@@ -110,6 +110,18 @@ final class UndoCommands extends BaseCommand {
                         "Drop the repair of an earlier undo. If its filter is still active, the previous one returns at commit. Repeatable.")
         List<String> undoIds = new ArrayList<>();
 
+        @Option(names = "--notice-sender", paramLabel = "SENDER", description = "The From field of this undo's notices.")
+        @Nullable
+        String noticeSender;
+
+        @Option(names = "--notice-subject", paramLabel = "SUBJECT", description = "The Subject field of this undo's notices.")
+        @Nullable
+        String noticeSubject;
+
+        @Option(names = "--notice-text", paramLabel = "FILE", description = "The text of this undo's notices; see `notice preview`.")
+        @Nullable
+        Path noticeTextFile;
+
         ObjectNode toJson() throws IOException {
             ObjectNode body = Json.createObject()
                     .put("filter", filterFile == null ? null : readTextFile(filterFile))
@@ -121,6 +133,9 @@ final class UndoCommands extends BaseCommand {
             body.set("cancel_operations", Json.createArray(operationIds));
             body.set("cancel_clients", Json.createArray(clientAddresses));
             body.set("revert_undos", Json.createArray(undoIds));
+            if (noticeSender != null || noticeSubject != null || noticeTextFile != null) {
+                body.set("notice", NoticeCommands.createWording(noticeSender, noticeSubject, noticeTextFile));
+            }
             return body;
         }
     }

@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.driver;
 
+import org.mailrewind.coordinator.state.NoticeCommands;
 import java.util.List;
 import java.util.Optional;
 import org.mailrewind.coordinator.proto.CoordinatorState;
@@ -44,6 +45,7 @@ final class Queries {
                                         .map(undo -> RepairFilters.addForecast(state, undo))));
             case SUBJECT_AUDIT -> result.addAllAuditEntries(state.getAuditEntriesList());
             case SUBJECT_TOPOLOGY -> result.setTopology(state.getTopology());
+            case SUBJECT_NOTICES -> result.setNoticeSettings(state.getNoticeSettings()).addAllUndos(toList(NoticeCommands.findRevisableUndo(state)));
             case UNRECOGNIZED -> result;
         };
     }
@@ -63,7 +65,7 @@ final class Queries {
     }
 
     private static Undo abridge(Undo undo) {
-        Undo.Builder abridged = undo.toBuilder();
+        Undo.Builder abridged = undo.toBuilder().clearNotice();
         abridged.getSummaryBuilder()
                 .clearNodes()
                 .getTotalsBuilder()

@@ -39,7 +39,7 @@ final class UndoTask implements ShardTask {
         this.environment = environment;
         int shardCount = environment.getShardCount();
         directive = UndoDirectives.create(
-                        undo, States.getActiveFilter(environment.state().get()))
+                        undo, environment.state().get())
                 .toBuilder()
                 .setWaitMs(Math.clamp(
                         shardCount * 1_000L / TARGET_POLLS_PER_SECOND, MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS))

@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.state;
 
+import org.mailrewind.coordinator.proto.SetNotice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,7 @@ final class AuditEntries {
                                 + command.getDeleteMailbox().getAddress());
             case OPEN_UNDO -> describeOpening(id, command.getOpenUndo());
             case CHANGE_UNDO -> describeChange(id, command.getChangeUndo());
+            case SET_NOTICE -> describeNotice(command.getSetNotice());
             case ADD_NODE ->
                 createEntry(
                         "cluster add-node",
@@ -130,6 +132,13 @@ final class AuditEntries {
         change.getSkippedAddressesList()
                 .forEach(address -> detail.append(" --skip ").append(address));
         return createEntry(Names.formatAction(change.getAction()), detail.toString());
+    }
+
+    private static Optional<AuditEntry.Builder> describeNotice(SetNotice change) {
+        String scope = change.getUndo() != 0
+                ? Names.formatUndo(change.getUndo())
+                : change.getDomainSpellingsList().stream().findFirst().orElse("cluster");
+        return createEntry(change.getWording().getSerializedSize() == 0 ? "notice reset" : "notice set", scope);
     }
 
     private static void appendRepair(StringBuilder detail, Repair repair) {

@@ -115,6 +115,13 @@ public final class Commands {
                 id = catalog.addOperation(Operation.newBuilder().setDeleteMailbox(command.getDeleteMailbox()));
             case OPEN_UNDO -> id = undos.open(command.getOpenUndo());
             case CHANGE_UNDO -> id = undos.change(command.getChangeUndo());
+            case SET_NOTICE -> {
+                if (command.getSetNotice().getUndo() == 0) {
+                    NoticeCommands.set(state, command.getSetNotice());
+                } else {
+                    undos.setNotice(command.getSetNotice());
+                }
+            }
             case ADD_NODE -> nodes.add(command.getAddNode());
             case DRAIN_NODE -> nodes.drain(command.getDrainNode());
             case REMOVE_NODE -> nodes.remove(command.getRemoveNode());

@@ -1,5 +1,7 @@
 package org.mailrewind.coordinator.state;
 
+import org.mailrewind.model.WordingLayers;
+import org.mailrewind.coordinator.proto.SetNotice;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +58,9 @@ final class UndoCommands {
                 .setScope(request.getScope())
                 .setClockSkewMs(clockSkewMs);
         setRepair(undo, request.getRepair(), previous.getRepairRevision());
+        if (request.hasNotice()) {
+            undo.setNotice(request.getNotice());
+        }
         startStep(undo);
         state.addUndos(undo);
         if (state.getUndosCount() > MAX_UNDO_COUNT) {
@@ -71,10 +76,22 @@ final class UndoCommands {
         }
         Undo.Builder undo = target.toBuilder();
         addSkippedAddresses(undo, request.getSkippedAddressesList());
+        if (request.hasNotice()) {
+            undo.setNotice(WordingLayers.merge(undo.getNotice(), request.getNotice()));
+        }
         applyAction(undo, request.getAction(), request.getRepair());
         advanceToGoal(undo);
         store(undo);
         return undo.getId();
+    }
+
+    /** Changes an undo's wording, which needs no new replay. */
+    void setNotice(SetNotice change) {
+        Undo undo = States.findUndo(state, change.getUndo())
+                .filter(found -> UndoTransitions.isRevisable(found.getState()))
+                .orElseThrow(() -> Refusals.createConflict("undo " + Names.formatUndo(change.getUndo())
+                        + " does not await its commit, so its notice cannot change; see `undo status`"));
+        store(undo.toBuilder().setNotice(NoticeCommands.applyChange(undo.getNotice(), change)));
     }
 
     /** Returns the latest undo. Only a verification can address an earlier one, and only while no undo is open. */

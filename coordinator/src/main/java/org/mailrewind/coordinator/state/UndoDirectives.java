@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.state;
 
+import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
@@ -30,7 +31,7 @@ public final class UndoDirectives {
     }
 
     /** Returns the present directive. Time points are widened, so that no shard's clock leaves a verb out. */
-    public static UndoDirective create(Undo undo, FilterScript activeFilter) {
+    public static UndoDirective create(Undo undo, CoordinatorState state) {
         Repair.Builder repair = undo.getRepair().toBuilder();
         if (repair.hasSince()) {
             repair.setSince(shift(repair.getSince(), -undo.getClockSkewMs()));
@@ -38,7 +39,11 @@ public final class UndoDirectives {
         if (repair.hasUntil()) {
             repair.setUntil(shift(repair.getUntil(), undo.getClockSkewMs()));
         }
-        return UndoDirective.newBuilder()
+        UndoDirective.Builder directive = UndoDirective.newBuilder();
+        if (getStep(undo) == UndoStep.UNDO_STEP_COMMIT && !States.isAtFirstFeatureLevel(state)) {
+            directive.setNoticeSettings(NoticeCommands.getSettings(state, undo));
+        }
+        return directive
                 .setUndo(undo.getId())
                 .setSequence(undo.getSequence())
                 .setStep(getStep(undo))
@@ -46,7 +51,7 @@ public final class UndoDirectives {
                 .setScope(undo.getScope())
                 .setRepair(repair)
                 .setPaused(undo.getPaused())
-                .setActiveFilter(activeFilter)
+                .setActiveFilter(States.getActiveFilter(state))
                 .addAllSkippedAddresses(undo.getSkippedAddressesList())
                 .build();
     }

@@ -1,5 +1,8 @@
 package org.mailrewind.coordinator.state;
 
+import org.mailrewind.model.proto.RepairKind;
+import org.mailrewind.coordinator.proto.SetNotice;
+import org.mailrewind.model.proto.NoticeWording;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_ABORT;
 import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_COMMIT;
@@ -517,6 +520,30 @@ class CommandsTest {
         return outcome.response();
     }
 
+    @Test
+    void onlyACommitCarriesTheWordingThatFitsItsRepair() {
+state = state.toBuilder().setTopology(state.getTopology().toBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_2.getNumber())).build();
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, Repair.newBuilder().addCancelledClients("192.0.2.1").build()));
+        endAllSteps();
+        SetNotice.Builder change = SetNotice.newBuilder().setUndo(getUndo().getId()).setWording(NoticeWording.newBuilder().setSubject("Hello"));
+        submit(Command.newBuilder().setSetNotice(change));
+        assertThat(getStateName()).isEqualTo("replayed");
+        assertThat(createDirective().hasNoticeSettings()).isFalse();
+
+        submit(createCommit(getUndo().getRepairRevision()));
+
+        assertThat(createDirective().getNoticeSettings().getUndo())
+                .isEqualTo(change.getWording().toBuilder().setRepairKind(RepairKind.REPAIR_KIND_CANCELLED_CLIENT).build());
+        assertThat(getRefusal(Command.newBuilder().setSetNotice(change))).contains("cannot change");
+    }
+
+    @Test
+    void wordingsAreBoundedInTotal() {
+        SetNotice.Builder change = SetNotice.newBuilder().setWording(NoticeWording.newBuilder().setText("x".repeat(NoticeCommands.MAX_SETTINGS_BYTES / 2)));
+        submit(Command.newBuilder().setSetNotice(change));
+        assertThat(getRefusal(Command.newBuilder().setSetNotice(change.addDomainSpellings("example.org")))).contains("must not exceed");
+    }
+
     private long submit(Command.Builder command) {
         CoordinatorResponse response = send(command);
         assertThat(response.getFailure().getMessage()).isEmpty();
@@ -569,7 +596,7 @@ class CommandsTest {
     }
 
     private UndoDirective createDirective() {
-        return UndoDirectives.create(getUndo(), States.getActiveFilter(state));
+        return UndoDirectives.create(getUndo(), state);
     }
 
     private static Command.Builder createOpening(UndoGoal goal, Point point, Repair repair) {

@@ -1,5 +1,9 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.model.proto.NoticeRoot;
+import org.mailrewind.model.proto.NoticePage;
+import org.mailrewind.store.notice.NoticeSummary;
+import org.mailrewind.store.NoticeRecords;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
@@ -70,24 +74,29 @@ public final class FollowUps {
     public static ByteString writeNotice(ShardReader shard, StoredMailbox mailbox, long undo) {
         Address recipient = new Address(
                 Objects.requireNonNull(shard.findAccount(mailbox.getId())).address());
-        MailboxDiff diff = MailboxDiff.newBuilder()
-                .addAllChanges(mailbox.getFollowUps(undo).listRecords())
-                .build();
+        FollowUpTable followUps = mailbox.getFollowUps(undo);
+        if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            NoticePage records = NoticeRecords.read(mailbox.getEmails(), followUps.listRecords(), List.of());
+            NoticeRoot root = NoticeSummary.of(records).buildRoot(NoticeRoot.newBuilder()
+                    .setUndo(undo)
+                    .setRecipient(recipient.value())
+                    .setMailboxId(mailbox.getId().value())
+                    .setTimeMs(shard.getTimeMs())
+                    .setFollowUpRevision(followUps.getStatus().revision()));
+            return UnsafeByteOperations.unsafeWrap(shard.createNoticeRenderer(root).render(records));
+        }
+        MailboxDiff diff = MailboxDiff.newBuilder().addAllChanges(followUps.listRecords()).build();
         Notice notice = new Notice(
-                undo, recipient, shard.getTimeMs(), diff, id -> readSubject(shard, mailbox.getEmails(), id), true);
+                undo, recipient, shard.getTimeMs(), diff, id -> readReleasedSubject(mailbox.getEmails(), id), true);
         return UnsafeByteOperations.unsafeWrap(notice.toBytes());
     }
 
-    private static String readSubject(ShardReader shard, EmailTable emails, EmailId id) {
+    /** Reads a subject as release 0.1.0 does. */
+    private static String readReleasedSubject(EmailTable emails, EmailId id) {
         HeaderField subject = emails.find(id) == null
                 ? null
                 : HeaderBlock.of(emails.readHeader(id)).findFirst("Subject");
-        if (subject == null) {
-            return "";
-        }
-        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)
-                ? subject.decodeText()
-                : subject.decodeTextWithoutUtf7();
+        return subject == null ? "" : subject.decodeTextWithoutUtf7();
     }
 
     /** Returns whether the notice was newer than the one that the mailbox had. */

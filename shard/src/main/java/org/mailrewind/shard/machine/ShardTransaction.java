@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.model.proto.NoticeSettings;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,10 @@ public final class ShardTransaction {
      */
     public void pinHistory(long undo, long from, long to) {
         shard.pinHistory(undo, from, to);
+    }
+
+    public void putNoticeSettings(long undo, NoticeSettings settings) {
+        shard.putNoticeSettings(undo, settings);
     }
 
     public void unpinHistory(long undo) {

@@ -1,5 +1,6 @@
 package org.mailrewind.store.notice;
 
+import java.util.Locale;
 /** The fixed phrases of a notice, which an operator can replace. Stored wordings depend on the order. */
 public enum NoticePhrase {
     RESTORED_COUNT("Messages restored:"),
@@ -50,5 +51,10 @@ public enum NoticePhrase {
     /** Returns the English text, which is ASCII. */
     public String getDefaultText() {
         return defaultText;
+    }
+
+    /** Returns the name that operators use. */
+    public String getName() {
+        return name().toLowerCase(Locale.ROOT);
     }
 }

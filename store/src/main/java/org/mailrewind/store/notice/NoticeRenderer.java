@@ -77,10 +77,19 @@ public final class NoticeRenderer {
 
     /** Returns the whole email of a self-contained notice. */
     public byte[] render() {
+        return renderEmail(writeListedJson(NoticeOutput.createBuffer()));
+    }
+
+    /** Returns the whole email, given all of its records. */
+    public byte[] render(NoticePage records) {
+        return renderEmail(writeWholeJson(records, NoticeOutput.createBuffer()));
+    }
+
+    private byte[] renderEmail(NoticeOutput json) {
         ByteArrayOutputStream email = new ByteArrayOutputStream(8192);
         email.writeBytes(renderPrefix());
         email.writeBytes(Base64.getMimeEncoder()
-                .encode(writeListedJson(NoticeOutput.createBuffer()).toBytes()));
+                .encode(json.toBytes()));
         email.writeBytes(CLOSING_BOUNDARY.getBytes(US_ASCII));
         return email.toByteArray();
     }
@@ -107,6 +116,13 @@ public final class NoticeRenderer {
         return writePrefix(NoticeOutput.createCounter()).getSizeBytes();
     }
 
+    /** Returns the readable part, for a preview. */
+    public String renderText() {
+        NoticeOutput output = NoticeOutput.createBuffer();
+        new NoticeText(root, wording, output).write(countUnlistedRecords());
+        return output.getText();
+    }
+
     /** Returns the header block with its blank line. */
     public byte[] renderHeader() {
         return writeHeader(NoticeOutput.createBuffer()).toBytes();
@@ -129,6 +145,11 @@ public final class NoticeRenderer {
     /** Returns the records of a page that holds either changes or folders, as JSON objects joined by commas. */
     public byte[] renderJson(NoticePage page) {
         return writePage(page, NoticeOutput.createBuffer()).toBytes();
+    }
+
+    /** Returns the whole {@code changes.json} of {@code records}, for a report. */
+    public String renderWholeJson(NoticePage records) {
+        return writeWholeJson(records, NoticeOutput.createBuffer()).getText();
     }
 
     public int computeJsonSizeBytes(NoticePage page) {
@@ -191,8 +212,12 @@ public final class NoticeRenderer {
         if (!isSelfContained()) {
             throw new IllegalStateException("the root lacks " + countUnlistedRecords() + " records");
         }
-        NoticeJson.writeChanges(root.getListed(), writeJsonStart(output));
-        NoticeJson.writeFolders(root.getListed(), output.appendAscii(JSON_MIDDLE));
+        return writeWholeJson(root.getListed(), output);
+    }
+
+    private NoticeOutput writeWholeJson(NoticePage records, NoticeOutput output) {
+        NoticeJson.writeChanges(records, writeJsonStart(output));
+        NoticeJson.writeFolders(records, output.appendAscii(JSON_MIDDLE));
         return output.appendAscii(JSON_END);
     }
 

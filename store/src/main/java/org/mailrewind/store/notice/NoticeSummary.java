@@ -27,6 +27,13 @@ public final class NoticeSummary {
     private final List<FolderRecord> folders = new ArrayList<>();
     private int folderChangeCount;
 
+    public static NoticeSummary of(NoticePage records) {
+        NoticeSummary summary = new NoticeSummary();
+        records.getChangesList().forEach(summary::addChange);
+        records.getFoldersList().forEach(summary::addFolder);
+        return summary;
+    }
+
     public void addChange(NoticeChange change) {
         changeCounts[change.getChange().getKindValue()]++;
         List<NoticeChange> group = selectGroup(change.getChange());

@@ -1,5 +1,6 @@
 package org.mailrewind.store.notice;
 
+import org.mailrewind.model.WordingLayers;
 import java.util.List;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
@@ -29,16 +30,19 @@ final class NoticeText {
             Our mail filter put some of your messages in the wrong place. We have\r
             corrected it, and the messages are now where they should have been.\r
             """;
-    private static final String CANCELLATION_INTRODUCTION = """
-            We reversed some changes to your mailbox that were made by mistake or\r
-            without your permission.\r
+    private static final String CLIENT_INTRODUCTION = """
+            A mail program changed your mailbox, by mistake or without your\r
+            permission. We have reversed those changes.\r
+            """;
+    private static final String OPERATION_INTRODUCTION = """
+            We deleted some of your mail by mistake. We have restored it.\r
             """;
     private static final String GENERAL_INTRODUCTION = "We corrected some earlier changes to your mailbox.\r\n";
     private static final String REASSURANCE = """
-            Everything else that you did is kept, except as listed below.\r
+            What you did in the meantime is kept, except as listed below.\r
             \r
-            You do not need to do anything, and we will not ask for your password.\r
-            If you have questions, reply to this message.\r
+            If you have questions, reply to this message. We will never ask for\r
+            your password.\r
             """;
 
     private final NoticeRoot root;
@@ -82,9 +86,10 @@ final class NoticeText {
             output.appendVerbatim(wording.getText());
         } else {
             output.appendAscii(
-                    switch (root.getRepairKind()) {
+                    switch (wording.getRepairKind()) {
                         case REPAIR_KIND_FILTER -> FILTER_INTRODUCTION;
-                        case REPAIR_KIND_CANCELLATION -> CANCELLATION_INTRODUCTION;
+                        case REPAIR_KIND_CANCELLED_CLIENT -> CLIENT_INTRODUCTION;
+case REPAIR_KIND_CANCELLED_OPERATION -> OPERATION_INTRODUCTION;
                         case REPAIR_KIND_GENERAL -> GENERAL_INTRODUCTION;
                         case UNRECOGNIZED -> throw new IllegalArgumentException("unknown repair kind");
                     });
@@ -215,7 +220,7 @@ final class NoticeText {
 
     @SuppressWarnings("EnumOrdinal")
     private String getPhraseText(NoticePhrase phrase) {
-        String replacement = phrase.ordinal() < wording.getPhrasesCount() ? wording.getPhrases(phrase.ordinal()) : "";
+        String replacement = WordingLayers.getPhrase(wording, phrase.ordinal());
         return replacement.isEmpty() ? phrase.getDefaultText() : replacement;
     }
 }

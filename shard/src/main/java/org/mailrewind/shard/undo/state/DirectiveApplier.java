@@ -104,6 +104,9 @@ public final class DirectiveApplier {
                 .clearCommitPosition()
                 .setDone(step == UNDO_STEP_REWIND || step == UNDO_STEP_ABORT);
         UndoRows.writeResults(transaction, StepResults.getDefaultInstance());
+        if (directive.hasNoticeSettings()) {
+            transaction.putNoticeSettings(repair.getUndo(), directive.getNoticeSettings());
+        }
         if (step == UNDO_STEP_ABORT) {
             transaction.unpinHistory(STEP_PIN);
             return;

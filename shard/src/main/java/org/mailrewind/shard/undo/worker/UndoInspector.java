@@ -1,5 +1,12 @@
 package org.mailrewind.shard.undo.worker;
 
+import org.mailrewind.model.proto.NoticeWording;
+import org.mailrewind.replay.Diffs;
+import org.mailrewind.store.notice.NoticeRenderer;
+import org.mailrewind.model.proto.NoticeRoot;
+import org.mailrewind.model.proto.NoticePage;
+import org.mailrewind.store.notice.NoticeSummary;
+import org.mailrewind.store.NoticeRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -117,7 +124,7 @@ public final class UndoInspector {
                             result.addUnchanged(UnchangedEmails.describeEmail(email, request.getAddress(), mailbox)));
         }
         budget.charge(estimateSizeBytes(diff.getChangesCount(), diff));
-        result.setChangesJson(formatChanges(diff));
+        describeNotice(diff, result);
         if (request.getIncludeTimelines()) {
             // Once the mailbox is cut over, its live timeline is the one that the cutover ended.
             long livePosition = cutover != null ? cutover.getPosition() - 1 : mailbox.getVersion();
@@ -213,14 +220,13 @@ public final class UndoInspector {
         return described;
     }
 
-    private String formatChanges(MailboxDiff diff) {
-        ByteArrayOutputStream json = new ByteArrayOutputStream();
-        try {
-            ChangesJson.write(request.getUndo(), diff, this::getSubject, json);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private void describeNotice(MailboxDiff diff, UndoMailboxView.Builder result) {
+        NoticePage records = NoticeRecords.read(mailbox.getEmails(), diff.getChangesList(), diff.getFoldersList());
+        NoticeRoot root = NoticeSummary.of(records).buildRoot(NoticeRoot.newBuilder().setUndo(request.getUndo()));
+        result.setChangesJson(NoticeRenderer.of(root, NoticeWording.getDefaultInstance()).renderWholeJson(records));
+        if (Diffs.needsNotice(diff)) {
+            result.setNotice(root);
         }
-        return json.toString(UTF_8);
     }
 
     private String getSubject(EmailId emailId) {

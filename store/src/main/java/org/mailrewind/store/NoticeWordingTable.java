@@ -1,0 +1,49 @@
+package org.mailrewind.store;
+
+import org.mailrewind.model.proto.NoticeWording;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.mailrewind.store.kv.WriteBuffer;
+import org.mailrewind.model.WordingLayers;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.model.proto.NoticeSettings;
+import org.mailrewind.model.proto.DomainWording;
+import org.mailrewind.store.kv.Rows;
+import static org.mailrewind.store.kv.Family.META;
+
+/**
+ * The wording that each undo's commit began with. The rows are never changed or deleted, because the undo's notices
+ * are rendered from them for as long as users keep those.
+ */
+final class NoticeWordingTable {
+    private NoticeWordingTable() {}
+
+    static void put(WriteBuffer rows, long undo, NoticeSettings settings) {
+        if (rows.get(META, getKey(undo, "")) != null) {
+            return;
+        }
+        rows.put(META, getKey(undo, ""), settings.toBuilder().clearDomains().setHasDomainRows(settings.getDomainsCount() > 0).build().toByteArray());
+        for (DomainWording domain : settings.getDomainsList()) {
+            for (String spelling : domain.getSpellingsList()) {
+                rows.put(META, getKey(undo, spelling), domain.getWording().toByteArray());
+            }
+        }
+    }
+
+    static NoticeWording read(Rows rows, long undo, String recipient) {
+        byte[] row = rows.get(META, getKey(undo, ""));
+        if (row == null) {
+            return NoticeWording.getDefaultInstance();
+        }
+        NoticeSettings settings = new Decoder(row).readMessage(NoticeSettings.parser());
+        byte[] domainRow = settings.getHasDomainRows()
+                ? rows.get(META, getKey(undo, recipient.substring(recipient.indexOf('@') + 1)))
+                : null;
+        return WordingLayers.resolve(
+                settings,
+                domainRow == null ? NoticeWording.getDefaultInstance() : new Decoder(domainRow).readMessage(NoticeWording.parser()));
+    }
+
+    private static byte[] getKey(long undo, String domain) {
+        return Keys.start(Keys.NOTICE_WORDING).putOrdered(undo).putRaw(domain.getBytes(UTF_8)).build();
+    }
+}
