@@ -1,6 +1,5 @@
 package org.mailrewind.admin;
 
-import org.mailrewind.admin.routes.NoticeRoutes;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -14,6 +13,7 @@ import org.mailrewind.admin.routes.FilterRoutes;
 import org.mailrewind.admin.routes.MailboxRoutes;
 import org.mailrewind.admin.routes.MigrationRoutes;
 import org.mailrewind.admin.routes.NodeRoutes;
+import org.mailrewind.admin.routes.NoticeRoutes;
 import org.mailrewind.admin.routes.OperationRoutes;
 import org.mailrewind.admin.routes.RecoveryRoutes;
 import org.mailrewind.admin.routes.UndoRoutes;
@@ -29,7 +29,11 @@ public final class AdminServer implements Protocol {
 
     /** {@code scrapeMetrics} returns this node's metrics in the Prometheus text format. */
     public AdminServer(
-            List<AdminToken> tokens, StorageAgent agent, ShardClient shardClient, boolean hasScanner, Supplier<String> scrapeMetrics) {
+            List<AdminToken> tokens,
+            StorageAgent agent,
+            ShardClient shardClient,
+            boolean hasScanner,
+            Supplier<String> scrapeMetrics) {
         this(tokens);
         Backend backend = new Backend(agent, shardClient);
         new NodeRoutes(agent::isReady, scrapeMetrics).register(router);

@@ -1,7 +1,8 @@
 package org.mailrewind.model;
 
-import org.mailrewind.model.proto.NoticeWording;
 import org.mailrewind.model.proto.NoticeSettings;
+import org.mailrewind.model.proto.NoticeWording;
+
 /** Combines notice wordings. Stored notices depend on the result, so it must not change. */
 public final class WordingLayers {
     private WordingLayers() {}

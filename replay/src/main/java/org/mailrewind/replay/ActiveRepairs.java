@@ -90,7 +90,9 @@ final class ActiveRepairs {
     Repair findRescanning(long position, long endUndo) {
         for (int index = 0; index < latestFirst.size(); index++) {
             Repair repair = latestFirst.get(index).repair();
-            if (repair.rescanRange() != null && repair.undo() < endUndo && repair.rescanRange().contains(position)) {
+            if (repair.rescanRange() != null
+                    && repair.undo() < endUndo
+                    && repair.rescanRange().contains(position)) {
                 return repair;
             }
         }

@@ -43,8 +43,25 @@ public record Repair(
     }
 
     /** Creates a repair without a rescan. */
-    public Repair(long undo, long rewindPosition, long cutoverEndPosition, @Nullable PositionRange filterRange, Set<Long> cancelledOperations, Set<ByteString> cancelledClients, PositionRange clientRange, Set<Long> revertedUndos) {
-        this(undo, rewindPosition, cutoverEndPosition, filterRange, cancelledOperations, cancelledClients, clientRange, revertedUndos, null);
+    public Repair(
+            long undo,
+            long rewindPosition,
+            long cutoverEndPosition,
+            @Nullable PositionRange filterRange,
+            Set<Long> cancelledOperations,
+            Set<ByteString> cancelledClients,
+            PositionRange clientRange,
+            Set<Long> revertedUndos) {
+        this(
+                undo,
+                rewindPosition,
+                cutoverEndPosition,
+                filterRange,
+                cancelledOperations,
+                cancelledClients,
+                clientRange,
+                revertedUndos,
+                null);
     }
 
     /** Returns an open repair that changes nothing. A replay with it verifies the committed ones. */

@@ -1,8 +1,9 @@
 package org.mailrewind.replay;
 
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.Verdict;
+
 /** Filters a delivery by the spam scanner's logged answer. It has the contract of {@link RepairFilter}. */
 @FunctionalInterface
 public interface RescanFilter {

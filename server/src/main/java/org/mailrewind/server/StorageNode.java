@@ -1,7 +1,5 @@
 package org.mailrewind.server;
 
-import org.mailrewind.server.config.ScannerSettings;
-import org.mailrewind.shard.undo.rescan.ScannerOptions;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Collections;
@@ -28,10 +26,12 @@ import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.server.config.Addresses;
 import org.mailrewind.server.config.ClusterSettings;
 import org.mailrewind.server.config.NodeConfiguration;
+import org.mailrewind.server.config.ScannerSettings;
 import org.mailrewind.server.config.StorageSettings;
 import org.mailrewind.shard.ShardHost;
 import org.mailrewind.shard.ShardOptions;
 import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.undo.rescan.ScannerOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 
 /** Assembles a storage node. Stopping a replica hands over its leadership, so the transport is closed last. */
@@ -51,7 +51,10 @@ final class StorageNode {
                 new ClusterClock(rpcServer, transport.getClient(), InstantSource.system(), System::nanoTime);
         SlowNodes slowNodes = new SlowNodes(System::nanoTime);
         ScannerSettings scanner = configuration.scanner();
-        UndoService undo = context.register(new UndoService(UndoOptions.defaults().withSlowNodes(slowNodes::contains), new ScannerOptions(scanner.url(), scanner.concurrency(), scanner.timeout()), context.registry));
+        UndoService undo = context.register(new UndoService(
+                UndoOptions.defaults().withSlowNodes(slowNodes::contains),
+                new ScannerOptions(scanner.url(), scanner.concurrency(), scanner.timeout()),
+                context.registry));
         ShardHost shards = context.register(new ShardHost(
                 createShardOptions(configuration)
                         .withClock(clock)
@@ -80,8 +83,12 @@ final class StorageNode {
                 context.registry));
         transport.requirePeerLevel(() -> Topologies.getRequiredPeerLevel(agent.getTopology()));
         agent.start();
-        context.bindAdminPort(
-                new AdminServer(context.credentials.tokens(), agent, shardClient, configuration.scanner().url() != null, context.registry::scrape));
+        context.bindAdminPort(new AdminServer(
+                context.credentials.tokens(),
+                agent,
+                shardClient,
+                configuration.scanner().url() != null,
+                context.registry::scrape));
     }
 
     private static RaftSettings createRaftSettings(NodeConfiguration configuration) {

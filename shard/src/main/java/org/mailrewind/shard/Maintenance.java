@@ -1,7 +1,5 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.shard.proto.UndoCommand;
-import org.mailrewind.shard.undo.state.RescanRows;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +16,8 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.shard.machine.FollowUps;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.DeliverFollowUp;
+import org.mailrewind.shard.proto.UndoCommand;
+import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.store.PendingTask;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;

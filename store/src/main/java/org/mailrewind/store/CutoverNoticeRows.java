@@ -1,6 +1,5 @@
 package org.mailrewind.store;
 
-import org.mailrewind.model.proto.NoticeWording;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -14,6 +13,7 @@ import org.mailrewind.model.proto.FolderRecord;
 import org.mailrewind.model.proto.NoticeChange;
 import org.mailrewind.model.proto.NoticePage;
 import org.mailrewind.model.proto.NoticeRoot;
+import org.mailrewind.model.proto.NoticeWording;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.notice.NoticeRenderer;
 import org.mailrewind.store.notice.NoticeSummary;
@@ -63,8 +63,8 @@ final class CutoverNoticeRows {
 
     /** Writes the pages that were put since the last call. */
     void writeChangePages(StoredMailbox draft) {
-        NoticeRenderer renderer =
-                NoticeRenderer.of(new NoticeSummary().buildRoot(header.toBuilder()), NoticeWording.getDefaultInstance());
+        NoticeRenderer renderer = NoticeRenderer.of(
+                new NoticeSummary().buildRoot(header.toBuilder()), NoticeWording.getDefaultInstance());
         unwrittenPages.forEach((pageIndex, page) -> {
             changePageSizes.size(Math.max(changePageSizes.size(), pageIndex + 1));
             changePageSizes.set(

@@ -1,14 +1,15 @@
 package org.mailrewind.store;
 
-import org.mailrewind.model.proto.NoticeWording;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.mailrewind.store.kv.WriteBuffer;
-import org.mailrewind.model.WordingLayers;
-import org.mailrewind.store.kv.Decoder;
-import org.mailrewind.model.proto.NoticeSettings;
-import org.mailrewind.model.proto.DomainWording;
-import org.mailrewind.store.kv.Rows;
 import static org.mailrewind.store.kv.Family.META;
+
+import org.mailrewind.model.WordingLayers;
+import org.mailrewind.model.proto.DomainWording;
+import org.mailrewind.model.proto.NoticeSettings;
+import org.mailrewind.model.proto.NoticeWording;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Rows;
+import org.mailrewind.store.kv.WriteBuffer;
 
 /**
  * The wording that each undo's commit began with. The rows are never changed or deleted, because the undo's notices
@@ -21,7 +22,14 @@ final class NoticeWordingTable {
         if (rows.get(META, getKey(undo, "")) != null) {
             return;
         }
-        rows.put(META, getKey(undo, ""), settings.toBuilder().clearDomains().setHasDomainRows(settings.getDomainsCount() > 0).build().toByteArray());
+        rows.put(
+                META,
+                getKey(undo, ""),
+                settings.toBuilder()
+                        .clearDomains()
+                        .setHasDomainRows(settings.getDomainsCount() > 0)
+                        .build()
+                        .toByteArray());
         for (DomainWording domain : settings.getDomainsList()) {
             for (String spelling : domain.getSpellingsList()) {
                 rows.put(META, getKey(undo, spelling), domain.getWording().toByteArray());
@@ -40,10 +48,15 @@ final class NoticeWordingTable {
                 : null;
         return WordingLayers.resolve(
                 settings,
-                domainRow == null ? NoticeWording.getDefaultInstance() : new Decoder(domainRow).readMessage(NoticeWording.parser()));
+                domainRow == null
+                        ? NoticeWording.getDefaultInstance()
+                        : new Decoder(domainRow).readMessage(NoticeWording.parser()));
     }
 
     private static byte[] getKey(long undo, String domain) {
-        return Keys.start(Keys.NOTICE_WORDING).putOrdered(undo).putRaw(domain.getBytes(UTF_8)).build();
+        return Keys.start(Keys.NOTICE_WORDING)
+                .putOrdered(undo)
+                .putRaw(domain.getBytes(UTF_8))
+                .build();
     }
 }

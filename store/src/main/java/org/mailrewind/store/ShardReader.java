@@ -1,7 +1,5 @@
 package org.mailrewind.store;
 
-import org.mailrewind.store.notice.NoticeRenderer;
-import org.mailrewind.model.proto.NoticeRoot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
@@ -16,10 +14,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.NoticeRoot;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Rows;
+import org.mailrewind.store.notice.NoticeRenderer;
 
 /** Reads one shard, in a view or a transaction. Any method can throw {@code StorageException}. */
 public abstract sealed class ShardReader permits ShardView, ShardWriter {

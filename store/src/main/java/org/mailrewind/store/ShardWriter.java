@@ -1,6 +1,5 @@
 package org.mailrewind.store;
 
-import org.mailrewind.model.proto.NoticeSettings;
 import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
 
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.NoticeSettings;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;

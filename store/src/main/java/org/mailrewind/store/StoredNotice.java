@@ -8,7 +8,6 @@ import java.util.Base64;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.NoticePage;
 import org.mailrewind.model.proto.NoticeRoot;
-import org.mailrewind.model.proto.NoticeWording;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Rows;

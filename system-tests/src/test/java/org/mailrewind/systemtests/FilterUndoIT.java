@@ -1,8 +1,5 @@
 package org.mailrewind.systemtests;
 
-import org.mailrewind.systemtests.fixture.Transcript;
-import jakarta.mail.internet.InternetAddress;
-import jakarta.mail.Multipart;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,9 +7,11 @@ import jakarta.mail.Flags;
 import jakarta.mail.Flags.Flag;
 import jakarta.mail.Message;
 import jakarta.mail.MessagingException;
+import jakarta.mail.Multipart;
 import jakarta.mail.Session;
 import jakarta.mail.event.MessageCountEvent;
 import jakarta.mail.event.MessageCountListener;
+import jakarta.mail.internet.InternetAddress;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +27,7 @@ import org.mailrewind.systemtests.fixture.Emails;
 import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.MailClient.Summary;
 import org.mailrewind.systemtests.fixture.TestCluster;
+import org.mailrewind.systemtests.fixture.Transcript;
 
 /** The main job as a mail client sees it: a faulty filter runs, users keep working, and an operator undoes it. */
 class FilterUndoIT {
@@ -106,7 +106,8 @@ class FilterUndoIT {
             behind.runImap("SELECT Junk");
             CLUSTER.run("undo", "commit");
             CLUSTER.run("notice", "reset");
-            assertThat(CLUSTER.run("notice", "reset", "--domain", "example.com").get("wordings")).hasSize(2);
+            assertThat(CLUSTER.run("notice", "reset", "--domain", "example.com").get("wordings"))
+                    .hasSize(2);
             behind.runImap("UID MOVE 1 Trash");
         }
 
@@ -116,10 +117,15 @@ class FilterUndoIT {
             List<String> texts = new ArrayList<>();
             for (Message notice : List.of(messages[1], messages[2])) {
                 assertThat(notice.getSubject()).isEqualTo("Grüße");
-                assertThat(((InternetAddress) notice.getFrom()[0]).getPersonal()).isEqualTo("Jörg vom Support");
-                texts.add(((Multipart) notice.getContent()).getBodyPart(0).getContent().toString());
+                assertThat(((InternetAddress) notice.getFrom()[0]).getPersonal())
+                        .isEqualTo("Jörg vom Support");
+                texts.add(((Multipart) notice.getContent())
+                        .getBodyPart(0)
+                        .getContent()
+                        .toString());
             }
-            assertThat(texts.getFirst()).isEqualToNormalizingNewlines(preview.get("text").asText());
+            assertThat(texts.getFirst())
+                    .isEqualToNormalizingNewlines(preview.get("text").asText());
             assertThat(texts.getLast()).contains("We kept them", "Unser Fehler.");
         }
     }

@@ -1,38 +1,39 @@
 package org.mailrewind.systemtests;
 
-import org.mailrewind.systemtests.fixture.PostfixInstance;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Pattern;
-import org.junit.jupiter.api.io.TempDir;
-import org.mailrewind.cli.api.AdminClient;
-import java.net.InetAddress;
-import org.mailrewind.systemtests.fixture.RspamdInstance;
-import org.mailrewind.systemtests.fixture.MailClient;
-import org.mailrewind.systemtests.fixture.TestCluster;
-import java.util.ArrayList;
-import java.net.InetSocketAddress;
-import com.fasterxml.jackson.databind.JsonNode;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.file.StandardOpenOption;
-import org.mailrewind.systemtests.fixture.Transcript;
-import java.nio.file.Files;
-import org.mailrewind.cli.api.Resource;
-import org.junit.jupiter.api.Test;
-import org.mailrewind.systemtests.fixture.Emails;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AutoClose;
-import java.util.List;
-import java.net.URI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.Resource;
+import org.mailrewind.systemtests.fixture.Emails;
+import org.mailrewind.systemtests.fixture.MailClient;
+import org.mailrewind.systemtests.fixture.PostfixInstance;
+import org.mailrewind.systemtests.fixture.RspamdInstance;
+import org.mailrewind.systemtests.fixture.TestCluster;
+import org.mailrewind.systemtests.fixture.Transcript;
 
 /** A wrong rspamd score behind Postfix, and its undo while the scanner fails and a node is killed. */
 class RescanIT {
@@ -58,13 +59,15 @@ class RescanIT {
     private final List<JsonNode> replies = new CopyOnWriteArrayList<>();
 
     @AutoClose
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @Test
     void wrongScoreIsUndone(@TempDir Path postfixDirectory) throws Exception {
         List<String> users = CLUSTER.createMailboxes(6);
         String point = CLUSTER.setFilter(FILTER);
-        assertThat(CLUSTER.execute("undo", "run", "--to", point, "--rescan").stderr()).contains("scanner.url");
+        assertThat(CLUSTER.execute("undo", "run", "--to", point, "--rescan").stderr())
+                .contains("scanner.url");
         configureScanner();
         deliverWithWrongScore(postfixDirectory, users);
         String user = users.getFirst();
@@ -77,7 +80,8 @@ class RescanIT {
         List<String> storedResult = readSpamResult(user, "Junk");
         assertThat(CLUSTER.runUndo(point, FILTER).get("changes").asInt()).isZero();
 
-        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), scannerPort), 0, "/checkv2", this::forwardScan);
+        HttpServer proxy = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), scannerPort), 0, "/checkv2", this::forwardScan);
         proxy.start();
         try (RspamdInstance _ = new RspamdInstance(rspamdDirectory, rspamdPort, milterPort, 0.5)) {
             replayThroughFaults(point, users.size());
@@ -87,11 +91,15 @@ class RescanIT {
 
         // No later step needs the scanner.
         assertThat(CLUSTER.run("undo", "commit").get("changes").asInt()).isEqualTo(NEWSLETTER_COUNT * users.size());
-        assertThat(CLUSTER.run("undo", "verify").at("/verification/state").asText()).isEqualTo("passed");
-        assertThat(CLUSTER.execute("undo", "report").stdout()).contains("because the client is unknown: 1").containsPattern("moved +Junk +INBOX +filter");
+        assertThat(CLUSTER.run("undo", "verify").at("/verification/state").asText())
+                .isEqualTo("passed");
+        assertThat(CLUSTER.execute("undo", "report").stdout())
+                .contains("because the client is unknown: 1")
+                .containsPattern("moved +Junk +INBOX +filter");
         assertThat(CLUSTER.runUndo(point, FILTER).get("changes").asInt()).isZero();
         try (MailClient client = CLUSTER.login(user)) {
-            assertThat(client.listSubjects("Junk")).containsExactlyInAnyOrder("Lottery", "Lottery newsletter", "direct");
+            assertThat(client.listSubjects("Junk"))
+                    .containsExactlyInAnyOrder("Lottery", "Lottery newsletter", "direct");
             assertThat(client.listSubjects("INBOX")).hasSize(NEWSLETTER_COUNT + 1);
             assertThat(client.getMessage("INBOX", "Newsletter 0").emailId()).isEqualTo(emailId);
         }
@@ -105,9 +113,11 @@ class RescanIT {
     private void replayThroughFaults(String point, int userCount) throws Exception {
         allowedScanCount.set(NEWSLETTER_COUNT / 2);
         CLUSTER.run("undo", "rewind", "--to", point);
-        assertThat(CLUSTER.execute("undo", "repair", "--rescan-if", "true { discard; }").stderr())
+        assertThat(CLUSTER.execute("undo", "repair", "--rescan-if", "true { discard; }")
+                        .stderr())
                 .contains("expected the end of the test");
-        JsonNode estimate = CLUSTER.run("undo", "repair", "--rescan", "--rescan-if", CONDITION).get("rescan");
+        JsonNode estimate = CLUSTER.run("undo", "repair", "--rescan", "--rescan-if", CONDITION)
+                .get("rescan");
         assertThat(estimate.get("selected").asInt()).isEqualTo((NEWSLETTER_COUNT + 1) * userCount);
         assertThat(estimate.get("unknown_client").asInt()).isEqualTo(1);
         assertThat(estimate.get("scans_total").asInt()).isLessThanOrEqualTo((NEWSLETTER_COUNT + 1) * 3);
@@ -116,7 +126,10 @@ class RescanIT {
         admin.post(Resource.of("undo", "replay"), Json.createObject());
         TestCluster.waitUntil(
                 "the rescan pauses",
-                () -> admin.get(Resource.of("undo")).at("/rescan/error").asText().contains("is not JSON"));
+                () -> admin.get(Resource.of("undo"))
+                        .at("/rescan/error")
+                        .asText()
+                        .contains("is not JSON"));
         assertThat(CLUSTER.execute("undo", "status").stdout()).contains("replaying (paused)", "is not JSON");
         assertThat(CLUSTER.execute("undo", "commit").exitStatus()).isEqualTo(1);
 
@@ -130,17 +143,24 @@ class RescanIT {
 
     /** The rescan must present an email as the milter did. */
     private void assertSameSymbols(String storedResult) {
-        List<String> stored = Pattern.compile("([A-Z_]+)\\(").matcher(storedResult).results().map(match -> match.group(1)).toList();
+        List<String> stored = Pattern.compile("([A-Z_]+)\\(")
+                .matcher(storedResult)
+                .results()
+                .map(match -> match.group(1))
+                .toList();
         assertThat(replies)
                 .filteredOn(reply -> !reply.get("symbols").has("LOTTERY"))
                 .isNotEmpty()
-                .allSatisfy(reply -> assertThat(reply.get("symbols").fieldNames()).toIterable().containsExactlyInAnyOrderElementsOf(stored));
+                .allSatisfy(reply -> assertThat(reply.get("symbols").fieldNames())
+                        .toIterable()
+                        .containsExactlyInAnyOrderElementsOf(stored));
     }
 
     private void configureScanner() throws IOException {
         for (int index = 1; index <= 3; index++) {
             Path file = CLUSTER.getCommandLine().getCluster().resolve("config/storage" + index + ".yaml");
-            Files.writeString(file, "scanner:\n  url: http://127.0.0.1:" + scannerPort + "\n", StandardOpenOption.APPEND);
+            Files.writeString(
+                    file, "scanner:\n  url: http://127.0.0.1:" + scannerPort + "\n", StandardOpenOption.APPEND);
         }
         CLUSTER.restart();
     }
@@ -153,10 +173,12 @@ class RescanIT {
                         CLUSTER.getAddress("lmtp", 0),
                         "smtpd_milters = inet:127.0.0.1:" + milterPort,
                         "smtpd_authorized_xclient_hosts = 127.0.0.1");
-                Transcript smtp = new Transcript(new InetSocketAddress(InetAddress.getLoopbackAddress(), postfixPort))) {
+                Transcript smtp =
+                        new Transcript(new InetSocketAddress(InetAddress.getLoopbackAddress(), postfixPort))) {
             smtp.readLine();
             // rspamd adds no fields for a client on loopback, so Postfix is told a documentation address.
-            assertThat(smtp.exchangeSmtp("XCLIENT ADDR=192.0.2.7 NAME=mail.example.org")).startsWith("220");
+            assertThat(smtp.exchangeSmtp("XCLIENT ADDR=192.0.2.7 NAME=mail.example.org"))
+                    .startsWith("220");
             smtp.exchangeSmtp("EHLO mail.example.org");
             List<String> subjects = new ArrayList<>(List.of("Lunch", "Lottery", "Lottery newsletter"));
             IntStream.range(0, NEWSLETTER_COUNT).forEach(index -> subjects.add("Newsletter " + index));
@@ -166,11 +188,15 @@ class RescanIT {
                     smtp.exchangeSmtp("RCPT TO:<" + user + ">");
                 }
                 smtp.exchangeSmtp("DATA");
-                assertThat(smtp.exchangeSmtp(Emails.build("list@example.org", subject) + ".")).startsWith("250");
+                assertThat(smtp.exchangeSmtp(Emails.build("list@example.org", subject) + "."))
+                        .startsWith("250");
             }
             TestCluster.waitUntil(
                     "Postfix has delivered every email",
-                    () -> postfix.readLog().lines().filter(line -> line.contains("status=sent")).count()
+                    () -> postfix.readLog()
+                                    .lines()
+                                    .filter(line -> line.contains("status=sent"))
+                                    .count()
                             == (long) subjects.size() * users.size());
         }
     }
@@ -178,7 +204,10 @@ class RescanIT {
     private static List<String> readSpamResult(String user, String folder) throws Exception {
         List<String> values = new ArrayList<>();
         try (MailClient client = CLUSTER.login(user)) {
-            client.applyToMessage(folder, "Newsletter 0", (_, message) -> values.addAll(List.of(message.getHeader("X-Spamd-Result"))));
+            client.applyToMessage(
+                    folder,
+                    "Newsletter 0",
+                    (_, message) -> values.addAll(List.of(message.getHeader("X-Spamd-Result"))));
         }
         return values;
     }
@@ -188,14 +217,17 @@ class RescanIT {
             byte[] email = exchange.getRequestBody().readAllBytes();
             byte[] reply = "<html>Maintenance</html>".getBytes(UTF_8);
             if (allowedScanCount.getAndDecrement() > 0) {
-                HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + rspamdPort + "/checkv2"))
+                HttpRequest.Builder request = HttpRequest.newBuilder(
+                                URI.create("http://127.0.0.1:" + rspamdPort + "/checkv2"))
                         .POST(HttpRequest.BodyPublishers.ofByteArray(email));
                 exchange.getRequestHeaders().forEach((name, values) -> {
                     if (!name.matches("(?i)Host|Content-Length")) {
                         values.forEach(value -> request.header(name, value));
                     }
                 });
-                reply = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join().body();
+                reply = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                        .join()
+                        .body();
                 replies.add(Json.parseObject(reply));
             }
             exchange.sendResponseHeaders(200, reply.length);

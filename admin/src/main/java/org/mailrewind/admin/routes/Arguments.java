@@ -99,7 +99,8 @@ final class Arguments {
             SieveScript.compileTest(source);
             return source;
         } catch (SieveSyntaxException e) {
-            throw ApiException.invalid("rescan_if is not a Sieve test such as `header :is \"X-Spam\" \"Yes\"`: " + e.getMessage());
+            throw ApiException.invalid(
+                    "rescan_if is not a Sieve test such as `header :is \"X-Spam\" \"Yes\"`: " + e.getMessage());
         }
     }
 

@@ -1,31 +1,31 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.model.proto.NoticeWording;
-import org.mailrewind.mime.HeaderBlock;
-import org.mailrewind.model.proto.ChangeRecord;
-import org.mailrewind.admin.http.ApiException;
-import org.mailrewind.model.proto.MessageImage;
-import org.mailrewind.model.proto.EmailDescription;
-import org.mailrewind.client.proto.InspectUndo;
-import org.mailrewind.client.proto.ControlRequest;
-import org.mailrewind.model.WordingLayers;
-import org.mailrewind.coordinator.state.Names;
-import org.mailrewind.client.proto.UndoMailboxView;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Optional;
-import org.mailrewind.coordinator.proto.Undo;
-import org.mailrewind.model.proto.NoticeSettings;
-import org.mailrewind.model.proto.DomainWording;
-import org.mailrewind.coordinator.state.States;
-import org.mailrewind.coordinator.proto.CoordinatorState;
-import org.mailrewind.store.notice.NoticeRenderer;
-import org.mailrewind.model.proto.NoticeRoot;
-import org.mailrewind.model.proto.NoticeChange;
+import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.InspectUndo;
+import org.mailrewind.client.proto.UndoMailboxView;
+import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Subject;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.NoticeCommands;
+import org.mailrewind.coordinator.state.States;
+import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.WordingLayers;
+import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.model.proto.DomainWording;
+import org.mailrewind.model.proto.EmailDescription;
+import org.mailrewind.model.proto.MessageImage;
+import org.mailrewind.model.proto.NoticeChange;
+import org.mailrewind.model.proto.NoticeRoot;
+import org.mailrewind.model.proto.NoticeSettings;
+import org.mailrewind.model.proto.NoticeWording;
+import org.mailrewind.store.notice.NoticeRenderer;
 import org.mailrewind.store.notice.NoticeSummary;
 
 /** Renders the notice that a commit would send now: one mailbox's own, or one with an example change. */
@@ -35,19 +35,27 @@ final class NoticePreview {
     static JsonNode render(Backend backend, Request request) throws InterruptedException {
         CoordinatorState state = backend.query(Backend.createQuery(Subject.SUBJECT_NOTICES));
         Undo undo = States.findLatestUndo(state).orElse(Undo.getDefaultInstance());
-        Optional<String> mailbox = request.findParameter("mailbox").map(text -> MailboxRoutes.resolveAddress(backend, text));
+        Optional<String> mailbox =
+                request.findParameter("mailbox").map(text -> MailboxRoutes.resolveAddress(backend, text));
         Optional<String> domain = request.findParameter("domain").map(Arguments::parseDomain);
         if (mailbox.isPresent() && domain.isPresent()) {
             throw ApiException.invalid("a preview is for a mailbox or for a domain, not for both");
         }
         Address recipient = new Address(mailbox.orElse("user@" + domain.orElse("domain.example")));
-        NoticeRoot root = (mailbox.isPresent() ? fetchRoot(backend, undo, mailbox.get()) : createExample(backend.getTimeMs()))
+        NoticeRoot root = (mailbox.isPresent()
+                        ? fetchRoot(backend, undo, mailbox.get())
+                        : createExample(backend.getTimeMs()))
                 .toBuilder()
-                .setUndo(undo.getId())
-                .setRecipient(recipient.value())
-                .setTimeMs(backend.getTimeMs())
-                .setFollowUpRevision(request.findParameter("follow_up").filter("true"::equals).isPresent() ? 1 : 0)
-                .build();
+                        .setUndo(undo.getId())
+                        .setRecipient(recipient.value())
+                        .setTimeMs(backend.getTimeMs())
+                        .setFollowUpRevision(
+                                request.findParameter("follow_up")
+                                                .filter("true"::equals)
+                                                .isPresent()
+                                        ? 1
+                                        : 0)
+                        .build();
         NoticeSettings settings = NoticeCommands.getSettings(state, undo);
         NoticeWording domainWording = settings.getDomainsList().stream()
                 .filter(entry -> entry.getSpellingsList().contains(recipient.getDomain()))
@@ -65,12 +73,17 @@ final class NoticePreview {
 
     private static NoticeRoot fetchRoot(Backend backend, Undo undo, String address) {
         if (undo.getId() == 0) {
-            throw new ApiException(ApiException.Code.CONFLICT, "no undo awaits its commit; leave out the mailbox to see an example");
+            throw new ApiException(
+                    ApiException.Code.CONFLICT, "no undo awaits its commit; leave out the mailbox to see an example");
         }
-        InspectUndo.Builder inspect = InspectUndo.newBuilder().setUndo(undo.getId()).setAddress(address);
-        UndoMailboxView view = backend.callShard(backend.findShard(address), ControlRequest.newBuilder().setInspectUndo(inspect)).getUndoMailbox();
+        InspectUndo.Builder inspect =
+                InspectUndo.newBuilder().setUndo(undo.getId()).setAddress(address);
+        UndoMailboxView view = backend.callShard(
+                        backend.findShard(address), ControlRequest.newBuilder().setInspectUndo(inspect))
+                .getUndoMailbox();
         if (!view.hasNotice()) {
-            throw ApiException.notFound("undo " + Names.formatUndo(undo.getId()) + " changes nothing in " + address + ", so it sends no notice");
+            throw ApiException.notFound("undo " + Names.formatUndo(undo.getId()) + " changes nothing in " + address
+                    + ", so it sends no notice");
         }
         return view.getNotice();
     }

@@ -1,40 +1,46 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.store.notice.NoticePhrase;
-import org.mailrewind.model.proto.NoticeWording;
-import org.mailrewind.mime.HeaderBlock;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import org.mailrewind.coordinator.proto.Undo;
-import org.mailrewind.model.proto.DomainWording;
-import org.mailrewind.model.DomainNames;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.mailrewind.store.notice.NoticeWordings;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.mailrewind.admin.http.ApiException;
-import java.util.ArrayList;
-import org.mailrewind.admin.http.Fields;
-import org.mailrewind.coordinator.state.Names;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import org.mailrewind.admin.http.Router;
-import java.util.stream.Stream;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
-import org.mailrewind.coordinator.proto.SetNotice;
-import org.mailrewind.coordinator.proto.CoordinatorState;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.admin.http.ApiException;
+import org.mailrewind.admin.http.Fields;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
+import org.mailrewind.admin.http.Router;
 import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.SetNotice;
 import org.mailrewind.coordinator.proto.Subject;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.state.Names;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.model.DomainNames;
+import org.mailrewind.model.proto.DomainWording;
+import org.mailrewind.model.proto.NoticeWording;
+import org.mailrewind.store.notice.NoticePhrase;
+import org.mailrewind.store.notice.NoticeWordings;
 
 /** The sender and text of undo notices. */
 public record NoticeRoutes(Backend backend) {
     private static final String[] WORDING_FIELDS = {"sender", "subject", "text", "phrases"};
+    private static final String[] PHRASE_NAMES =
+            Stream.of(NoticePhrase.values()).map(NoticePhrase::getName).toArray(String[]::new);
 
     public void register(Router router) {
         router.addQuery("/notice", _ -> describeSettings());
         router.addQuery("/notice/preview", request -> NoticePreview.render(backend, request));
         router.addAction("POST", "/notice", this::setWording);
-        router.addAction("DELETE", "/notice", request -> submit(request, parseScope(request).setReplaces(true)));
+        router.addAction(
+                "DELETE",
+                "/notice",
+                request -> submit(request, parseScope(request).setReplaces(true)));
     }
 
     /** Parses the field {@code notice} of an undo request. */
@@ -46,7 +52,8 @@ public record NoticeRoutes(Backend backend) {
 
     private JsonNode setWording(Request request) throws InterruptedException {
         NoticeWording wording = parseWording(request.readFields(WORDING_FIELDS));
-        boolean replaces = request.findParameter("replace").filter("true"::equals).isPresent();
+        boolean replaces =
+                request.findParameter("replace").filter("true"::equals).isPresent();
         if (!replaces && wording.getSerializedSize() == 0) {
             throw ApiException.invalid("give a sender, a subject, a text or a phrase");
         }
@@ -54,13 +61,13 @@ public record NoticeRoutes(Backend backend) {
     }
 
     private static NoticeWording parseWording(Fields fields) {
-        String[] phraseNames = Stream.of(NoticePhrase.values()).map(NoticePhrase::getName).toArray(String[]::new);
         NoticeWording.Builder wording = NoticeWording.newBuilder();
         try {
             fields.findText("sender").map(NoticeWordings::encodeSender).ifPresent(wording::setSender);
             fields.findText("subject").map(NoticeWordings::encodeSubject).ifPresent(wording::setSubject);
             fields.findText("text").map(NoticeWordings::encodeText).ifPresent(wording::setText);
-            fields.findObject("phrases", phraseNames).ifPresent(phrases -> wording.addAllPhrases(NoticeWordings.encodePhrases(phrases::findText)));
+            fields.findObject("phrases", PHRASE_NAMES)
+                    .ifPresent(phrases -> wording.addAllPhrases(NoticeWordings.encodePhrases(phrases::findText)));
         } catch (IllegalArgumentException e) {
             throw ApiException.invalid(String.valueOf(e.getMessage()));
         }
@@ -72,7 +79,8 @@ public record NoticeRoutes(Backend backend) {
         request.findParameter("undo").ifPresent(id -> change.setUndo(UndoRoutes.parseUndoId(id)));
         request.findParameter("domain")
                 .map(Arguments::parseDomain)
-                .ifPresent(domain -> change.addAllDomainSpellings(DomainNames.listSpellings(DomainNames.toAscii(domain))));
+                .ifPresent(
+                        domain -> change.addAllDomainSpellings(DomainNames.listSpellings(DomainNames.toAscii(domain))));
         if (change.getUndo() != 0 && change.getDomainSpellingsCount() > 0) {
             throw ApiException.invalid("a wording belongs to a domain or to an undo, not to both");
         }
@@ -113,13 +121,15 @@ public record NoticeRoutes(Backend backend) {
         ObjectNode phrases = json.putObject("phrases");
         for (int index = 0; index < wording.getPhrasesCount(); index++) {
             if (!wording.getPhrases(index).isEmpty()) {
-                phrases.put(NoticePhrase.values()[index].getName(), wording.getPhrases(index));
+                phrases.put(PHRASE_NAMES[index], wording.getPhrases(index));
             }
         }
         return json;
     }
 
     private static @Nullable String decodeField(String value) {
-        return value.isEmpty() ? null : HeaderBlock.of(("Field: " + value + "\r\n").getBytes(UTF_8)).findText("Field");
+        return value.isEmpty()
+                ? null
+                : HeaderBlock.of(("Field: " + value + "\r\n").getBytes(UTF_8)).findText("Field");
     }
 }

@@ -1,6 +1,5 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.client.proto.RescanProgress;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.mailrewind.admin.http.Json;
 import org.mailrewind.client.proto.ChangeTotal;
 import org.mailrewind.client.proto.MailboxTotal;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.RescanProgress;
 import org.mailrewind.client.proto.UndoMailboxView;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.coordinator.placement.Topologies;

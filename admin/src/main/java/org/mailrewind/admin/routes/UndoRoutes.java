@@ -1,11 +1,10 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.client.proto.Rescan;
-import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.mailrewind.admin.http.ApiException;
@@ -20,6 +19,7 @@ import org.mailrewind.client.proto.GetRetention;
 import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.Rescan;
 import org.mailrewind.client.proto.UndoMailboxView;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.coordinator.proto.ChangeUndo;
@@ -57,7 +57,8 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
             "until",
             "cancel_operations",
             "cancel_clients",
-            "revert_undos", "notice");
+            "revert_undos",
+            "notice");
 
     public void register(Router router) {
         router.addQuery("/undos", _ -> listUndos());
@@ -94,10 +95,10 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
         Fields fields = request.readFields(REPAIR_FIELDS.toArray(String[]::new));
         Repair repair = parseRepair(fields, backend.getTimeMs());
         checkTimesUsable(repair.getSince(), repair.getUntil());
-        ChangeUndo.Builder change = ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_REPAIR).setRepair(repair);
+        ChangeUndo.Builder change =
+                ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_REPAIR).setRepair(repair);
         NoticeRoutes.findUndoWording(backend, fields).ifPresent(change::setNotice);
-        return change(request, change,
-                REWIND_WAIT_MS);
+        return change(request, change, REWIND_WAIT_MS);
     }
 
     private JsonNode replay(Request request) throws InterruptedException {

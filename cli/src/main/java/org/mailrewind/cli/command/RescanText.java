@@ -1,10 +1,11 @@
 package org.mailrewind.cli.command;
 
-import org.mailrewind.cli.output.ProgressBar;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.mailrewind.cli.output.Text.formatCount;
 import static org.mailrewind.cli.output.Text.formatSeconds;
 import static org.mailrewind.cli.output.Text.formatValue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import org.mailrewind.cli.output.ProgressBar;
 
 /** The text forms of the {@code rescan} object of an undo's status and report. */
 final class RescanText {
@@ -32,12 +33,16 @@ final class RescanText {
 
     /** Shows the rescan and returns true, unless there is none or it is done. */
     static boolean showProgress(ProgressBar progress, JsonNode rescan) {
-        double fraction = rescan.path("scans_done").asDouble() / Math.max(1, rescan.path("scans_total").asLong());
+        double fraction = rescan.path("scans_done").asDouble()
+                / Math.max(1, rescan.path("scans_total").asLong());
         switch (rescan.path("state").asText()) {
             case "counting" -> progress.update("selecting", 0, "deliveries to rescan");
             case "paused" -> progress.update("rescan paused", fraction, formatValue(rescan.path("error")));
             case "estimated", "scanning" ->
-                progress.update(rescan.hasNonNull("seconds_left") ? "rescanning" : "estimating", fraction, formatProgress(rescan));
+                progress.update(
+                        rescan.hasNonNull("seconds_left") ? "rescanning" : "estimating",
+                        fraction,
+                        formatProgress(rescan));
             default -> {
                 return false;
             }
@@ -49,8 +54,10 @@ final class RescanText {
         return formatCount(rescan.path("selected").asLong(), "email") + " selected, "
                 + formatCount(rescan.path("scans_done").asLong()) + " of "
                 + formatCount(rescan.path("scans_total").asLong(), "scan") + " done"
-                + (rescan.hasNonNull("seconds_left") && !rescan.path("state").asText().equals("done")
-                        ? ", expected to take " + formatSeconds(rescan.path("seconds_left").asDouble()) + " more"
+                + (rescan.hasNonNull("seconds_left")
+                                && !rescan.path("state").asText().equals("done")
+                        ? ", expected to take "
+                                + formatSeconds(rescan.path("seconds_left").asDouble()) + " more"
                         : "");
     }
 }

@@ -70,7 +70,8 @@ final class UndoCommands extends BaseCommand {
 
         @Option(
                 names = "--rescan",
-                description = "Ask the spam scanner again, and let the filter see its new header fields in place of the old ones.")
+                description =
+                        "Ask the spam scanner again, and let the filter see its new header fields in place of the old ones.")
         boolean rescan;
 
         @Option(
@@ -87,7 +88,10 @@ final class UndoCommands extends BaseCommand {
         @Nullable
         String since;
 
-        @Option(names = "--until", paramLabel = "POINT", description = "Where --filter, --rescan and --cancel-client end.")
+        @Option(
+                names = "--until",
+                paramLabel = "POINT",
+                description = "Where --filter, --rescan and --cancel-client end.")
         @Nullable
         String until;
 
@@ -110,15 +114,24 @@ final class UndoCommands extends BaseCommand {
                         "Drop the repair of an earlier undo. If its filter is still active, the previous one returns at commit. Repeatable.")
         List<String> undoIds = new ArrayList<>();
 
-        @Option(names = "--notice-sender", paramLabel = "SENDER", description = "The From field of this undo's notices.")
+        @Option(
+                names = "--notice-sender",
+                paramLabel = "SENDER",
+                description = "The From field of this undo's notices.")
         @Nullable
         String noticeSender;
 
-        @Option(names = "--notice-subject", paramLabel = "SUBJECT", description = "The Subject field of this undo's notices.")
+        @Option(
+                names = "--notice-subject",
+                paramLabel = "SUBJECT",
+                description = "The Subject field of this undo's notices.")
         @Nullable
         String noticeSubject;
 
-        @Option(names = "--notice-text", paramLabel = "FILE", description = "The text of this undo's notices; see `notice preview`.")
+        @Option(
+                names = "--notice-text",
+                paramLabel = "FILE",
+                description = "The text of this undo's notices; see `notice preview`.")
         @Nullable
         Path noticeTextFile;
 

@@ -1,6 +1,5 @@
 package org.mailrewind.coordinator.driver;
 
-import org.mailrewind.coordinator.state.NoticeCommands;
 import java.util.List;
 import java.util.Optional;
 import org.mailrewind.coordinator.proto.CoordinatorState;
@@ -8,6 +7,7 @@ import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
 import org.mailrewind.coordinator.proto.Filter;
 import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.state.NoticeCommands;
 import org.mailrewind.coordinator.state.RepairFilters;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
@@ -45,7 +45,9 @@ final class Queries {
                                         .map(undo -> RepairFilters.addForecast(state, undo))));
             case SUBJECT_AUDIT -> result.addAllAuditEntries(state.getAuditEntriesList());
             case SUBJECT_TOPOLOGY -> result.setTopology(state.getTopology());
-            case SUBJECT_NOTICES -> result.setNoticeSettings(state.getNoticeSettings()).addAllUndos(toList(NoticeCommands.findRevisableUndo(state)));
+            case SUBJECT_NOTICES ->
+                result.setNoticeSettings(state.getNoticeSettings())
+                        .addAllUndos(toList(NoticeCommands.findRevisableUndo(state)));
             case UNRECOGNIZED -> result;
         };
     }

@@ -1,10 +1,11 @@
 package org.mailrewind.coordinator.driver;
 
-import org.mailrewind.client.proto.RescanProgress;
-import org.mailrewind.client.proto.UndoProgress;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Collections;
+import org.mailrewind.client.proto.RescanProgress;
+import org.mailrewind.client.proto.UndoProgress;
+
 /** Sums the shards' progress in a rescan. */
 final class RescanTotals {
     private RescanTotals() {}
@@ -37,7 +38,8 @@ final class RescanTotals {
         }
         if (total.getCounted() && (untimedScansByNode.isEmpty() || timedScanCount > 0)) {
             double msPerScan = (double) timedMs / Math.max(1, timedScanCount);
-            untimedScansByNode.forEach((node, count) -> remainingMsByNode.merge(node, Math.round(count * msPerScan), Long::sum));
+            untimedScansByNode.forEach(
+                    (node, count) -> remainingMsByNode.merge(node, Math.round(count * msPerScan), Long::sum));
             total.setRemainingMs(Collections.max(remainingMsByNode.values()));
         }
         return total.build();

@@ -15,7 +15,6 @@ import org.mailrewind.coordinator.proto.NodeProgress;
 import org.mailrewind.coordinator.proto.StepResult;
 import org.mailrewind.coordinator.proto.StepSummary;
 import org.mailrewind.coordinator.proto.Undo;
-import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
 
 /** Repeats one directive to every shard until it is done there, and sums the shards' progress. */
@@ -38,9 +37,7 @@ final class UndoTask implements ShardTask {
         this.undo = undo;
         this.environment = environment;
         int shardCount = environment.getShardCount();
-        directive = UndoDirectives.create(
-                        undo, environment.state().get())
-                .toBuilder()
+        directive = UndoDirectives.create(undo, environment.state().get()).toBuilder()
                 .setWaitMs(Math.clamp(
                         shardCount * 1_000L / TARGET_POLLS_PER_SECOND, MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS))
                 .build();

@@ -1,21 +1,21 @@
 package org.mailrewind.coordinator.state;
 
-import org.mailrewind.model.proto.NoticeWording;
 import java.util.ArrayList;
-import java.util.Objects;
-import org.mailrewind.model.WordingLayers;
 import java.util.List;
-import org.mailrewind.coordinator.proto.SetNotice;
-import java.util.Optional;
-import org.mailrewind.coordinator.proto.Undo;
-import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
-import org.mailrewind.model.proto.NoticeSettings;
-import java.util.TreeMap;
-import org.mailrewind.model.proto.DomainWording;
-import org.mailrewind.coordinator.proto.CoordinatorState;
 import java.util.Map;
-import org.mailrewind.model.proto.RepairKind;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
+import org.mailrewind.coordinator.proto.SetNotice;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.model.WordingLayers;
+import org.mailrewind.model.proto.DomainWording;
+import org.mailrewind.model.proto.NoticeSettings;
+import org.mailrewind.model.proto.NoticeWording;
+import org.mailrewind.model.proto.RepairKind;
 
 /** Keeps the operators' wording for notices. */
 public final class NoticeCommands {
@@ -48,13 +48,16 @@ public final class NoticeCommands {
         } else {
             Map<String, DomainWording> domains = new TreeMap<>();
             settings.getDomainsList().forEach(domain -> domains.put(domain.getSpellings(0), domain));
-            DomainWording current = Objects.requireNonNullElse(domains.remove(change.getDomainSpellings(0)), DomainWording.getDefaultInstance());
+            DomainWording current = Objects.requireNonNullElse(
+                    domains.remove(change.getDomainSpellings(0)), DomainWording.getDefaultInstance());
             NoticeWording wording = applyChange(current.getWording(), change);
- if (wording.getSerializedSize() > 0) {
-                domains.put(change.getDomainSpellings(0), DomainWording.newBuilder()
-                        .addAllSpellings(change.getDomainSpellingsList())
-                        .setWording(wording)
-                        .build());
+            if (wording.getSerializedSize() > 0) {
+                domains.put(
+                        change.getDomainSpellings(0),
+                        DomainWording.newBuilder()
+                                .addAllSpellings(change.getDomainSpellingsList())
+                                .setWording(wording)
+                                .build());
             }
             settings.clearDomains().addAllDomains(domains.values());
         }
@@ -75,6 +78,8 @@ public final class NoticeCommands {
         if (repair.getCancelledOperationsCount() > 0) {
             kinds.add(RepairKind.REPAIR_KIND_CANCELLED_OPERATION);
         }
-        return kinds.size() == 1 && repair.getRevertedUndosCount() == 0 ? kinds.getFirst() : RepairKind.REPAIR_KIND_GENERAL;
+        return kinds.size() == 1 && repair.getRevertedUndosCount() == 0
+                ? kinds.getFirst()
+                : RepairKind.REPAIR_KIND_GENERAL;
     }
 }

@@ -1,7 +1,5 @@
 package org.mailrewind.coordinator.state;
 
-import org.mailrewind.model.WordingLayers;
-import org.mailrewind.coordinator.proto.SetNotice;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +10,7 @@ import org.mailrewind.coordinator.proto.ChangeUndo;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.OpenUndo;
 import org.mailrewind.coordinator.proto.Origin;
+import org.mailrewind.coordinator.proto.SetNotice;
 import org.mailrewind.coordinator.proto.StepResult;
 import org.mailrewind.coordinator.proto.StepSummary;
 import org.mailrewind.coordinator.proto.Undo;
@@ -19,6 +18,7 @@ import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoGoal;
 import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.WordingLayers;
 
 /** Opens and changes undos. {@link UndoTransitions} decides the states; this class carries out their effects. */
 final class UndoCommands {
@@ -182,8 +182,7 @@ final class UndoCommands {
                 new RepairValidator(state, undo.getRewindPoint(), undo.getClockSkewMs()).validate(repair);
                 setRepair(undo, repair, undo.getRepairRevision());
                 // Nobody has seen the revised repair's report, so the undo no longer continues by itself.
-                startStep(undo                        .setGoal(UndoGoal.UNDO_GOAL_MANUAL)
-                        .clearSummary());
+                startStep(undo.setGoal(UndoGoal.UNDO_GOAL_MANUAL).clearSummary());
             }
             case UNDO_ACTION_REPLAY -> startStep(undo.setPaused(false).clearSummary());
             case UNDO_ACTION_COMMIT -> {

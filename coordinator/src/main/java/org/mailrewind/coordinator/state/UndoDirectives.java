@@ -1,11 +1,10 @@
 package org.mailrewind.coordinator.state;
 
-import org.mailrewind.coordinator.proto.CoordinatorState;
-import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoOrBuilder;
 import org.mailrewind.coordinator.proto.UndoState;

@@ -1,8 +1,5 @@
 package org.mailrewind.coordinator.state;
 
-import org.mailrewind.model.proto.RepairKind;
-import org.mailrewind.coordinator.proto.SetNotice;
-import org.mailrewind.model.proto.NoticeWording;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_ABORT;
 import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_COMMIT;
@@ -42,6 +39,7 @@ import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.OpenUndo;
 import org.mailrewind.coordinator.proto.OperationResult;
 import org.mailrewind.coordinator.proto.Origin;
+import org.mailrewind.coordinator.proto.SetNotice;
 import org.mailrewind.coordinator.proto.StepResult;
 import org.mailrewind.coordinator.proto.StepSummary;
 import org.mailrewind.coordinator.proto.Undo;
@@ -49,6 +47,8 @@ import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoGoal;
 import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.proto.NoticeWording;
+import org.mailrewind.model.proto.RepairKind;
 
 class CommandsTest {
     private static final Point START = Point.newBuilder().setTimeMs(1_000).build();
@@ -522,10 +522,17 @@ class CommandsTest {
 
     @Test
     void onlyACommitCarriesTheWordingThatFitsItsRepair() {
-state = state.toBuilder().setTopology(state.getTopology().toBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_2.getNumber())).build();
-        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, Repair.newBuilder().addCancelledClients("192.0.2.1").build()));
+        state = state.toBuilder()
+                .setTopology(state.getTopology().toBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_2.getNumber()))
+                .build();
+        submit(createOpening(
+                UndoGoal.UNDO_GOAL_REPLAY,
+                START,
+                Repair.newBuilder().addCancelledClients("192.0.2.1").build()));
         endAllSteps();
-        SetNotice.Builder change = SetNotice.newBuilder().setUndo(getUndo().getId()).setWording(NoticeWording.newBuilder().setSubject("Hello"));
+        SetNotice.Builder change = SetNotice.newBuilder()
+                .setUndo(getUndo().getId())
+                .setWording(NoticeWording.newBuilder().setSubject("Hello"));
         submit(Command.newBuilder().setSetNotice(change));
         assertThat(getStateName()).isEqualTo("replayed");
         assertThat(createDirective().hasNoticeSettings()).isFalse();
@@ -533,15 +540,19 @@ state = state.toBuilder().setTopology(state.getTopology().toBuilder().setFeature
         submit(createCommit(getUndo().getRepairRevision()));
 
         assertThat(createDirective().getNoticeSettings().getUndo())
-                .isEqualTo(change.getWording().toBuilder().setRepairKind(RepairKind.REPAIR_KIND_CANCELLED_CLIENT).build());
+                .isEqualTo(change.getWording().toBuilder()
+                        .setRepairKind(RepairKind.REPAIR_KIND_CANCELLED_CLIENT)
+                        .build());
         assertThat(getRefusal(Command.newBuilder().setSetNotice(change))).contains("cannot change");
     }
 
     @Test
     void wordingsAreBoundedInTotal() {
-        SetNotice.Builder change = SetNotice.newBuilder().setWording(NoticeWording.newBuilder().setText("x".repeat(NoticeCommands.MAX_SETTINGS_BYTES / 2)));
+        SetNotice.Builder change = SetNotice.newBuilder()
+                .setWording(NoticeWording.newBuilder().setText("x".repeat(NoticeCommands.MAX_SETTINGS_BYTES / 2)));
         submit(Command.newBuilder().setSetNotice(change));
-        assertThat(getRefusal(Command.newBuilder().setSetNotice(change.addDomainSpellings("example.org")))).contains("must not exceed");
+        assertThat(getRefusal(Command.newBuilder().setSetNotice(change.addDomainSpellings("example.org"))))
+                .contains("must not exceed");
     }
 
     private long submit(Command.Builder command) {

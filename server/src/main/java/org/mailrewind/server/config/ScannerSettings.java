@@ -1,11 +1,14 @@
 package org.mailrewind.server.config;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 import java.net.URI;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
 /** The {@code scanner} section. */
 public record ScannerSettings(
-        @Setting("The address of rspamd's normal worker, such as `http://127.0.0.1:11333`. A rescan needs it on every storage node.") @Nullable
+        @Setting(
+                "The address of rspamd's normal worker, such as `http://127.0.0.1:11333`. A rescan needs it on every storage node.")
+        @Nullable
         URI url,
 
         @Setting(value = "The scans that this node has in flight.", defaultValue = "8", minimum = 1)
@@ -22,7 +25,8 @@ public record ScannerSettings(
                         || url.getUserInfo() != null
                         || url.getQuery() != null
                         || url.getFragment() != null)) {
-            throw new InvalidSettingException("url", "expected http://HOST:PORT or https://HOST:PORT, with an optional path");
+            throw new InvalidSettingException(
+                    "url", "expected http://HOST:PORT or https://HOST:PORT, with an optional path");
         }
         if (concurrency > MAX_CONCURRENCY) {
             throw new InvalidSettingException("concurrency", "the maximum is " + MAX_CONCURRENCY);

@@ -1,9 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.model.proto.NoticeRoot;
-import org.mailrewind.model.proto.NoticePage;
-import org.mailrewind.store.notice.NoticeSummary;
-import org.mailrewind.store.NoticeRecords;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
@@ -21,6 +17,8 @@ import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.FollowUp;
 import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.NoticePage;
+import org.mailrewind.model.proto.NoticeRoot;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.replay.Notice;
@@ -28,11 +26,13 @@ import org.mailrewind.shard.proto.DeliverFollowUp;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.FollowUpTable;
 import org.mailrewind.store.MailboxWriter;
+import org.mailrewind.store.NoticeRecords;
 import org.mailrewind.store.PendingTask;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.UidRedirect;
+import org.mailrewind.store.notice.NoticeSummary;
 
 /**
  * Tells a user of the messages that rule 6 kept although a forwarded verb deleted them. A short notice is filed with
@@ -76,16 +76,19 @@ public final class FollowUps {
                 Objects.requireNonNull(shard.findAccount(mailbox.getId())).address());
         FollowUpTable followUps = mailbox.getFollowUps(undo);
         if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
-            NoticePage records = NoticeRecords.read(mailbox.getEmails(), followUps.listRecords(), List.of());
-            NoticeRoot root = NoticeSummary.of(records).buildRoot(NoticeRoot.newBuilder()
-                    .setUndo(undo)
-                    .setRecipient(recipient.value())
-                    .setMailboxId(mailbox.getId().value())
-                    .setTimeMs(shard.getTimeMs())
-                    .setFollowUpRevision(followUps.getStatus().revision()));
-            return UnsafeByteOperations.unsafeWrap(shard.createNoticeRenderer(root).render(records));
+            NoticePage records = NoticeRecords.read(mailbox.getEmails(), followUps.listRecords(), List.of(), _ -> {});
+            NoticeRoot root = NoticeSummary.of(records)
+                    .buildRoot(NoticeRoot.newBuilder()
+                            .setUndo(undo)
+                            .setRecipient(recipient.value())
+                            .setMailboxId(mailbox.getId().value())
+                            .setTimeMs(shard.getTimeMs())
+                            .setFollowUpRevision(followUps.getStatus().revision()));
+            return UnsafeByteOperations.unsafeWrap(
+                    shard.createNoticeRenderer(root).render(records));
         }
-        MailboxDiff diff = MailboxDiff.newBuilder().addAllChanges(followUps.listRecords()).build();
+        MailboxDiff diff =
+                MailboxDiff.newBuilder().addAllChanges(followUps.listRecords()).build();
         Notice notice = new Notice(
                 undo, recipient, shard.getTimeMs(), diff, id -> readReleasedSubject(mailbox.getEmails(), id), true);
         return UnsafeByteOperations.unsafeWrap(notice.toBytes());

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.model.proto.NoticeSettings;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +8,7 @@ import org.mailrewind.client.proto.Point;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.NoticeSettings;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.store.MailboxWriter;

@@ -1,7 +1,5 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.shard.undo.state.RescanRows;
-import org.mailrewind.shard.undo.rescan.SpamScanner;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,10 +11,12 @@ import org.mailrewind.shard.proto.FollowerResult;
 import org.mailrewind.shard.proto.FollowerTask;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.undo.leader.UndoLeader;
+import org.mailrewind.shard.undo.rescan.SpamScanner;
 import org.mailrewind.shard.undo.state.CutoverApplier;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
 import org.mailrewind.shard.undo.state.DirectiveApplier;
 import org.mailrewind.shard.undo.state.ReleasedCutoverApplier;
+import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.shard.undo.worker.FollowerWorker;
 import org.mailrewind.shard.undo.worker.ShardContext;

@@ -1,7 +1,5 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.shard.undo.rescan.SpamScanner;
-import org.mailrewind.shard.undo.rescan.ScannerOptions;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -15,6 +13,8 @@ import org.mailrewind.shard.ShardHost;
 import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 import org.mailrewind.shard.undo.pacing.LoadSampler;
 import org.mailrewind.shard.undo.pacing.Pacer;
+import org.mailrewind.shard.undo.rescan.ScannerOptions;
+import org.mailrewind.shard.undo.rescan.SpamScanner;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.shard.undo.worker.UndoResources;

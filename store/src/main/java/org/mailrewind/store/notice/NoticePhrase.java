@@ -1,6 +1,7 @@
 package org.mailrewind.store.notice;
 
 import java.util.Locale;
+
 /** The fixed phrases of a notice, which an operator can replace. Stored wordings depend on the order. */
 public enum NoticePhrase {
     RESTORED_COUNT("Messages restored:"),

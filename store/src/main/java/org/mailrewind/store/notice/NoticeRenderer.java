@@ -88,8 +88,7 @@ public final class NoticeRenderer {
     private byte[] renderEmail(NoticeOutput json) {
         ByteArrayOutputStream email = new ByteArrayOutputStream(8192);
         email.writeBytes(renderPrefix());
-        email.writeBytes(Base64.getMimeEncoder()
-                .encode(json.toBytes()));
+        email.writeBytes(Base64.getMimeEncoder().encode(json.toBytes()));
         email.writeBytes(CLOSING_BOUNDARY.getBytes(US_ASCII));
         return email.toByteArray();
     }

@@ -1,7 +1,7 @@
 package org.mailrewind.store.notice;
 
-import org.mailrewind.model.WordingLayers;
 import java.util.List;
+import org.mailrewind.model.WordingLayers;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.EmailDescription;
@@ -89,7 +89,7 @@ final class NoticeText {
                     switch (wording.getRepairKind()) {
                         case REPAIR_KIND_FILTER -> FILTER_INTRODUCTION;
                         case REPAIR_KIND_CANCELLED_CLIENT -> CLIENT_INTRODUCTION;
-case REPAIR_KIND_CANCELLED_OPERATION -> OPERATION_INTRODUCTION;
+                        case REPAIR_KIND_CANCELLED_OPERATION -> OPERATION_INTRODUCTION;
                         case REPAIR_KIND_GENERAL -> GENERAL_INTRODUCTION;
                         case UNRECOGNIZED -> throw new IllegalArgumentException("unknown repair kind");
                     });

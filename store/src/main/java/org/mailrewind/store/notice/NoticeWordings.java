@@ -1,17 +1,18 @@
 package org.mailrewind.store.notice;
 
-import java.util.stream.Collectors;
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.regex.Matcher;
+
 import java.util.ArrayList;
-import java.util.Locale;
 import java.util.Base64;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Locale;
 import java.util.Optional;
-import org.mailrewind.model.DomainNames;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.DomainNames;
 
 /** Validates and encodes an operator's wording. Methods throw {@link IllegalArgumentException} with the cause. */
 public final class NoticeWordings {
@@ -62,7 +63,12 @@ public final class NoticeWordings {
         String stripped = checkSize("text", text.replaceFirst("^\uFEFF", "").strip(), MAX_TEXT_BYTES);
         StringBuilder lines = new StringBuilder();
         for (String line : stripped.lines().map(String::stripTrailing).toList()) {
-            lines.append(line.isEmpty() ? "\r\n" : LINE_PART.matcher(checkLine("text", line, MAX_TEXT_BYTES)).replaceAll("$1$2\r\n"));
+            lines.append(
+                    line.isEmpty()
+                            ? "\r\n"
+                            : LINE_PART
+                                    .matcher(checkLine("text", line, MAX_TEXT_BYTES))
+                                    .replaceAll("$1$2\r\n"));
         }
         return lines.toString();
     }
@@ -95,7 +101,8 @@ public final class NoticeWordings {
         return ENCODED_WORD_TEXT
                 .matcher(text)
                 .results()
-                .map(part -> "=?UTF-8?B?" + Base64.getEncoder().encodeToString(part.group().getBytes(UTF_8)) + "?=")
+                .map(part -> "=?UTF-8?B?"
+                        + Base64.getEncoder().encodeToString(part.group().getBytes(UTF_8)) + "?=")
                 .collect(Collectors.joining("\r\n "));
     }
 
@@ -103,10 +110,14 @@ public final class NoticeWordings {
         Matcher control = CONTROL_CHARACTER.matcher(checkSize(name, line, maxBytes));
         if (control.find()) {
             throw new IllegalArgumentException(String.format(
-                    Locale.ROOT, "the notice's %s must not contain U+%04X", name, control.group().codePointAt(0)));
+                    Locale.ROOT,
+                    "the notice's %s must not contain U+%04X",
+                    name,
+                    control.group().codePointAt(0)));
         }
         if (line.contains(BOUNDARY)) {
-            throw new IllegalArgumentException("the notice's " + name + " must not contain its MIME boundary, " + BOUNDARY);
+            throw new IllegalArgumentException(
+                    "the notice's " + name + " must not contain its MIME boundary, " + BOUNDARY);
         }
         return line;
     }
@@ -114,7 +125,8 @@ public final class NoticeWordings {
     private static String checkSize(String name, String text, int maxBytes) {
         int sizeBytes = text.getBytes(UTF_8).length;
         if (sizeBytes == 0 || sizeBytes > maxBytes) {
-            throw new IllegalArgumentException("the notice's " + name + " must have 1 to " + maxBytes + " bytes, not " + sizeBytes);
+            throw new IllegalArgumentException(
+                    "the notice's " + name + " must have 1 to " + maxBytes + " bytes, not " + sizeBytes);
         }
         return text;
     }

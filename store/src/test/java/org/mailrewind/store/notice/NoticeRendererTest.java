@@ -1,31 +1,33 @@
 package org.mailrewind.store.notice;
 
-import org.mailrewind.model.proto.ChangeRecord;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.mailrewind.model.proto.MessageImage;
-import org.junit.jupiter.api.Test;
-import org.mailrewind.model.proto.ChangeKind;
-import org.mailrewind.model.proto.FlagSet;
-import org.mailrewind.model.proto.NoticeChange;
-import org.mailrewind.model.proto.RepairKind;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.mailrewind.model.proto.NoticeWording;
-import org.mailrewind.mime.HeaderBlock;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.nio.file.Path;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.nio.file.Files;
-import java.util.Random;
-import java.nio.ByteBuffer;
-import org.mailrewind.model.proto.EmailDescription;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Optional;
-import java.io.IOException;
-import org.mailrewind.model.proto.NoticeRoot;
-import org.mailrewind.model.proto.FolderRecord;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.model.proto.EmailDescription;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.FolderRecord;
+import org.mailrewind.model.proto.MessageImage;
+import org.mailrewind.model.proto.NoticeChange;
+import org.mailrewind.model.proto.NoticeRoot;
+import org.mailrewind.model.proto.NoticeWording;
+import org.mailrewind.model.proto.RepairKind;
+
 class NoticeRendererTest {
     private static final String HOSTILE = "a\"\\\r\n--=_notice--\r\n\u202e\u2028\u0085é€😀\ud800";
 
@@ -57,7 +59,8 @@ class NoticeRendererTest {
         NoticeWording wording = NoticeWording.newBuilder()
                 .setText(NoticeWordings.encodeText("😀".repeat(1000) + " word".repeat(500)))
                 .setSender(NoticeWordings.encodeSender("\"".repeat(380) + " <a@example.org>"))
-                .addAllPhrases(NoticeWordings.encodePhrases(_ -> Optional.of("x".repeat(NoticeWordings.MAX_PHRASE_BYTES))))
+                .addAllPhrases(
+                        NoticeWordings.encodePhrases(_ -> Optional.of("x".repeat(NoticeWordings.MAX_PHRASE_BYTES))))
                 .build();
         for (int round = 0; round < 300; round++) {
             StringBuilder text = new StringBuilder("😀".repeat(round % 3 == 0 ? round : 0));
@@ -67,7 +70,8 @@ class NoticeRendererTest {
             summary.addFolder(FolderRecord.newBuilder().setName(text + HOSTILE).build());
             NoticeRoot root = summary.buildRoot(NoticeRoot.newBuilder().setRecipient("ann@example.org"));
 
-            byte[] email = NoticeRenderer.of(NoticeRoot.parseFrom(root.toByteArray()), wording).render();
+            byte[] email = NoticeRenderer.of(NoticeRoot.parseFrom(root.toByteArray()), wording)
+                    .render();
 
             assertThat(email).hasSize(NoticeRenderer.of(root, wording).computeSizeBytes());
             assertThat(new String(email, ISO_8859_1).lines())
@@ -82,15 +86,19 @@ class NoticeRendererTest {
         NoticeRoot root = createRoot(200, false);
         NoticeRenderer renderer = NoticeRenderer.of(root, NoticeWording.getDefaultInstance());
 
-        assertThat(root.getListed().getChangesList()).hasSize(50).allMatch(listed -> listed.getChange().getCompensation());
+        assertThat(root.getListed().getChangesList())
+                .hasSize(50)
+                .allMatch(listed -> listed.getChange().getCompensation());
         assertThat(renderer.isSelfContained()).isFalse();
         assertThat(renderer.renderText())
-                .endsWith("\r\n\r\nFurther changes, not listed here: 349\r\nThe attached file changes.json lists every change.\r\n");
+                .endsWith(
+                        "\r\n\r\nFurther changes, not listed here: 349\r\nThe attached file changes.json lists every change.\r\n");
     }
 
     @Test
     void wordingIsNormalizedOrRefused() {
-        assertThat(NoticeWordings.encodeText("\uFEFFone \r\n\r\n  two\rthree\n\n")).isEqualTo("one\r\n\r\n  two\r\nthree\r\n");
+        assertThat(NoticeWordings.encodeText("\uFEFFone \r\n\r\n  two\rthree\n\n"))
+                .isEqualTo("one\r\n\r\n  two\r\nthree\r\n");
         assertThat(NoticeWordings.encodeSender(" \"Desk, Inc.\"<Help@Bücher.example> "))
                 .isEqualTo("\"Desk, Inc.\" <Help@xn--bcher-kva.example>");
         assertThatThrownBy(() -> NoticeWordings.encodeSender("Help desk")).hasMessageContaining("must have the form");
@@ -108,7 +116,9 @@ class NoticeRendererTest {
                 .setSender("Hilfe <hilfe@example.de>")
                 .setSubject("=?UTF-8?B?R3LDvMOfZQ==?=")
                 .setText("Grüße\r\n")
-                .addAllPhrases(IntStream.range(0, 35).mapToObj(index -> "<phrase " + index + ">").toList())
+                .addAllPhrases(IntStream.range(0, 35)
+                        .mapToObj(index -> "<phrase " + index + ">")
+                        .toList())
                 .build();
     }
 
@@ -118,7 +128,10 @@ class NoticeRendererTest {
         for (int index = 0; index < changeCount; index++) {
             summary.addChange(createChange(index, texts.get(index % texts.size())));
             if (index > 0) {
-                summary.addFolder(FolderRecord.newBuilder().setName("Folder " + index).setKindValue(index % 4).build());
+                summary.addFolder(FolderRecord.newBuilder()
+                        .setName("Folder " + index)
+                        .setKindValue(index % 4)
+                        .build());
             }
         }
         return summary.buildRoot(NoticeRoot.newBuilder()
@@ -136,13 +149,18 @@ class NoticeRendererTest {
                 .setKindValue(index % 4)
                 .setReasonValue(index % 5)
                 .setCompensation(index % 2 == 1)
-                .setBefore(MessageImage.newBuilder().setFolder(text + "1").setFlags(FlagSet.newBuilder().setSystem(31).addKeywords("$Label")));
+                .setBefore(MessageImage.newBuilder()
+                        .setFolder(text + "1")
+                        .setFlags(FlagSet.newBuilder().setSystem(31).addKeywords("$Label")));
         if (change.getKind() != ChangeKind.CHANGE_KIND_REMOVED) {
             change.getAfterBuilder().setFolder(text + "2");
         }
         return NoticeChange.newBuilder()
                 .setChange(change)
-                .setEmail(EmailDescription.newBuilder().setSubject(text).setSender(text).setDateSeconds(999_999_999L * (index % 7)))
+                .setEmail(EmailDescription.newBuilder()
+                        .setSubject(text)
+                        .setSender(text)
+                        .setDateSeconds(999_999_999L * (index % 7)))
                 .build();
     }
 }

@@ -1,8 +1,5 @@
 package org.mailrewind.shard.undo.leader;
 
-import org.mailrewind.shard.undo.rescan.SpamScanner;
-import org.mailrewind.shard.undo.rescan.ShardRescan;
-import org.mailrewind.shard.undo.state.RescanRows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +17,10 @@ import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.proto.FinishStep;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.rescan.ShardRescan;
+import org.mailrewind.shard.undo.rescan.SpamScanner;
 import org.mailrewind.shard.undo.state.LoggedProgress;
+import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.shard.undo.worker.MailboxListing;
@@ -56,7 +56,7 @@ public final class UndoLeader {
         this.shard = shard;
         this.resources = resources;
         leaderThread = resources.threads().leader();
-        rescan = new ShardRescan(shard, scanner, () -> leaderThread.execute(this::reconcileJob));
+        rescan = new ShardRescan(shard, scanner, resources.pacer(), () -> leaderThread.execute(this::reconcileJob));
     }
 
     public void startLeading(long newTerm) {
@@ -118,7 +118,7 @@ public final class UndoLeader {
         }
         UndoState state = readState();
         rescan.reconcile(state);
- boolean hasWork = state.getSequence() != 0 && !state.getDone() && !RescanRows.isPending(state);
+        boolean hasWork = state.getSequence() != 0 && !state.getDone() && !RescanRows.isPending(state);
         if (job != null && (!hasWork || job.isStopped() || job.state.getStepId() != state.getStepId())) {
             stopJob();
         }
@@ -162,6 +162,7 @@ public final class UndoLeader {
                     && job.state.getSequence() == progress.getSequence()) {
                 job.driver.describeProgress(progress, view);
             }
+            rescan.describe(UndoRows.readState(view), progress);
             return progress.build();
         }
     }

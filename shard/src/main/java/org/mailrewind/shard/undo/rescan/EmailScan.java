@@ -1,24 +1,25 @@
 package org.mailrewind.shard.undo.rescan;
 
-import org.mailrewind.model.EmailId;
-import org.mailrewind.shard.undo.worker.ShardContext;
-import org.mailrewind.model.MailboxId;
-import org.mailrewind.store.StoredMailbox;
-import java.util.function.BooleanSupplier;
-import java.util.ArrayList;
-import org.mailrewind.model.MemoryBudget;
-import org.mailrewind.shard.undo.state.RescanRows;
-import org.mailrewind.model.proto.HistoryRecord;
-import org.mailrewind.store.ShardView;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import org.mailrewind.shard.proto.ScannedEmail;
-import org.mailrewind.model.Verbs;
-import java.util.stream.Stream;
-import org.mailrewind.model.proto.Deliver;
-import java.util.Objects;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.shard.proto.ScannedEmail;
+import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
+
 /** Scans the email that a group of deliveries shares. One thread uses it at a time. */
 final class EmailScan {
     /** Keeps an answer's command, and the time to apply it, small. A larger group takes several scans. */
@@ -66,7 +67,10 @@ final class EmailScan {
         try (memory) {
             ScanInput input = readInput(first);
             List<Member> equal = Stream.concat(
-                            Stream.of(first), members.stream().skip(1).filter(member -> readInput(member).equals(input)))
+                            Stream.of(first),
+                            members.stream()
+                                    .skip(1)
+                                    .filter(member -> readInput(member).equals(input)))
                     .limit(MAX_DELIVERY_COUNT)
                     .toList();
             List<String> recipients = equal.stream()
@@ -79,8 +83,10 @@ final class EmailScan {
             equal.forEach(member -> scanned.addEmailIds(member.emailId().value()));
             return new Result(scanned.build(), timed.durationNanos(), equal.size() == members.size());
         } catch (IOException e) {
-            throw new IOException(e.getMessage() + " (email " + first.emailId() + " to "
-                    + first.deliver().getEnvelope().getRecipient() + ")", e);
+            throw new IOException(
+                    e.getMessage() + " (email " + first.emailId() + " to "
+                            + first.deliver().getEnvelope().getRecipient() + ")",
+                    e);
         }
     }
 
@@ -90,7 +96,9 @@ final class EmailScan {
             for (Selection.Delivery delivery : group) {
                 MailboxId id = new MailboxId(delivery.mailboxId());
                 HistoryRecord record = getMailbox(view, id).getHistory().find(delivery.position());
-                Deliver deliver = Objects.requireNonNull(record, "the history is pinned").getVerb().getDeliver();
+                Deliver deliver = Objects.requireNonNull(record, "the history is pinned")
+                        .getVerb()
+                        .getDeliver();
                 EmailId emailId = Verbs.getEmailId(delivery.position(), deliver);
                 if (!RescanRows.hasAnswer(view, rescanId, emailId.value())) {
                     members.add(new Member(id, emailId, deliver));
@@ -102,7 +110,10 @@ final class EmailScan {
 
     private ScanInput readInput(Member member) {
         try (ShardView view = shard.openView()) {
-            byte[] stored = getMailbox(view, member.mailboxId()).getEmails().readWhole(member.emailId()).toByteArray();
+            byte[] stored = getMailbox(view, member.mailboxId())
+                    .getEmails()
+                    .readWhole(member.emailId())
+                    .toByteArray();
             return Objects.requireNonNull(
                     ScanInput.parse(member.deliver().getEnvelope().getSender(), stored),
                     "a selected delivery has a known client");

@@ -1,28 +1,31 @@
 package org.mailrewind.shard.undo.rescan;
 
-import java.util.concurrent.Executors;
-import org.mailrewind.shard.undo.worker.ShardContext;
-import java.util.concurrent.Callable;
-import java.util.Map;
-import java.util.concurrent.Future;
-import org.mailrewind.shard.proto.RescanCommand;
-import java.util.concurrent.ExecutorService;
 import java.io.IOException;
-import org.mailrewind.client.proto.RescanProgress;
-import java.util.LinkedHashMap;
-import org.mailrewind.client.proto.UndoStep;
 import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import org.slf4j.LoggerFactory;
-import java.util.Optional;
-import org.mailrewind.shard.undo.state.RescanRows;
-import java.util.concurrent.CancellationException;
-import org.slf4j.Logger;
-import org.mailrewind.shard.proto.UndoCommand;
-import java.util.concurrent.Semaphore;
-import org.mailrewind.shard.proto.ScannedEmail;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import org.mailrewind.client.proto.RescanProgress;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.shard.proto.RescanCommand;
+import org.mailrewind.shard.proto.ScannedEmail;
+import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.pacing.PacedTask;
+import org.mailrewind.shard.undo.pacing.Pacer;
+import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * A leader's work on one rescan: it selects the deliveries, scans them, and logs each answer and then the end. A failed
  * step is retried until {@link #stop}. Thread-safe.
@@ -35,7 +38,11 @@ final class RescanJob {
     /** About 14 MB of heap. */
     private static final int MAX_DELIVERIES_PER_PASS = 100_000;
 
-    private static final int SCANS_PER_SAMPLE = 100;
+    private static final int SCANS_PER_SAMPLE = 20;
+
+    /** The mean duration follows about this many of the latest scans. */
+    private static final int TIMING_WINDOW = 64;
+
     private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(4);
@@ -43,6 +50,7 @@ final class RescanJob {
 
     private final ShardContext shard;
     private final SpamScanner scanner;
+    private final Pacer pacer;
     private final long rescanId;
 
     /** Runs the dispatcher and one task per group. They only wait; the scanner's pools read and scan. */
@@ -55,11 +63,12 @@ final class RescanJob {
     private long countedAtNanos;
     private long doneCount;
     private long timedCount;
-    private long timedNanos;
+    private double meanScanNanos;
 
-    RescanJob(ShardContext shard, SpamScanner scanner, UndoState state) {
+    RescanJob(ShardContext shard, SpamScanner scanner, Pacer pacer, UndoState state) {
         this.shard = shard;
         this.scanner = scanner;
+        this.pacer = pacer;
         this.state = state;
         rescanId = RescanRows.getRescanId(state.getRepair());
     }
@@ -103,8 +112,7 @@ final class RescanJob {
         RescanProgress.Builder progress = counts.toBuilder().setScansDone(doneCount);
         long remainingCount = Math.max(0, counts.getScansTotal() - doneCount);
         if (counts.getCounted() && (timedCount > 0 || remainingCount == 0)) {
-            double meanMs = timedNanos / 1e6 / Math.max(1, timedCount);
-            progress.setRemainingMs(Math.round(remainingCount * meanMs / scanner.getConcurrency()));
+            progress.setRemainingMs(Math.round(remainingCount * meanScanNanos / 1e6 / scanner.getConcurrency()));
         }
         errorsByTask.values().stream().findFirst().ifPresent(progress::setError);
         return progress.build();
@@ -131,15 +139,21 @@ final class RescanJob {
     }
 
     private Selection select(long startHash) throws InterruptedException {
-        return retry(() -> callOn(
-                scanner.getSelectionThreads(),
-                () -> new Selection(getState(), startHash, MAX_DELIVERIES_PER_PASS).read(shard, tasks::isShutdown)));
+        return retry(() -> callOn(scanner.getSelectionThreads(), () -> {
+            try (PacedTask pace = new PacedTask(pacer)) {
+                return new Selection(getState(), startHash, MAX_DELIVERIES_PER_PASS).read(shard, () -> {
+                    pace.awaitAllowance();
+                    return !isRunning();
+                });
+            }
+        }));
     }
 
     private void scanGroup(EmailScan scan) throws InterruptedException {
         Optional<EmailScan.Result> result;
         do {
-            result = retry(() -> callOn(scanner.getScanThreads(), () -> Optional.ofNullable(scan.scanNext(this::isRunning))));
+            result = retry(
+                    () -> callOn(scanner.getScanThreads(), () -> Optional.ofNullable(scan.scanNext(this::isRunning))));
             if (result.isPresent()) {
                 ScannedEmail scanned = result.get().scanned();
                 retry(() -> propose(RescanCommand.newBuilder().setScanned(scanned)));
@@ -152,10 +166,15 @@ final class RescanJob {
     }
 
     private Object propose(RescanCommand.Builder command) throws InterruptedException, ExecutionException {
-        return shard.propose(UndoCommand.newBuilder().setRescan(command.setRescanId(rescanId)).build().toByteString()).get();
+        return shard.propose(UndoCommand.newBuilder()
+                        .setRescan(command.setRescanId(rescanId))
+                        .build()
+                        .toByteString())
+                .get();
     }
 
-    private static <T> T callOn(ExecutorService threads, Callable<T> work) throws InterruptedException, ExecutionException {
+    private static <T> T callOn(ExecutorService threads, Callable<T> work)
+            throws InterruptedException, ExecutionException {
         Future<T> result = threads.submit(work);
         try {
             return result.get();
@@ -167,7 +186,9 @@ final class RescanJob {
 
     /** Repeats {@code step} until it succeeds, and shows its failure in the progress meanwhile. */
     private <T> T retry(Callable<T> step) throws InterruptedException {
-        for (long delayMs = FIRST_RETRY_DELAY.toMillis(); ; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY.toMillis())) {
+        for (long delayMs = FIRST_RETRY_DELAY.toMillis();
+                ;
+                delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY.toMillis())) {
             awaitResume();
             try {
                 T result = step.call();
@@ -190,7 +211,8 @@ final class RescanJob {
         }
         shard.reportIfCorrupt(failure);
         String message = failure instanceof IOException ? String.valueOf(failure.getMessage()) : failure.toString();
-        String error = message.substring(0, Math.min(message.length(), MAX_ERROR_LENGTH)).replaceAll("\\p{Cc}", " ");
+        String error = message.substring(0, Math.min(message.length(), MAX_ERROR_LENGTH))
+                .replaceAll("\\p{Cc}", " ");
         synchronized (this) {
             if (errorsByTask.isEmpty()) {
                 LOG.warn("The rescan of shard {} is retrying: {}", shard.getShard(), error);
@@ -230,6 +252,6 @@ final class RescanJob {
 
     private synchronized void addTiming(long durationNanos) {
         timedCount++;
-        timedNanos += durationNanos;
+        meanScanNanos += (durationNanos - meanScanNanos) / Math.min(timedCount, TIMING_WINDOW);
     }
 }

@@ -1,21 +1,21 @@
 package org.mailrewind.shard.undo.rescan;
 
-import org.mailrewind.shard.proto.ScanAnswer;
-import java.net.ConnectException;
-import java.util.regex.Pattern;
-import org.mailrewind.model.DomainNames;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeoutException;
-import java.time.Duration;
-import java.util.List;
+import java.net.ConnectException;
 import java.net.URI;
-import java.util.concurrent.TimeUnit;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.DomainNames;
+import org.mailrewind.shard.proto.ScanAnswer;
 
 /** Posts emails to rspamd's {@code /checkv2}. Thread-safe. */
 final class RspamdClient implements AutoCloseable {
@@ -74,7 +74,9 @@ final class RspamdClient implements AutoCloseable {
         addHeader(request, "Hostname", client.hostName());
         addHeader(request, "User", client.user());
         recipients.forEach(recipient -> addHeader(request, "Rcpt", recipient));
-        return request.POST(HttpRequest.BodyPublishers.ofByteArray(input.content().toByteArray())).build();
+        return request.POST(
+                        HttpRequest.BodyPublishers.ofByteArray(input.content().toByteArray()))
+                .build();
     }
 
     /** The HTTP client sends only ASCII, so a domain goes as its A-label, and other text with question marks. */

@@ -1,24 +1,27 @@
 package org.mailrewind.shard.undo.rescan;
 
-import org.mailrewind.shard.proto.ScanAnswer;
-import java.io.IOException;
-import java.util.List;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import java.util.regex.Pattern;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
-import org.mailrewind.shard.undo.state.ScannerFields;
+import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import java.util.regex.Pattern;
+import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.shard.undo.state.ScannerFields;
+
 /** Turns a reply of {@code /checkv2} into the changes that rspamd's milter would make to the header. */
 final class RspamdReplies {
     /** Keeps an answer within one log command. */
     static final int MAX_ANSWER_BYTES = 64 * 1024;
 
-    private static final ObjectMapper MAPPER = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-    private static final Set<String> SPAM_ACTIONS = Set.of("add header", "rewrite subject", "reject", "discard", "quarantine");
+    private static final ObjectMapper MAPPER =
+            new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    private static final Set<String> SPAM_ACTIONS =
+            Set.of("add header", "rewrite subject", "reject", "discard", "quarantine");
 
     /** {@code greylist} is only the name of a range of scores. Actual greylisting answers {@code soft reject}. */
     private static final Set<String> HAM_ACTIONS = Set.of("no action", "greylist");
@@ -67,7 +70,7 @@ final class RspamdReplies {
         return object.properties();
     }
 
-    /** {@code values} is a string, an object with a {@code value}, or an array of those. */
+    /** {@code values} is a string, an object with the key "value", or an array of those. */
     private static void appendFields(String name, JsonNode values, StringBuilder fields) throws IOException {
         for (JsonNode element : values.isArray() ? values : List.of(values)) {
             JsonNode value = element.isObject() ? element.path("value") : element;

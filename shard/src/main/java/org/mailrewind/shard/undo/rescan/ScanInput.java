@@ -1,15 +1,17 @@
 package org.mailrewind.shard.undo.rescan;
 
-import java.io.ByteArrayOutputStream;
-import org.jspecify.annotations.Nullable;
-import com.google.protobuf.UnsafeByteOperations;
-import org.mailrewind.mime.HeaderField;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.apache.commons.codec.digest.DigestUtils;
+
 import com.google.protobuf.ByteString;
-import org.mailrewind.shard.undo.state.ScannerFields;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.HeaderField;
+import org.mailrewind.shard.undo.state.ScannerFields;
+
 /**
  * A stored email as the scanner first saw it: without the scanner's fields, and without the trace fields of Mailrewind
  * and of the MTA, which a milter does not get and which would change the score.

@@ -1,8 +1,9 @@
 package org.mailrewind.shard.undo.rescan;
 
+import java.net.URI;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import java.net.URI;
+
 /**
  * How one node reaches rspamd.
  *

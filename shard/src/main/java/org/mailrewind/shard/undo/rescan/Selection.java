@@ -1,44 +1,39 @@
 package org.mailrewind.shard.undo.rescan;
 
-import org.mailrewind.sieve.DuplicateTracker;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.UndoScopes;
+import org.mailrewind.client.proto.RescanProgress;
+import org.mailrewind.mime.EmailSource;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DeliveryOutline;
-import org.mailrewind.shard.undo.state.ScannerFields;
-import org.mailrewind.store.ReplayReader;
-import java.util.function.Predicate;
-import java.util.function.BooleanSupplier;
-import org.mailrewind.model.EmailId;
-import org.mailrewind.sieve.SieveSyntaxException;
-import org.mailrewind.shard.undo.worker.ShardContext;
-import org.mailrewind.mime.EmailSource;
-import java.util.Collection;
-import org.mailrewind.store.EmailReader;
-import org.mailrewind.model.MailboxId;
-import org.mailrewind.sieve.SieveScript;
-import java.nio.ByteBuffer;
-import org.mailrewind.store.StoredMailbox;
-import java.util.ArrayList;
-import org.mailrewind.store.StoredAccount;
-import org.mailrewind.client.UndoScopes;
-import org.mailrewind.store.ShardView;
-import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.replay.PositionRange;
-import org.mailrewind.client.proto.RescanProgress;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CancellationException;
 import org.mailrewind.replay.RecordOutline;
-import java.util.HashSet;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import org.mailrewind.model.Verbs;
-import org.mailrewind.model.proto.Verb;
-import org.mailrewind.store.EmailTable;
-import org.mailrewind.shard.undo.state.ShardPlan;
-import java.util.Set;
-import org.mailrewind.model.proto.Deliver;
-import java.util.List;
+import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.proto.UndoState;
-import org.mailrewind.store.HeaderCursor;
+import org.mailrewind.shard.undo.state.ScannerFields;
+import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.sieve.DuplicateTracker;
+import org.mailrewind.sieve.SieveScript;
+import org.mailrewind.sieve.SieveSyntaxException;
+import org.mailrewind.store.ReplayReader;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredAccount;
+import org.mailrewind.store.StoredMailbox;
 
 /**
  * One pass over a shard's history that finds the deliveries of a rescan, and groups those of the same email by a hash.
@@ -141,7 +136,8 @@ final class Selection {
                 EmailId emailId = delivery.getEmailId();
                 // A repeat uses the answer for the email's first delivery, unless that precedes the range.
                 if (range.contains(delivery.getPosition())
-                        && (!delivery.isRepeat() || (!range.contains(emailId.value()) && earlierEmailIds.add(emailId)))) {
+                        && (!delivery.isRepeat()
+                                || (!range.contains(emailId.value()) && earlierEmailIds.add(emailId)))) {
                     ByteBuffer header = reader.readHeader(emailId, delivery.isRepeat());
                     if (isSelected(mailbox, delivery, header, reader.openEmail(emailId, header))) {
                         addDelivery(mailbox.getId(), delivery, ScannerFields.copyBytes(header));
@@ -157,7 +153,13 @@ final class Selection {
         }
         Predicate<String> folderExists = name -> mailbox.getFolders().find(name) != null;
         Verdict verdict = FilterEvaluator.evaluate(
-                condition, delivery.parseEnvelope(), delivery.getSizeBytes(), header, email, folderExists, DuplicateTracker.EMPTY);
+                condition,
+                delivery.parseEnvelope(),
+                delivery.getSizeBytes(),
+                header,
+                email,
+                folderExists,
+                DuplicateTracker.EMPTY);
         return verdict.getTargetsCount() > 0;
     }
 
@@ -170,7 +172,9 @@ final class Selection {
         selectedCount++;
         long hash = Math.floorMod(input.computeHash() + delivery.getSizeBytes() - header.length, HASH_LIMIT);
         if (hash >= startHash && hash < endHash) {
-            groupsByHash.computeIfAbsent(hash, _ -> new ArrayList<>(1)).add(new Delivery(mailboxId.value(), delivery.getPosition()));
+            groupsByHash
+                    .computeIfAbsent(hash, _ -> new ArrayList<>(1))
+                    .add(new Delivery(mailboxId.value(), delivery.getPosition()));
             keptCount++;
         }
         while (keptCount > maxDeliveryCount && groupsByHash.size() > 1) {

@@ -1,22 +1,26 @@
 package org.mailrewind.shard.undo.rescan;
 
-import org.mailrewind.client.proto.RescanProgress;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.client.proto.RescanProgress;
 import org.mailrewind.client.proto.UndoProgress;
-import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.pacing.Pacer;
+import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.shard.undo.worker.ShardContext;
+
 /** Keeps a {@link RescanJob} running on a leader while the logged state needs one. Thread-safe. */
 public final class ShardRescan {
     private final ShardContext shard;
     private final SpamScanner scanner;
+    private final Pacer pacer;
     private final Runnable onFinished;
     private @Nullable RescanJob job;
 
     /** {@code onFinished} runs when the replay can start. */
-    public ShardRescan(ShardContext shard, SpamScanner scanner, Runnable onFinished) {
+    public ShardRescan(ShardContext shard, SpamScanner scanner, Pacer pacer, Runnable onFinished) {
         this.shard = shard;
         this.scanner = scanner;
+        this.pacer = pacer;
         this.onFinished = onFinished;
     }
 
@@ -26,7 +30,7 @@ public final class ShardRescan {
             stop();
         } else if (job == null || !job.update(state)) {
             stop();
-            job = new RescanJob(shard, scanner, state);
+            job = new RescanJob(shard, scanner, pacer, state);
             job.start(onFinished);
         }
     }

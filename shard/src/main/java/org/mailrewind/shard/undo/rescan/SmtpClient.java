@@ -1,11 +1,12 @@
 package org.mailrewind.shard.undo.rescan;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.util.NetUtil;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.Objects;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The client from which the MTA received an email, according to the MTA's Received field (RFC 5321 4.4).
  *
@@ -24,14 +25,16 @@ record SmtpClient(String address, String helo, String hostName, String user, boo
     private static final List<Pattern> FORMS = List.of(
             Pattern.compile("from (?<host>\\S+) \\(" + ADDRESS + "(?: helo=(?<helo>[^ )]+))?(?=[^<]* \\(Exim )"),
             Pattern.compile("(?i:from) (?<helo>\\S+) \\((?:[^ @]*+@)?(?:(?<host>[^ ()\\[]++) )?" + ADDRESS),
-            Pattern.compile("from (?<host>)" + ADDRESS + " (?:by |\\((?=port=|helo=)(?:port=\\d+ ?)?(?:helo=(?<helo>[^ )]+))?)"));
+            Pattern.compile("from (?<host>)" + ADDRESS
+                    + " (?:by |\\((?=port=|helo=)(?:port=\\d+ ?)?(?:helo=(?<helo>[^ )]+))?)"));
 
     private static final Pattern USER = Pattern.compile("\\(Authenticated sender: ([^ )]+)\\)");
     private static final Pattern TLS_PROTOCOL = Pattern.compile(" with (?i:(?:E|UTF8)SMTPSA?)\\b");
 
     /** Returns null if the field names no client, as for mail that a local program submitted. */
     static @Nullable SmtpClient parse(String received) {
-        String text = received.substring(0, Math.min(received.length(), MAX_FIELD_LENGTH)).replaceAll("[\\p{Cntrl} ]+", " ");
+        String text = received.substring(0, Math.min(received.length(), MAX_FIELD_LENGTH))
+                .replaceAll("[\\p{Cntrl} ]+", " ");
         for (Pattern form : FORMS) {
             Matcher from = form.matcher(text);
             if (from.lookingAt() && isIpAddress(from.group("address"))) {

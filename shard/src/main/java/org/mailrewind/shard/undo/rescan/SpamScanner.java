@@ -1,18 +1,19 @@
 package org.mailrewind.shard.undo.rescan;
 
-import org.mailrewind.shard.proto.ScanAnswer;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.ThreadFactory;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.ExecutorService;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CancellationException;
-import org.mailrewind.shard.undo.pacing.BackgroundThreads;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.shard.undo.pacing.BackgroundThreads;
+
 /** One node's access to the spam scanner, and the threads that its shards' rescans share. Thread-safe. */
 public final class SpamScanner implements AutoCloseable {
     /** An answer, and how long its request occupied one of the scanner's slots. */
@@ -31,12 +32,14 @@ public final class SpamScanner implements AutoCloseable {
         selectionThreads = createPool(
                 Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
                 BackgroundThreads.createFactory("rescan-selection-"));
-        scanThreads = createPool(getPipelineDepth(), Thread.ofPlatform().name("rescan-", 0).daemon().factory());
+        scanThreads = createPool(
+                getPipelineDepth(),
+                Thread.ofPlatform().name("rescan-", 0).daemon().factory());
     }
 
     private static ExecutorService createPool(int threadCount, ThreadFactory threads) {
-        ThreadPoolExecutor pool =
-                new ThreadPoolExecutor(threadCount, threadCount, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threads);
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threadCount, threadCount, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threads);
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

@@ -1,21 +1,21 @@
 package org.mailrewind.shard.undo.state;
 
-import org.mailrewind.shard.proto.ScanAnswer;
-import org.mailrewind.shard.proto.ResolvedRepair;
-import org.mailrewind.store.ShardReader;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import org.mailrewind.shard.proto.DeleteAnswers;
-import org.mailrewind.shard.proto.RescanCommand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.shard.proto.UndoCommand;
-import com.google.protobuf.ByteString;
-import org.mailrewind.shard.proto.ScannedEmail;
-import org.mailrewind.shard.machine.ShardTransaction;
-import org.mailrewind.client.proto.UndoStep;
-import org.mailrewind.shard.proto.FinishedRescan;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.shard.machine.ShardTransaction;
+import org.mailrewind.shard.proto.DeleteAnswers;
+import org.mailrewind.shard.proto.FinishedRescan;
+import org.mailrewind.shard.proto.RescanCommand;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.shard.proto.ScannedEmail;
+import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.ShardReader;
 
 /** The logged answers of rescans, by rescan id and email id. An email id is a position, so it is unique in its shard. */
 public final class RescanRows {
@@ -78,7 +78,9 @@ public final class RescanRows {
                 if (isCurrent) {
                     FinishedRescan.Builder finished =
                             FinishedRescan.newBuilder().setId(rescanId).setCounts(command.getFinish());
-                    UndoRows.writeState(transaction, state.toBuilder().setFinishedRescan(finished).build());
+                    UndoRows.writeState(
+                            transaction,
+                            state.toBuilder().setFinishedRescan(finished).build());
                 }
             }
             case DELETE -> deleteAnswers(rescanId, command.getDelete().getEmailIdsList(), transaction);
@@ -90,9 +92,11 @@ public final class RescanRows {
     public static @Nullable UndoCommand planDeletion(ShardReader reader) {
         for (long rescanId : listIds(reader, INDEX_PREFIX, Integer.MAX_VALUE)) {
             if (!isNeeded(reader, rescanId)) {
-                DeleteAnswers.Builder delete = DeleteAnswers.newBuilder().addAllEmailIds(listIds(reader, UndoRows.appendNumber(ANSWER_PREFIX, rescanId), DELETE_COUNT));
+                DeleteAnswers.Builder delete = DeleteAnswers.newBuilder()
+                        .addAllEmailIds(listIds(reader, UndoRows.appendNumber(ANSWER_PREFIX, rescanId), DELETE_COUNT));
                 return UndoCommand.newBuilder()
-                        .setRescan(RescanCommand.newBuilder().setRescanId(rescanId).setDelete(delete))
+                        .setRescan(
+                                RescanCommand.newBuilder().setRescanId(rescanId).setDelete(delete))
                         .build();
             }
         }

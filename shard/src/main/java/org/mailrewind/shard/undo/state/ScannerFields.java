@@ -1,15 +1,15 @@
 package org.mailrewind.shard.undo.state;
 
-import java.nio.ByteBuffer;
-import org.mailrewind.shard.proto.ScanAnswer;
 import java.io.ByteArrayOutputStream;
-import org.mailrewind.mime.HeaderBlock;
-import java.util.regex.Pattern;
-import org.mailrewind.mime.HeaderField;
+import java.nio.ByteBuffer;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.Set;
+import java.util.regex.Pattern;
+import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderCursor;
+import org.mailrewind.mime.HeaderField;
+import org.mailrewind.shard.proto.ScanAnswer;
 
 /** Knows the header fields that a spam scanner adds. */
 public final class ScannerFields {
@@ -29,7 +29,8 @@ public final class ScannerFields {
         HeaderBlock.of(added).streamFields().forEach(field -> replacedNames.add(field.getName()));
         ByteArrayOutputStream result = new ByteArrayOutputStream(added.length + header.length);
         result.writeBytes(added);
-        copyWithout(header, field -> isScannerField(field.getName()) || replacedNames.contains(field.getName()), result);
+        copyWithout(
+                header, field -> isScannerField(field.getName()) || replacedNames.contains(field.getName()), result);
         return result.toByteArray();
     }
 

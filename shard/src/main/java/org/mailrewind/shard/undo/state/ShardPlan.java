@@ -1,7 +1,5 @@
 package org.mailrewind.shard.undo.state;
 
-import org.mailrewind.shard.machine.FilterEvaluator;
-import org.mailrewind.sieve.SieveScript;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +14,10 @@ import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.PositionRange;
 import org.mailrewind.replay.Repair;
 import org.mailrewind.replay.ReplayPlan;
+import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.ShardReader;
 
 /** Everything that a step's replays have in common: the repairs and their compiled filters. Thread-safe. */
@@ -120,7 +120,9 @@ public final class ShardPlan {
     public static PositionRange getRescanRange(ResolvedRepair repair) {
         return new PositionRange(
                 Math.max(repair.getRewindPosition(), repair.getSincePosition()),
-                Math.min(repair.getRescanEndPosition(), repair.hasUntilPosition() ? repair.getUntilPosition() : Long.MAX_VALUE));
+                Math.min(
+                        repair.getRescanEndPosition(),
+                        repair.hasUntilPosition() ? repair.getUntilPosition() : Long.MAX_VALUE));
     }
 
     private ResolvedRepair getRepair(long undo) {
@@ -143,6 +145,6 @@ public final class ShardPlan {
                         .collect(Collectors.toSet()),
                 range,
                 Set.copyOf(requested.getRevertedUndosList()),
- requested.hasRescan() ? getRescanRange(resolved) : null);
+                requested.hasRescan() ? getRescanRange(resolved) : null);
     }
 }

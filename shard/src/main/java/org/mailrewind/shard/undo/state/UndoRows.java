@@ -75,6 +75,7 @@ public final class UndoRows {
     }
 
     static ByteString appendNumber(ByteString prefix, long number) {
-        return prefix.concat(ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(number).flip()));
+        return prefix.concat(ByteString.copyFrom(
+                ByteBuffer.allocate(Long.BYTES).putLong(number).flip()));
     }
 }

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo.worker;
 
-import org.mailrewind.shard.undo.state.RescanRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -9,6 +8,7 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.proto.FollowerResult;
 import org.mailrewind.shard.proto.FollowerTask;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.store.ShardView;

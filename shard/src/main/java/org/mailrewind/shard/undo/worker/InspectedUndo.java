@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo.worker;
 
-import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.FailureCode;
@@ -10,6 +9,7 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.store.ShardView;

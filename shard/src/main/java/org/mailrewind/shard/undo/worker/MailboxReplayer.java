@@ -1,7 +1,5 @@
 package org.mailrewind.shard.undo.worker;
 
-import org.mailrewind.shard.undo.state.RescanRows;
-import org.mailrewind.replay.RescanFilter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -30,8 +28,10 @@ import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.MailboxReplay;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.RepairFilter;
+import org.mailrewind.replay.RescanFilter;
 import org.mailrewind.replay.UnchangedEmail;
 import org.mailrewind.shard.machine.TrackedIds;
+import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.StoredMailbox;
@@ -130,7 +130,7 @@ public final class MailboxReplayer {
         RecordOutline outline = new RecordOutline();
         try (ReplayReader reader = new ReplayReader(mailbox, plan.usesShortcuts())) {
             evaluator = new RepairEvaluator(plan, mailbox, reader, trackedIdsByUndo);
-        replay.setRescanFilter(this::evaluateRescanned);
+            replay.setRescanFilter(this::evaluateRescanned);
             checkedBytes = recordBytes;
             reader.visitRecords(replay.getLastPosition(), (bytes, start, end) -> {
                 countRecord(end - start, isCancelled);
@@ -245,7 +245,8 @@ public final class MailboxReplayer {
 
     private @Nullable Verdict evaluateRescanned(
             long rescanUndo, long filterUndo, DeliveryOutline delivery, Predicate<String> folderExists) {
-        Verdict verdict = Objects.requireNonNull(evaluator).evaluateRescanned(rescanUndo, filterUndo, delivery, folderExists);
+        Verdict verdict =
+                Objects.requireNonNull(evaluator).evaluateRescanned(rescanUndo, filterUndo, delivery, folderExists);
         if (verdict != null && (rescanUndo == plan.getUndo() || filterUndo == plan.getUndo())) {
             verdicts.add(delivery.getVerdict(), verdict);
         }

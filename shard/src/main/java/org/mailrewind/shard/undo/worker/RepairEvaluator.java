@@ -1,9 +1,5 @@
 package org.mailrewind.shard.undo.worker;
 
-import org.mailrewind.shard.undo.state.RescanRows;
-import org.mailrewind.shard.undo.state.ScannerFields;
-import org.mailrewind.shard.proto.ScanAnswer;
-import org.mailrewind.model.EmailId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.EmailSource;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.DeliveredMessage;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.ShownLevel;
@@ -20,8 +17,11 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.TrackedIds;
+import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.undo.state.ReplayFilter;
 import org.mailrewind.shard.undo.state.ReplayFilter.Program;
+import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.shard.undo.state.ScannerFields;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.sieve.SieveScript;
@@ -76,7 +76,8 @@ final class RepairEvaluator {
 
     /** Implements {@link RescanFilter}. It takes no shortcut, because the recorded verdict saw other header fields. */
     @Nullable
-    Verdict evaluateRescanned(long rescanUndo, long filterUndo, DeliveryOutline delivery, Predicate<String> folderExists) {
+    Verdict evaluateRescanned(
+            long rescanUndo, long filterUndo, DeliveryOutline delivery, Predicate<String> folderExists) {
         EmailId emailId = delivery.getEmailId();
         ScanAnswer answer = RescanRows.findAnswer(mailbox.getShard(), plan.getRescanId(rescanUndo), emailId.value());
         if (answer == null) {
@@ -86,7 +87,9 @@ final class RepairEvaluator {
         SieveScript script = usesRecordedFilter
                 ? plan.getRecordedFilter(mailbox.getShard(), delivery.getFilterVersion())
                 : plan.getFilter(filterUndo).getProgram().script();
-        TrackedIds trackedIds = usesRecordedFilter ? new TrackedIds() : trackedIdsByUndo.computeIfAbsent(filterUndo, _ -> new TrackedIds());
+        TrackedIds trackedIds = usesRecordedFilter
+                ? new TrackedIds()
+                : trackedIdsByUndo.computeIfAbsent(filterUndo, _ -> new TrackedIds());
         searchedBytes += script.readsBody() ? delivery.getSizeBytes() : 0;
         ByteBuffer header = reader.readHeader(emailId, delivery.isRepeat());
         return FilterEvaluator.evaluate(

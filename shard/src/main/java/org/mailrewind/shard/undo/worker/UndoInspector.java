@@ -1,23 +1,11 @@
 package org.mailrewind.shard.undo.worker;
 
-import org.mailrewind.model.proto.NoticeWording;
-import org.mailrewind.replay.Diffs;
-import org.mailrewind.store.notice.NoticeRenderer;
-import org.mailrewind.model.proto.NoticeRoot;
-import org.mailrewind.model.proto.NoticePage;
-import org.mailrewind.store.notice.NoticeSummary;
-import org.mailrewind.store.NoticeRecords;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,15 +34,21 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
-import org.mailrewind.replay.ChangesJson;
+import org.mailrewind.model.proto.NoticePage;
+import org.mailrewind.model.proto.NoticeRoot;
+import org.mailrewind.model.proto.NoticeWording;
+import org.mailrewind.replay.Diffs;
 import org.mailrewind.replay.LiveImages;
 import org.mailrewind.replay.LiveMailboxView;
 import org.mailrewind.replay.MailboxTimelines;
 import org.mailrewind.replay.SampledMailbox;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.store.HistoryCursor;
+import org.mailrewind.store.NoticeRecords;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.notice.NoticeRenderer;
+import org.mailrewind.store.notice.NoticeSummary;
 
 /** Shows an operator what an undo will do to one mailbox, or did. */
 public final class UndoInspector {
@@ -221,9 +215,15 @@ public final class UndoInspector {
     }
 
     private void describeNotice(MailboxDiff diff, UndoMailboxView.Builder result) {
-        NoticePage records = NoticeRecords.read(mailbox.getEmails(), diff.getChangesList(), diff.getFoldersList());
-        NoticeRoot root = NoticeSummary.of(records).buildRoot(NoticeRoot.newBuilder().setUndo(request.getUndo()));
-        result.setChangesJson(NoticeRenderer.of(root, NoticeWording.getDefaultInstance()).renderWholeJson(records));
+        NoticePage records = NoticeRecords.read(
+                mailbox.getEmails(),
+                diff.getChangesList(),
+                diff.getFoldersList(),
+                email -> budget.charge(estimateSizeBytes(1, email)));
+        NoticeRoot root =
+                NoticeSummary.of(records).buildRoot(NoticeRoot.newBuilder().setUndo(request.getUndo()));
+        result.setChangesJson(
+                NoticeRenderer.of(root, NoticeWording.getDefaultInstance()).renderWholeJson(records));
         if (Diffs.needsNotice(diff)) {
             result.setNotice(root);
         }

@@ -1,50 +1,51 @@
 package org.mailrewind.shard.undo.rescan;
 
-import org.mailrewind.shard.undo.worker.ShardContext;
-import org.junit.jupiter.api.io.TempDir;
-import org.mailrewind.shard.machine.Requests;
-import java.net.InetSocketAddress;
-import org.mailrewind.store.ShardView;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.IOException;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.AfterEach;
-import org.mailrewind.client.proto.EmailContent;
-import com.google.protobuf.ByteString;
-import org.mailrewind.shard.undo.state.UndoRows;
-import org.mailrewind.client.proto.UndoStep;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.nio.file.Path;
-import org.mailrewind.client.proto.ControlRequest;
-import java.time.Duration;
-import java.net.URI;
-import org.mailrewind.shard.undo.UndoService;
-import java.net.InetAddress;
-import java.util.function.Predicate;
-import org.mailrewind.shard.undo.worker.UndoOptions;
-import java.util.ArrayList;
-import org.mailrewind.client.proto.Rescan;
-import org.mailrewind.shard.undo.state.RescanRows;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.mailrewind.client.proto.UndoDirective;
-import org.mailrewind.shard.EmbeddedShard;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.LongStream;
-import org.mailrewind.shard.proto.UndoCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.mailrewind.client.proto.UndoProgress;
-import org.junit.jupiter.api.Timeout;
-import org.mailrewind.shard.ShardOptions;
-import org.mailrewind.client.proto.MailboxRequest;
-import org.mailrewind.client.proto.Point;
-import org.junit.jupiter.api.Test;
-import java.util.Set;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
+
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.Rescan;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.shard.EmbeddedShard;
+import org.mailrewind.shard.ShardOptions;
+import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.proto.UndoCommand;
+import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.shard.undo.state.UndoRows;
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.shard.undo.worker.UndoOptions;
+import org.mailrewind.store.ShardView;
 
 /** One shard's rescans, against a scanner whose verdict the test sets. */
 @Timeout(120)
@@ -67,7 +68,8 @@ class RescanTest {
 
     @BeforeEach
     void startShard(@TempDir Path directory) throws IOException {
-        scanner = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/checkv2", this::answerScan);
+        scanner = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/checkv2", this::answerScan);
         scanner.start();
         ScannerOptions options = new ScannerOptions(getScannerUrl(), 2, Duration.ofMinutes(1));
         service = new UndoService(UndoOptions.defaults(), options, new SimpleMeterRegistry());
@@ -101,7 +103,9 @@ class RescanTest {
         assertThat(listMoves(progress)).containsExactly("3 from Junk to INBOX");
         assertThat(progress.getRescan().getSelectedDeliveries()).isEqualTo(3);
         assertThat(progress.getRescan().getUnknownClientDeliveries()).isEqualTo(1);
-        assertThat(requests).map(request -> Set.copyOf(request.get("Rcpt"))).containsExactlyInAnyOrder(Set.of(ANN, BOB), Set.of(BOB));
+        assertThat(requests)
+                .map(request -> Set.copyOf(request.get("Rcpt")))
+                .containsExactlyInAnyOrder(Set.of(ANN, BOB), Set.of(BOB));
         assertThat(requests.getFirst().getFirst("IP")).isEqualTo("192.0.2.1");
     }
 
@@ -124,7 +128,8 @@ class RescanTest {
         assertThat(listMoves(commit())).containsExactly("1 from Archive to INBOX");
         setRepair(createRescan("false").setFilterSource(createFilter("Junk")));
         assertThat(listMoves(commit())).as("the earlier answers").containsExactly("1 from Archive to Junk");
-        assertThat(listMoves(runStep(UndoStep.UNDO_STEP_VERIFY, UndoProgress::getDone))).isEmpty();
+        assertThat(listMoves(runStep(UndoStep.UNDO_STEP_VERIFY, UndoProgress::getDone)))
+                .isEmpty();
         assertThat(requests).hasSize(5);
         assertThat(findDeletion()).isNull();
     }
@@ -226,10 +231,13 @@ class RescanTest {
     }
 
     private void deliver(String address, String fields, String body) {
-        MailboxRequest.Builder request = Requests.deliver("email " + ++deliveryCount).setAddress(address);
+        MailboxRequest.Builder request =
+                Requests.deliver("email " + ++deliveryCount).setAddress(address);
         request.getDeliverBuilder().getEnvelopeBuilder().setRecipient(address);
-        request.getDeliverBuilder().setContent(EmailContent.newBuilder()
-                .setData(ByteString.copyFromUtf8("Delivered-To: " + address + "\r\n" + fields + "X-Spam: Yes\r\n\r\n" + body)));
+        request.getDeliverBuilder()
+                .setContent(EmailContent.newBuilder()
+                        .setData(ByteString.copyFromUtf8(
+                                "Delivered-To: " + address + "\r\n" + fields + "X-Spam: Yes\r\n\r\n" + body)));
         shard.call(request.build()).join();
     }
 
@@ -238,12 +246,16 @@ class RescanTest {
     }
 
     private void activateFilter(String folder) {
-        directive.getActiveFilterBuilder().setVersion(directive.getActiveFilter().getVersion() + 1).setSource(createFilter(folder));
+        directive
+                .getActiveFilterBuilder()
+                .setVersion(directive.getActiveFilter().getVersion() + 1)
+                .setSource(createFilter(folder));
         runStep(UndoStep.UNDO_STEP_ABORT, UndoProgress::getDone);
     }
 
     private Repair.Builder createRescan(String condition) {
-        return Repair.newBuilder().setRescan(Rescan.newBuilder().setId(directive.getUndo() + 1).setCondition(condition));
+        return Repair.newBuilder()
+                .setRescan(Rescan.newBuilder().setId(directive.getUndo() + 1).setCondition(condition));
     }
 
     private void setRepair(Repair.Builder repair) {
@@ -258,7 +270,8 @@ class RescanTest {
 
     private UndoProgress runStep(UndoStep step, Predicate<UndoProgress> isReached) {
         directive.setStep(step).setSequence(directive.getSequence() + 1);
-        ControlRequest request = ControlRequest.newBuilder().setDirectUndo(directive).build();
+        ControlRequest request =
+                ControlRequest.newBuilder().setDirectUndo(directive).build();
         UndoProgress progress;
         do {
             progress = shard.call(request, Duration.ofMinutes(1)).join().getUndoProgress();

@@ -1,12 +1,14 @@
 package org.mailrewind.shard.undo.rescan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.protobuf.ByteString;
-import org.junit.jupiter.api.Test;
+
 class ScanInputTest {
     private static final String OWN_TRACE = """
             Return-Path: <s@example.org>\r
@@ -45,13 +47,17 @@ class ScanInputTest {
                 """ + original);
 
         assertThat(input)
-                .isEqualTo(new ScanInput("s@example.org", new SmtpClient("192.0.2.1", "helo", "host", "bob", true), ByteString.copyFromUtf8(original)));
+                .isEqualTo(new ScanInput(
+                        "s@example.org",
+                        new SmtpClient("192.0.2.1", "helo", "host", "bob", true),
+                        ByteString.copyFromUtf8(original)));
     }
 
     @Test
     void neitherTheOwnFieldNorTheSendersNamesTheClient() {
         assertThat(parse("Subject: direct\r\n\r\n")).isNull();
-        assertThat(parse("Received: by mx (Postfix, from userid 0)\r\nReceived: from a (a [192.0.2.1])\r\n\r\n")).isNull();
+        assertThat(parse("Received: by mx (Postfix, from userid 0)\r\nReceived: from a (a [192.0.2.1])\r\n\r\n"))
+                .isNull();
         assertThat(parse("Received: from a (a [192.0.2.999])\r\n\r\n")).isNull();
     }
 
