@@ -34,9 +34,11 @@ import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.shard.proto.FollowerMessage;
-import org.mailrewind.shard.undo.ShardUndo;
-import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 import org.mailrewind.store.kv.Database;
+import org.mailrewind.shard.undo.pacing.BackgroundThreads;
+import org.mailrewind.shard.undo.ShardUndo;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.shard.undo.warmup.UndoWarmUp;
 
 /**
  * The shard replicas of one storage node, and the RPC methods that they serve. Thread-safe. The lifecycle methods
@@ -59,6 +61,8 @@ public final class ShardHost implements AutoCloseable {
     private final ScheduledExecutorService erasureTimer =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-erasure-"));
     private final ReplaySegmentUpdater segmentUpdater;
+    private final ScheduledExecutorService warmUpTimer =
+            Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("undo-warm-up-"));
     private final Timer requestTimer;
     private boolean closed;
 
@@ -97,6 +101,10 @@ public final class ShardHost implements AutoCloseable {
         scrubTimer.scheduleWithFixedDelay(
                 scrubber::verifyNextSlice, 0, Scrubber.SLICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         segmentUpdater = new ReplaySegmentUpdater(replicas.values(), options.dataDirectory());
+        long warmUpMs = UndoWarmUp.CHECK_INTERVAL.toMillis();
+        warmUpTimer.scheduleWithFixedDelay(
+                new UndoWarmUp(resources.engine, options.dataDirectory().resolve("undo-warm-up"), this::countRetainedVerbs),
+                warmUpMs, warmUpMs, TimeUnit.MILLISECONDS);
         long checkMs = Eraser.CHECK_INTERVAL.toMillis();
         erasureTimer.scheduleWithFixedDelay(
                 new Eraser(replicas.values(), options.getErasureInterval())::eraseDueReplicas,
@@ -110,6 +118,16 @@ public final class ShardHost implements AutoCloseable {
         return Timer.builder("mailrewind.shard.request")
                 .description("Mailbox requests, from their arrival at the leader to the response")
                 .register(registry);
+    }
+
+    private long countRetainedVerbs() {
+        long verbCount = 0;
+        for (ShardReplica replica : replicas.values()) {
+            try (ShardView view = replica.openBulkView()) {
+                verbCount += view.getPosition() - view.getHorizonPosition();
+            }
+        }
+        return verbCount;
     }
 
     private static double sumRetainedBytes(Map<Integer, ShardReplica> replicas) {
@@ -243,6 +261,8 @@ public final class ShardHost implements AutoCloseable {
         closed = true;
         timer.close();
         scrubTimer.close();
+        warmUpTimer.shutdownNow();
+        warmUpTimer.close();
         segmentUpdater.close();
         comparisonTimer.shutdownNow();
         comparisonTimer.close();

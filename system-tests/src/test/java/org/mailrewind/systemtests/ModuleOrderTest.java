@@ -85,6 +85,7 @@ class ModuleOrderTest {
         allowShardDependencies("undo.worker", "machine", "undo.state", "undo.pacing");
         allowShardDependencies("undo.rescan", "machine", "undo.state", "undo.pacing", "undo.worker");
         allowShardDependencies("undo.leader", "machine", "undo.state", "undo.pacing", "undo.worker", "undo.rescan");
+        allowShardDependencies("undo.warmup", "machine", "undo", "undo.state", "undo.worker");
     }
 
     /** Forbids {@code source} to use the shard's root package, and any of its layers but {@code targets}. */
