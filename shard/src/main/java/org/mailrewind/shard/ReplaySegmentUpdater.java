@@ -60,8 +60,8 @@ final class ReplaySegmentUpdater implements AutoCloseable {
     }
 
     private boolean updateSegments(ShardReplica replica) {
-        // All segments together stay smaller than the space that they leave free.
-        long shareBytes = (directory.toFile().getUsableSpace() - RESERVED_BYTES) / Math.max(1, replicas.size());
+        // All segments together take at most three quarters of the space that nothing else needs.
+        long shareBytes = 3 * (directory.toFile().getUsableSpace() - RESERVED_BYTES) / Math.max(1, replicas.size());
         try (ShardView view = replica.openBulkView()) {
             return SegmentBuilder.updateSegments(view, MIN_VERB_COUNT, Math.min(shareBytes, MAX_BYTES_PER_REPLICA));
         } catch (IOException | RuntimeException e) {
