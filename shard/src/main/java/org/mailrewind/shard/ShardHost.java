@@ -34,11 +34,11 @@ import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.shard.proto.FollowerMessage;
-import org.mailrewind.store.kv.Database;
-import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 import org.mailrewind.shard.undo.ShardUndo;
-import org.mailrewind.store.ShardView;
+import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 import org.mailrewind.shard.undo.warmup.UndoWarmUp;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.kv.Database;
 
 /**
  * The shard replicas of one storage node, and the RPC methods that they serve. Thread-safe. The lifecycle methods
@@ -103,8 +103,11 @@ public final class ShardHost implements AutoCloseable {
         segmentUpdater = new ReplaySegmentUpdater(replicas.values(), options.dataDirectory());
         long warmUpMs = UndoWarmUp.CHECK_INTERVAL.toMillis();
         warmUpTimer.scheduleWithFixedDelay(
-                new UndoWarmUp(resources.engine, options.dataDirectory().resolve("undo-warm-up"), this::countRetainedVerbs),
-                warmUpMs, warmUpMs, TimeUnit.MILLISECONDS);
+                new UndoWarmUp(
+                        resources.engine, options.dataDirectory().resolve("undo-warm-up"), this::countRetainedVerbs),
+                warmUpMs,
+                warmUpMs,
+                TimeUnit.MILLISECONDS);
         long checkMs = Eraser.CHECK_INTERVAL.toMillis();
         erasureTimer.scheduleWithFixedDelay(
                 new Eraser(replicas.values(), options.getErasureInterval())::eraseDueReplicas,

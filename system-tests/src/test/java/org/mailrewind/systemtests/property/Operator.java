@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.DeleteMailboxRequest;
 import org.mailrewind.client.proto.InspectUndo;
@@ -19,6 +20,7 @@ import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.client.proto.UpdateAccount;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.store.SegmentBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.systemtests.property.UndoPlan.KnownPoint;
@@ -39,6 +41,10 @@ final class Operator {
 
     final List<Repair> committedRepairs = new ArrayList<>();
 
+    /** The positions from an undo's rewind point, or that of an undo that it reverts, to the end of its commit. */
+    private record Span(long start, long end) {}
+
+    private final TreeMap<Long, Span> spansByUndo = new TreeMap<>();
     private final SteppedShard shard;
     private final Statistics statistics;
     private ActiveFilter activeFilter = ActiveFilter.BUILT_IN;
@@ -141,6 +147,10 @@ final class Operator {
     /** Commits the replayed undo, and checks each mailbox of {@code inScope} as soon as it is cut over. */
     void commit(UndoPlan plan, Repair repair, List<MailboxUnderTest> inScope, Runnable interference) {
         List<MailboxUnderTest> pending = new ArrayList<>(inScope);
+        List<MailboxUnderTest> dormant = listDormantMailboxes(plan, inScope);
+        dormant.forEach(mailbox -> RECORDS_EQUAL_MODEL.check(
+                !mailbox.model.previewUndo(repair).needsNotice(),
+                () -> "the repair changes the dormant " + mailbox.address));
         List<NoticeRecords> notices = new ArrayList<>();
         long[] checkedPosition = {shard.getPosition()};
         Runnable checkNewCutovers = () -> {
@@ -158,12 +168,32 @@ final class Operator {
             }
         };
         UndoTotals totals = runStep(plan.toDirective(undo), UndoStep.UNDO_STEP_COMMIT, checkNewCutovers, interference);
-        RECORDS_EQUAL_MODEL.checkEqual(pending.size(), 0, "the number of mailboxes without a cutover");
+        RECORDS_EQUAL_MODEL.checkEqual(pending, dormant, "the mailboxes without a cutover");
+        spansByUndo.put(undo, new Span(findOwnStart(plan), shard.getPosition()));
         checkTotals(totals, notices);
         committedRepairs.add(repair);
         statistics.add("cutovers", notices.size());
         notices.forEach(notice ->
                 notice.changes().forEach(change -> statistics.count(change.getKind() + ", " + change.reason())));
+    }
+
+    /** A replay starts before every earlier undo whose span its start would cut. */
+    private List<MailboxUnderTest> listDormantMailboxes(UndoPlan plan, List<MailboxUnderTest> inScope) {
+        long start = findOwnStart(plan);
+        for (Span span : spansByUndo.descendingMap().values()) {
+            start = span.end() > start ? Math.min(start, span.start()) : start;
+        }
+        long replayStart = start;
+        return inScope.stream()
+                .filter(mailbox -> shard.getFeatureLevel() != FeatureLevel.RELEASE_0_1
+                        && mailbox.model.getHistory().stream().allMatch(entry -> entry.position() <= replayStart))
+                .toList();
+    }
+
+    private long findOwnStart(UndoPlan plan) {
+        return plan.revertedRepairs().stream()
+                .mapToLong(reverted -> spansByUndo.get(reverted.undo()).start())
+                .reduce(plan.rewindPoint().position(), Math::min);
     }
 
     private static void checkTotals(UndoTotals totals, List<NoticeRecords> notices) {

@@ -1,32 +1,32 @@
 package org.mailrewind.shard.undo.warmup;
 
-import java.util.concurrent.BlockingQueue;
 import com.google.protobuf.ByteString;
-import org.mailrewind.shard.proto.Command;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
-import org.mailrewind.shard.undo.state.CutoverOutcome;
-import org.mailrewind.store.kv.Database;
-import java.time.Duration;
-import org.mailrewind.shard.proto.Entry;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.model.FeatureLevel;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
-import org.mailrewind.store.SegmentBuilder;
-import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.shard.machine.ShardStateMachine;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.undo.ShardUndo;
-import org.mailrewind.store.ShardView;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import org.mailrewind.client.proto.UndoDirective;
-import org.mailrewind.shard.undo.worker.UndoOptions;
-import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.undo.state.CutoverOutcome;
+import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.shard.undo.worker.UndoOptions;
+import org.mailrewind.store.SegmentBuilder;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.kv.Database;
 
 /** A shard without a log or clients. Its commands and its undo engine's tasks run on the calling thread. */
 final class ScratchShard implements ShardContext, AutoCloseable {
@@ -40,7 +40,8 @@ final class ScratchShard implements ShardContext, AutoCloseable {
 
     ScratchShard(Database database) {
         this.database = database;
-        engine = new UndoService(new UndoOptions(1, Long.MAX_VALUE), tasks::add, new SimpleMeterRegistry()).create(this);
+        engine =
+                new UndoService(new UndoOptions(1, Long.MAX_VALUE), tasks::add, new SimpleMeterRegistry()).create(this);
         machine = new ShardStateMachine(database, engine::apply, (_, _) -> {}, Runnable::run);
         engine.onLeaderStart(1);
     }
@@ -48,7 +49,11 @@ final class ScratchShard implements ShardContext, AutoCloseable {
     /** Applies one command as an entry, and throws what rolled it back. */
     Object applyCommand(Command.Builder command) {
         timeMs += 700;
-        Entry entry = Entry.newBuilder().setFeatureLevel(FeatureLevel.LATEST.getNumber()).setTimeMs(timeMs).addCommands(command).build();
+        Entry entry = Entry.newBuilder()
+                .setFeatureLevel(FeatureLevel.LATEST.getNumber())
+                .setTimeMs(timeMs)
+                .addCommands(command)
+                .build();
         long index = machine.getAppliedIndex() + 1;
         Object result = machine.apply(index, entry.toByteString(), null).getFirst();
         machine.endBatch(index);
@@ -67,7 +72,8 @@ final class ScratchShard implements ShardContext, AutoCloseable {
     /** Runs the directive's step until it is done or blocked. */
     UndoProgress runStep(UndoDirective.Builder directive) throws InterruptedException {
         while (true) {
-            CompletableFuture<ControlResponse> response = engine.handle(ControlRequest.newBuilder().setDirectUndo(directive).build());
+            CompletableFuture<ControlResponse> response = engine.handle(
+                    ControlRequest.newBuilder().setDirectUndo(directive).build());
             while (!response.isDone() || !tasks.isEmpty()) {
                 tasks.take().run();
             }
@@ -82,7 +88,8 @@ final class ScratchShard implements ShardContext, AutoCloseable {
     @Override
     @SuppressWarnings("unchecked") // The result is what ShardUndo.apply returned.
     public CompletableFuture<List<CutoverOutcome>> propose(ByteString command) {
-        return CompletableFuture.supplyAsync(() -> (List<CutoverOutcome>) applyCommand(Command.newBuilder().setUndo(command)), tasks::add);
+        return CompletableFuture.supplyAsync(
+                () -> (List<CutoverOutcome>) applyCommand(Command.newBuilder().setUndo(command)), tasks::add);
     }
 
     @Override

@@ -1,35 +1,35 @@
 package org.mailrewind.shard.undo.warmup;
 
-import org.mailrewind.model.proto.Envelope;
-import org.mailrewind.client.proto.Account;
-import org.mailrewind.model.Address;
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
-import org.mailrewind.shard.proto.Command;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.CreateMailboxes;
 import org.mailrewind.client.proto.DeliverEmail;
-import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.ExpungeMessages;
 import org.mailrewind.client.proto.FetchMessages;
-import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.client.proto.FilterScript;
-import org.mailrewind.model.proto.FlagOperation;
-import org.mailrewind.model.Flags;
-import org.mailrewind.shard.machine.IncomingEmail;
-import java.util.List;
-import org.mailrewind.shard.proto.MailboxCommand;
-import org.mailrewind.model.MailboxId;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Selection;
-import org.mailrewind.model.proto.ShownLevel;
-import org.mailrewind.sieve.SieveScript;
-import java.util.SplittableRandom;
 import org.mailrewind.client.proto.StoreFlags;
 import org.mailrewind.client.proto.TransferMessages;
-import org.mailrewind.client.UidSet;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.Envelope;
+import org.mailrewind.model.proto.FlagOperation;
+import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.shard.machine.IncomingEmail;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.sieve.DuplicateTracker;
+import org.mailrewind.sieve.SieveScript;
 
 /** Fills a {@link ScratchShard} with the kinds of mail and verbs that most mailboxes have. */
 final class SyntheticMail {
@@ -66,9 +66,13 @@ final class SyntheticMail {
             Text
             """.replace("\n", "\r\n");
 
-    private static final List<String> PHRASES = List.of("Plain words", "\"Quoted, words\"", "=?UTF-8?Q?Encoded_w=C3=B6rds?=", "=?UTF-8?B?V8O2cmRz?=");
+    private static final List<String> PHRASES =
+            List.of("Plain words", "\"Quoted, words\"", "=?UTF-8?Q?Encoded_w=C3=B6rds?=", "=?UTF-8?B?V8O2cmRz?=");
 
-    static final FilterScript ACTIVE_FILTER = FilterScript.newBuilder().setVersion(1).setSource(createScript(0, false)).build();
+    static final FilterScript ACTIVE_FILTER = FilterScript.newBuilder()
+            .setVersion(1)
+            .setSource(createScript(0, false))
+            .build();
 
     private final ScratchShard shard;
     private final SplittableRandom random = new SplittableRandom(1);
@@ -83,7 +87,11 @@ final class SyntheticMail {
 
     /** Returns the active script for {@code variant} 0. Other variants differ in keys, and optionally in structure. */
     static String createScript(int variant, boolean isRestructured) {
-        return SCRIPT.formatted(isRestructured ? "if header :matches \"Received\" \"*dial*up*\" { stop; }" : "", variant, 6 + 2 * variant, variant);
+        return SCRIPT.formatted(
+                isRestructured ? "if header :matches \"Received\" \"*dial*up*\" { stop; }" : "",
+                variant,
+                6 + 2 * variant,
+                variant);
     }
 
     void createMailboxes(int count) throws InterruptedException {
@@ -92,8 +100,12 @@ final class SyntheticMail {
                 throw new InterruptedException();
             }
             String address = "user" + ++mailboxCount + "@warm-up.invalid";
-            applyControl(ControlRequest.newBuilder().setCreateMailboxes(CreateMailboxes.newBuilder().addAccounts(Account.newBuilder().setAddress(address))));
-            int deliveryCount = mailboxCount % MAILBOXES_PER_LARGE_MAILBOX == 0 ? LARGE_MAILBOX_DELIVERY_COUNT : random.nextInt(MAX_DELIVERY_COUNT);
+            applyControl(ControlRequest.newBuilder()
+                    .setCreateMailboxes(CreateMailboxes.newBuilder()
+                            .addAccounts(Account.newBuilder().setAddress(address))));
+            int deliveryCount = mailboxCount % MAILBOXES_PER_LARGE_MAILBOX == 0
+                    ? LARGE_MAILBOX_DELIVERY_COUNT
+                    : random.nextInt(MAX_DELIVERY_COUNT);
             for (int number = 1; number <= deliveryCount; number++) {
                 deliverEmail(address);
                 applyUserVerb(address, 1 + random.nextInt((number + 1) / 2));
@@ -103,24 +115,48 @@ final class SyntheticMail {
     }
 
     private void deliverEmail(String address) {
-        ByteString data = ByteString.copyFromUtf8(EMAIL.formatted(++emailCount, choosePhrase(), random.nextInt(8), random.nextInt(10), choosePhrase(), random.nextInt(10), random.nextInt(10)));
+        ByteString data = ByteString.copyFromUtf8(EMAIL.formatted(
+                ++emailCount,
+                choosePhrase(),
+                random.nextInt(8),
+                random.nextInt(10),
+                choosePhrase(),
+                random.nextInt(10),
+                random.nextInt(10)));
         DeliverEmail deliver = DeliverEmail.newBuilder()
-                .setEnvelope(Envelope.newBuilder().setSender("sender@sender.invalid").setRecipient(address))
+                .setEnvelope(
+                        Envelope.newBuilder().setSender("sender@sender.invalid").setRecipient(address))
                 .setContent(EmailContent.newBuilder().setData(data))
                 .setFingerprint(ByteString.copyFromUtf8(Long.toString(emailCount)))
                 .build();
         IncomingEmail email = new IncomingEmail(deliver.getContent(), () -> {
             throw new IllegalStateException("the email is inline");
         });
-        Verdict verdict = FilterEvaluator.evaluate(script, deliver.getEnvelope(), data.size(), ByteBuffer.wrap(email.getHeader()), email.openSource(), _ -> true, DuplicateTracker.EMPTY);
-        applyRequest(MailboxCommand.newBuilder().setEmail(email.summarize()).setFilterVersion(ACTIVE_FILTER.getVersion()).setVerdict(verdict),
+        Verdict verdict = FilterEvaluator.evaluate(
+                script,
+                deliver.getEnvelope(),
+                data.size(),
+                ByteBuffer.wrap(email.getHeader()),
+                email.openSource(),
+                _ -> true,
+                DuplicateTracker.EMPTY);
+        applyRequest(
+                MailboxCommand.newBuilder()
+                        .setEmail(email.summarize())
+                        .setFilterVersion(ACTIVE_FILTER.getVersion())
+                        .setVerdict(verdict),
                 MailboxRequest.newBuilder().setAddress(address).setDeliver(deliver));
     }
 
     private void applyUserVerb(String address, long uid) {
-        Selection selection = Selection.newBuilder().setFolderId(random.nextInt(4) == 0 ? JUNK_ID : INBOX_ID).setUids(UidSet.of(uid).toProto()).build();
+        Selection selection = Selection.newBuilder()
+                .setFolderId(random.nextInt(4) == 0 ? JUNK_ID : INBOX_ID)
+                .setUids(UidSet.of(uid).toProto())
+                .build();
         MailboxRequest.Builder request = MailboxRequest.newBuilder().setAddress(address);
-        TransferMessages.Builder transfer = TransferMessages.newBuilder().setSelection(selection).setDestination(random.nextBoolean() ? "Archive" : "Trash");
+        TransferMessages.Builder transfer = TransferMessages.newBuilder()
+                .setSelection(selection)
+                .setDestination(random.nextBoolean() ? "Archive" : "Trash");
         switch (random.nextInt(16)) {
             case 0, 1 -> request.setMove(transfer);
             case 2 -> request.setCopy(transfer);
@@ -130,16 +166,20 @@ final class SyntheticMail {
                 applyRequest(MailboxCommand.newBuilder(), request.setStoreFlags(createStore(selection, "\\Deleted")));
                 request.setExpunge(ExpungeMessages.newBuilder().setSelection(selection));
             }
-            default -> request.setFetchMessages(FetchMessages.newBuilder()
-                    .setFolderId(selection.getFolderId())
-                    .setUids(selection.getUids())
-                    .setShow(random.nextBoolean() ? ShownLevel.SHOWN_LEVEL_BODY : ShownLevel.SHOWN_LEVEL_METADATA));
+            default ->
+                request.setFetchMessages(FetchMessages.newBuilder()
+                        .setFolderId(selection.getFolderId())
+                        .setUids(selection.getUids())
+                        .setShow(random.nextBoolean() ? ShownLevel.SHOWN_LEVEL_BODY : ShownLevel.SHOWN_LEVEL_METADATA));
         }
         applyRequest(MailboxCommand.newBuilder(), request);
     }
 
     private static StoreFlags.Builder createStore(Selection selection, String flag) {
-        return StoreFlags.newBuilder().setSelection(selection).setOperation(FlagOperation.FLAG_OPERATION_ADD).setFlags(Flags.parse(List.of(flag)));
+        return StoreFlags.newBuilder()
+                .setSelection(selection)
+                .setOperation(FlagOperation.FLAG_OPERATION_ADD)
+                .setFlags(Flags.parse(List.of(flag)));
     }
 
     private String choosePhrase() {
@@ -147,7 +187,8 @@ final class SyntheticMail {
     }
 
     private void applyRequest(MailboxCommand.Builder command, MailboxRequest.Builder request) {
-        command.setMailboxId(MailboxId.of(new Address(request.getAddress())).value()).setRequest(request.setClientAddress("192.0.2.2"));
+        command.setMailboxId(MailboxId.of(new Address(request.getAddress())).value())
+                .setRequest(request.setClientAddress("192.0.2.2"));
         shard.applyCommand(Command.newBuilder().setMailbox(command));
     }
 

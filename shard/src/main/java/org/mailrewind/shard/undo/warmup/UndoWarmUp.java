@@ -1,20 +1,20 @@
 package org.mailrewind.shard.undo.warmup;
 
-import java.nio.channels.ClosedByInterruptException;
-import org.mailrewind.store.kv.Database;
-import java.time.Duration;
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.function.LongSupplier;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Path;
-import org.mailrewind.client.proto.Point;
-import org.mailrewind.store.kv.StorageEngine;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.kv.StorageEngine;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Undoes synthetic mail in a temporary database, once per process. Serving mail runs little of an undo's code, so the
@@ -53,7 +53,10 @@ public final class UndoWarmUp implements Runnable {
                 hasRun = true;
                 long startNanos = System.nanoTime();
                 long changeCount = runUndos(MAILBOXES_PER_UNDO);
-                LOG.info("Warmed up the undo with {} synthetic changes in {} ms", changeCount, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+                LOG.info(
+                        "Warmed up the undo with {} synthetic changes in {} ms",
+                        changeCount,
+                        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
             }
         } catch (InterruptedException | ClosedByInterruptException e) {
             Thread.currentThread().interrupt();
@@ -80,9 +83,13 @@ public final class UndoWarmUp implements Runnable {
                 shard.buildReplaySegment();
                 // The newest verbs are in no segment.
                 mail.createMailboxes(mailboxesPerUndo / 16);
-                directive.setUndo(undo).getRepairBuilder().setFilterSource(SyntheticMail.createScript(1, undo % 4 == 3));
+                directive
+                        .setUndo(undo)
+                        .getRepairBuilder()
+                        .setFilterSource(SyntheticMail.createScript(1, undo % 4 == 3));
                 runStep(shard, directive, UndoStep.UNDO_STEP_REPLAY);
-                changeCount += runStep(shard, directive, UndoStep.UNDO_STEP_COMMIT).getChanges();
+                changeCount +=
+                        runStep(shard, directive, UndoStep.UNDO_STEP_COMMIT).getChanges();
             }
             return changeCount;
         } finally {
@@ -90,10 +97,12 @@ public final class UndoWarmUp implements Runnable {
         }
     }
 
-    private static UndoTotals runStep(ScratchShard shard, UndoDirective.Builder directive, UndoStep step) throws InterruptedException {
+    private static UndoTotals runStep(ScratchShard shard, UndoDirective.Builder directive, UndoStep step)
+            throws InterruptedException {
         UndoProgress progress = shard.runStep(directive.setStep(step).setSequence(directive.getSequence() + 1));
         if (progress.getBlocked()) {
-            throw new IllegalStateException(step + " failed: " + progress.getErrors(0).getMessage());
+            throw new IllegalStateException(
+                    step + " failed: " + progress.getErrors(0).getMessage());
         }
         return progress.getTotals();
     }

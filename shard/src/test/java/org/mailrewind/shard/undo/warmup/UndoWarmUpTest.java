@@ -1,11 +1,12 @@
 package org.mailrewind.shard.undo.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
-import org.mailrewind.store.kv.StorageEngine;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.store.kv.StorageEngine;
 
 class UndoWarmUpTest {
     @Test
