@@ -39,17 +39,6 @@ final class SyntheticMail {
     private static final int LARGE_MAILBOX_DELIVERY_COUNT = 250;
     private static final int MAILBOXES_PER_LARGE_MAILBOX = 200;
 
-    private static final String SCRIPT = """
-            require ["fileinto", "envelope", "relational", "comparator-i;ascii-numeric"];
-            %s
-            if envelope :domain :is "from" ["relay.invalid", "proxy.invalid"] { discard; stop; }
-            if address :domain :matches "from" ["*.test", "*%d.invalid"] { discard; stop; }
-            if anyof (size :over 9M, not exists "Date", header :contains "Subject" ["prize", "offer"]) { fileinto "Junk"; stop; }
-            if header :value "ge" :comparator "i;ascii-numeric" "X-Score" "%d" { fileinto "Junk"; stop; }
-            if header :contains "X-Label" "label%d" { fileinto "Junk"; }
-            elsif allof (exists "List-Id", address :localpart :is "from" "sender1") { fileinto "Archive"; }
-            """;
-
     private static final String EMAIL = """
             Received: from mail.sender.invalid (mail.sender.invalid [192.0.2.1])
             \tby mx.warm-up.invalid with ESMTPS; Wed, 1 Jan 2020 00:00:00 +0000
@@ -87,11 +76,20 @@ final class SyntheticMail {
 
     /** Returns the active script for {@code variant} 0. Other variants differ in keys, and optionally in structure. */
     static String createScript(int variant, boolean isRestructured) {
-        return SCRIPT.formatted(
-                isRestructured ? "if header :matches \"Received\" \"*dial*up*\" { stop; }" : "",
-                variant,
-                6 + 2 * variant,
-                variant);
+        return """
+            require ["fileinto", "envelope", "relational", "comparator-i;ascii-numeric"];
+            %s
+            if envelope :domain :is "from" ["relay.invalid", "proxy.invalid"] { discard; stop; }
+            if address :domain :matches "from" ["*.test", "*%d.invalid"] { discard; stop; }
+            if anyof (size :over 9M, not exists "Date", header :contains "Subject" ["prize", "offer"]) { fileinto "Junk"; stop; }
+            if header :value "ge" :comparator "i;ascii-numeric" "X-Score" "%d" { fileinto "Junk"; stop; }
+            if header :contains "X-Label" "label%d" { fileinto "Junk"; }
+            elsif allof (exists "List-Id", address :localpart :is "from" "sender1") { fileinto "Archive"; }
+            """.formatted(
+                        isRestructured ? "if header :matches \"Received\" \"*dial*up*\" { stop; }" : "",
+                        variant,
+                        6 + 2 * variant,
+                        variant);
     }
 
     void createMailboxes(int count) throws InterruptedException {
