@@ -59,6 +59,7 @@ final class DiffBuilder {
 
     /** Tracks every message of each live folder that differs as a whole. Returns whether there was such a folder. */
     boolean trackDivergentFolders(LiveMailboxView live) {
+trackSubscriptions(live);
         boolean found = false;
         for (LiveFolder folder : layout.liveFolders.values()) {
             if (folder.counterpart != null && (layout.liveDeleted != layout.repairedDeleted || !folder.isAligned())) {
@@ -138,10 +139,18 @@ final class DiffBuilder {
     }
 
     /** Returns the diff without its change records. */
-    MailboxDiff buildLayoutDiff() {
+    MailboxDiff buildLayoutDiff(LiveMailboxView live) {
+trackSubscriptions(live);
         MailboxDiff.Builder diff = MailboxDiff.newBuilder().setDeleted(layout.repairedDeleted);
         addLayoutRecords(diff);
         return diff.build();
+    }
+
+    /** The stored subscriptions cost a scan, and matter only if the mailbox is deleted on one timeline. */
+    private void trackSubscriptions(LiveMailboxView live) {
+        if (layout.liveDeleted != layout.repairedDeleted) {
+            live.getSubscriptions().forEach(name -> layout.trackSubscription(name, true));
+        }
     }
 
     private boolean restoresMailbox() {

@@ -188,11 +188,13 @@ final class Divergence implements MailboxState, RuleListener {
 
     @Override
     public boolean isSubscribed(String name) {
-        return layout.repairedSubscriptions.contains(name);
+        throw new UnsupportedOperationException("no verb reads a subscription");
     }
 
     @Override
     public void setSubscribed(String name, boolean subscribed) {
+        // The same verb gives the live timeline that state.
+        layout.trackSubscription(name, subscribed);
         if (subscribed) {
             layout.repairedSubscriptions.add(name);
         } else {

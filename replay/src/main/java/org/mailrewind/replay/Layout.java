@@ -50,8 +50,12 @@ final class Layout {
 
     final Map<String, LiveFolder> liveFolders = new HashMap<>();
     final Map<String, RepairedFolder> repairedFolders = new HashMap<>();
-    final Set<String> liveSubscriptions;
-    final Set<String> repairedSubscriptions;
+
+    // Both sets hold only names of trackedSubscriptions. Any other name has the same state on both timelines.
+    final Set<String> liveSubscriptions = new HashSet<>();
+    final Set<String> repairedSubscriptions = new HashSet<>();
+    private final Set<String> trackedSubscriptions = new HashSet<>();
+
     boolean liveDeleted;
     boolean repairedDeleted;
 
@@ -61,13 +65,13 @@ final class Layout {
     /** Builds the layout at the snapshot, by inverting the events of {@code layoutIndex} on the live layout. */
     Layout(LiveMailboxView live, List<HistoryRecord> layoutIndex) {
         live.getFolderNames().forEach(this::createLiveFolder);
-        liveSubscriptions = new HashSet<>(live.getSubscriptions());
         liveDeleted = live.isDeleted();
         for (HistoryRecord entry : layoutIndex.reversed()) {
             entry.getLayoutEventsList().reversed().forEach(event -> applyLiveEvent(LayoutEvents.invert(event)));
         }
         liveFolders.keySet().forEach(this::createRepairedFolder);
-        repairedSubscriptions = new HashSet<>(liveSubscriptions);
+        repairedSubscriptions.clear();
+repairedSubscriptions.addAll(liveSubscriptions);
         repairedDeleted = liveDeleted;
     }
 
@@ -115,11 +119,25 @@ final class Layout {
                 liveFolders.put(folder.name, folder);
                 align(folder);
             }
-            case LAYOUT_EVENT_KIND_SUBSCRIBED -> liveSubscriptions.add(name);
-            case LAYOUT_EVENT_KIND_UNSUBSCRIBED -> liveSubscriptions.remove(name);
+            case LAYOUT_EVENT_KIND_SUBSCRIBED -> {
+trackSubscription(name, false);
+liveSubscriptions.add(name);
+}
+            case LAYOUT_EVENT_KIND_UNSUBSCRIBED -> {
+trackSubscription(name, true);
+liveSubscriptions.remove(name);
+}
             case LAYOUT_EVENT_KIND_MAILBOX_DELETED -> liveDeleted = true;
             case LAYOUT_EVENT_KIND_MAILBOX_RESTORED -> liveDeleted = false;
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown layout event " + event.getKindValue());
+        }
+    }
+
+    /** Starts to track a name with its state on both timelines, unless it is tracked already. */
+    void trackSubscription(String name, boolean isSubscribed) {
+        if (trackedSubscriptions.add(name) && isSubscribed) {
+            liveSubscriptions.add(name);
+            repairedSubscriptions.add(name);
         }
     }
 

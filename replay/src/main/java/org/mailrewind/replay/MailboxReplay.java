@@ -154,8 +154,8 @@ public final class MailboxReplay {
     }
 
     /** Returns the diff without its change records. */
-    public MailboxDiff computeLayoutDiff() {
-        return diffBuilder.buildLayoutDiff();
+    public MailboxDiff computeLayoutDiff(LiveMailboxView live) {
+        return diffBuilder.buildLayoutDiff(live);
     }
 
     /** Like {@link #computeDiff}, and keeps the change records in memory as the base of {@link #computeUpdate}. */

@@ -174,7 +174,7 @@ public final class MailboxReplayer {
             replay.computeChanges(page).getChangesList().forEach(changes::add);
         }
         return UndoTotalsBuilder.limitRows(
-                getTotals(changes, replay.computeLayoutDiff().getFoldersCount()));
+                getTotals(changes, replay.computeLayoutDiff(new LiveMailboxAdapter(mailbox)).getFoldersCount()));
     }
 
     public List<UnchangedEmail> listUnchangedEmails() {
@@ -219,12 +219,6 @@ public final class MailboxReplayer {
                             .setCompensations(totals.getCompensations()));
         }
         return totals.build();
-    }
-
-    public UndoTotals getTotals(MailboxDiff diff) {
-        ChangeTally changes = new ChangeTally();
-        diff.getChangesList().forEach(changes::add);
-        return getTotals(changes, diff.getFoldersCount());
     }
 
     public long estimateSizeBytes() {

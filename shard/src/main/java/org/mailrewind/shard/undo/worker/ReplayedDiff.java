@@ -30,7 +30,7 @@ record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements 
 
     @Override
     public MailboxDiff computeLayoutDiff() {
-        return replayer.getReplay().computeLayoutDiff();
+        return replayer.getReplay().computeLayoutDiff(new LiveMailboxAdapter(mailbox));
     }
 
     @Override
