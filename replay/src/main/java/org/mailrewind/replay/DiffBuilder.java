@@ -59,7 +59,7 @@ final class DiffBuilder {
 
     /** Tracks every message of each live folder that differs as a whole. Returns whether there was such a folder. */
     boolean trackDivergentFolders(LiveMailboxView live) {
-trackSubscriptions(live);
+        trackSubscriptions(live);
         boolean found = false;
         for (LiveFolder folder : layout.liveFolders.values()) {
             if (folder.counterpart != null && (layout.liveDeleted != layout.repairedDeleted || !folder.isAligned())) {
@@ -140,7 +140,7 @@ trackSubscriptions(live);
 
     /** Returns the diff without its change records. */
     MailboxDiff buildLayoutDiff(LiveMailboxView live) {
-trackSubscriptions(live);
+        trackSubscriptions(live);
         MailboxDiff.Builder diff = MailboxDiff.newBuilder().setDeleted(layout.repairedDeleted);
         addLayoutRecords(diff);
         return diff.build();

@@ -71,7 +71,7 @@ final class Layout {
         }
         liveFolders.keySet().forEach(this::createRepairedFolder);
         repairedSubscriptions.clear();
-repairedSubscriptions.addAll(liveSubscriptions);
+        repairedSubscriptions.addAll(liveSubscriptions);
         repairedDeleted = liveDeleted;
     }
 
@@ -120,13 +120,13 @@ repairedSubscriptions.addAll(liveSubscriptions);
                 align(folder);
             }
             case LAYOUT_EVENT_KIND_SUBSCRIBED -> {
-trackSubscription(name, false);
-liveSubscriptions.add(name);
-}
+                trackSubscription(name, false);
+                liveSubscriptions.add(name);
+            }
             case LAYOUT_EVENT_KIND_UNSUBSCRIBED -> {
-trackSubscription(name, true);
-liveSubscriptions.remove(name);
-}
+                trackSubscription(name, true);
+                liveSubscriptions.remove(name);
+            }
             case LAYOUT_EVENT_KIND_MAILBOX_DELETED -> liveDeleted = true;
             case LAYOUT_EVENT_KIND_MAILBOX_RESTORED -> liveDeleted = false;
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown layout event " + event.getKindValue());

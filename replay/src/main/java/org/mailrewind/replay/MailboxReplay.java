@@ -111,14 +111,23 @@ public final class MailboxReplay {
     }
 
     /**
+     * Loads the messages of each folder that differs as a whole, which the next diff would otherwise do.
+     *
+     * @param live the state just after the last accepted record
+     */
+    public void trackDivergentFolders(LiveMailboxView live) {
+        if (lastPosition < repairs.getEndPosition() && diffBuilder.trackDivergentFolders(live)) {
+            dirtyIds = null;
+        }
+    }
+
+    /**
      * Returns the whole difference between the timelines.
      *
      * @param live the state just after the last accepted record
      */
     public MailboxDiff computeDiff(LiveMailboxView live) {
-        if (diffBuilder.trackDivergentFolders(live)) {
-            dirtyIds = null;
-        }
+        trackDivergentFolders(live);
         return diffBuilder
                 .build(divergence.getTrackedMessages(), DiffBuilder.Mode.WHOLE)
                 .diff();

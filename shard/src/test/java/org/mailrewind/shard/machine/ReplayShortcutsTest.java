@@ -1,6 +1,7 @@
 package org.mailrewind.shard.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +90,22 @@ class ReplayShortcutsTest extends ShardFixture {
 
         assertThat(replay("", 0, true).diff().getChangesCount()).isEqualTo(2);
         assertThat(replay("", 0, false).diff().getChangesCount()).isEqualTo(5);
+    }
+
+    @Test
+    void loadingARenamedFolderCanBeCancelled() {
+        shard.deliverMany(1000, "Work");
+        shard.write(Requests.renameFolder("Work", "Old").setClientAddress(ManualCommit.CANCELLED_CLIENT));
+        ResolvedRepair.Builder repair = ResolvedRepair.newBuilder().setUndo(1).setRewindPosition(1000);
+        repair.getRepairBuilder().addCancelledClients(ManualCommit.CANCELLED_CLIENT);
+        try (ShardView view = shard.openReplayView()) {
+            StoredMailbox mailbox = view.findMailbox(TestShard.MAILBOX);
+            MailboxReplayer replayer = new MailboxReplayer(
+                    ShardPlan.createForRepair(view, repair.build()), new Address(Requests.ADDRESS), mailbox);
+
+            assertThatThrownBy(() -> replayer.catchUp(mailbox, () -> replayer.estimateSizeBytes() > 100_000))
+                    .isInstanceOf(CancellationException.class);
+        }
     }
 
     private record Result(MailboxDiff diff, UndoTotals totals, List<UnchangedEmail> unchangedEmails) {}

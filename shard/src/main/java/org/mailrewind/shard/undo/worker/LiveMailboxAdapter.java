@@ -6,8 +6,12 @@ import org.mailrewind.model.Message;
 import org.mailrewind.replay.LiveMailboxView;
 import org.mailrewind.store.StoredMailbox;
 
-/** Shows a stored mailbox to the replay module, which knows nothing of the store. */
-record LiveMailboxAdapter(StoredMailbox mailbox) implements LiveMailboxView {
+/** Shows a stored mailbox to the replay module, which knows nothing of the store. {@code onMessage} runs for each visited message. */
+record LiveMailboxAdapter(StoredMailbox mailbox, Runnable onMessage) implements LiveMailboxView {
+    LiveMailboxAdapter(StoredMailbox mailbox) {
+        this(mailbox, () -> {});
+    }
+
     @Override
     public Collection<String> getFolderNames() {
         return mailbox.getFolders().listAllNames();
@@ -25,6 +29,6 @@ record LiveMailboxAdapter(StoredMailbox mailbox) implements LiveMailboxView {
 
     @Override
     public void forEachMessage(String folder, Consumer<Message> visitor) {
-        mailbox.forEachMessage(folder, visitor);
+        mailbox.forEachMessage(folder, visitor.andThen(_ -> onMessage.run()));
     }
 }

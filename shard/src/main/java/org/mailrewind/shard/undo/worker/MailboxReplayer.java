@@ -53,7 +53,7 @@ public final class MailboxReplayer {
     private static final int MEMORY_PER_LAYOUT_BYTE = 8;
     private static final int CHANGES_PER_PAGE = 256;
 
-    /** Counts the bytes of records and of searched bodies: about a millisecond of work. */
+    /** Counts the bytes of records, loaded messages and searched bodies: about a millisecond of work. */
     private static final int BYTES_PER_CANCELLATION_CHECK = 128 * 1024;
 
     private final ShardPlan plan;
@@ -73,7 +73,7 @@ public final class MailboxReplayer {
     private LongSet previouslyChangedEmailIds;
 
     private long variableSizeBytes;
-    private long recordBytes;
+    private long readBytes;
     private long checkedBytes;
     private long verbCount;
     private long version;
@@ -131,11 +131,14 @@ public final class MailboxReplayer {
         try (ReplayReader reader = new ReplayReader(mailbox, plan.usesShortcuts())) {
             evaluator = new RepairEvaluator(plan, mailbox, reader, trackedIdsByUndo);
             replay.setRescanFilter(this::evaluateRescanned);
-            checkedBytes = recordBytes;
+            checkedBytes = readBytes;
             reader.visitRecords(replay.getLastPosition(), (bytes, start, end) -> {
-                countRecord(end - start, isCancelled);
+                verbCount++;
+                countWork(end - start, isCancelled);
                 replay.accept(outline.read(bytes, start, end));
             });
+            replay.trackDivergentFolders(
+                    new LiveMailboxAdapter(mailbox, () -> countWork(TRACKED_MESSAGE_SIZE_BYTES, isCancelled)));
         } finally {
             evaluator = null;
             replay.setRescanFilter(RescanFilter.NONE);
@@ -144,10 +147,9 @@ public final class MailboxReplayer {
         return verbCount - previousVerbCount;
     }
 
-    private void countRecord(int sizeBytes, BooleanSupplier isCancelled) {
-        verbCount++;
-        recordBytes += sizeBytes;
-        long workBytes = recordBytes + Objects.requireNonNull(evaluator).getSearchedBytes();
+    private void countWork(int sizeBytes, BooleanSupplier isCancelled) {
+        readBytes += sizeBytes;
+        long workBytes = readBytes + Objects.requireNonNull(evaluator).getSearchedBytes();
         if (workBytes - checkedBytes > BYTES_PER_CANCELLATION_CHECK) {
             checkedBytes = workBytes;
             if (isCancelled.getAsBoolean()) {
@@ -173,8 +175,9 @@ public final class MailboxReplayer {
             long[] page = Arrays.copyOfRange(ids, start, Math.min(ids.length, start + CHANGES_PER_PAGE));
             replay.computeChanges(page).getChangesList().forEach(changes::add);
         }
-        return UndoTotalsBuilder.limitRows(
-                getTotals(changes, replay.computeLayoutDiff(new LiveMailboxAdapter(mailbox)).getFoldersCount()));
+        return UndoTotalsBuilder.limitRows(getTotals(
+                changes,
+                replay.computeLayoutDiff(new LiveMailboxAdapter(mailbox)).getFoldersCount()));
     }
 
     public List<UnchangedEmail> listUnchangedEmails() {
