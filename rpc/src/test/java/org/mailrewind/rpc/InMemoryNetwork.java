@@ -1,5 +1,6 @@
 package org.mailrewind.rpc;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -21,6 +22,7 @@ public final class InMemoryNetwork {
     private final Map<NodeAddress, Server> servers = new ConcurrentHashMap<>();
     private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
     private final Set<NodeAddress> isolatedNodes = ConcurrentHashMap.newKeySet();
+    private final Map<NodeAddress, Consumer<NodeAddress>> disconnectListeners = new ConcurrentHashMap<>();
     private final Executor deliveryExecutor;
 
     /** Delivers messages in order on one background thread. */
@@ -56,6 +58,11 @@ public final class InMemoryNetwork {
     /** Silently drops all messages between {@code address} and any other node. */
     public void isolate(NodeAddress address) {
         isolatedNodes.add(address);
+    }
+
+    /** Tells the clients that {@code address} can reach that their connection to it has ended. */
+    public void reportDisconnect(NodeAddress address) {
+        disconnectListeners.forEach((peer, listener) -> deliver(address, peer, () -> listener.accept(address)));
     }
 
     /** Ends all partitions. */
@@ -129,6 +136,7 @@ public final class InMemoryNetwork {
             openCalls
                     .values()
                     .forEach(result -> fail(result, Reason.CONNECTION_LOST, address + " closed the connection"));
+            reportDisconnect(address);
         }
     }
 
@@ -158,6 +166,12 @@ public final class InMemoryNetwork {
                 }
             });
             return result;
+        }
+
+        /** Replaces the listener of an earlier client at the same address. */
+        @Override
+        public void addDisconnectListener(Consumer<NodeAddress> listener) {
+            disconnectListeners.put(source, listener);
         }
 
         @Override

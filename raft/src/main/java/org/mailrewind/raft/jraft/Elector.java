@@ -220,7 +220,7 @@ final class Elector {
                 .dividedBy(100);
     }
 
-    /** Ticks have counted all of the timeout but its last fraction of a tick, so a local pause cannot expire it. */
+    /** Ticks have counted all of the timeout but its last fraction of a tick, so a local pause alone cannot expire it. */
     private void scheduleSteadyTimeout() {
         long silentSinceNanos = lastHeartbeatNanos;
         runAfter(silentSinceNanos + getSteadyTimeout().toNanos() - System.nanoTime(), () -> {

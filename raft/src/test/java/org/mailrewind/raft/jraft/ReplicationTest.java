@@ -6,6 +6,7 @@ import static org.mailrewind.raft.jraft.TestCluster.NO_DEMOTION;
 import static org.mailrewind.raft.jraft.TestCluster.getFailureReason;
 import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
 
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +26,28 @@ import org.mailrewind.rpc.NodeAddress;
 class ReplicationTest {
     @TempDir
     Path root;
+
+    @Test
+    void lostConnectionToALiveLeaderStartsNoElection() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3, NO_DEMOTION)) {
+            cluster.waitForValues();
+            cluster.nodes.forEach(Node::kill);
+            for (Node node : cluster.nodes) {
+                node.electionTimeout = Duration.ofSeconds(10);
+                node.start();
+            }
+            cluster.append("a");
+            cluster.waitForValues("a");
+            Node leader = cluster.waitForLeader();
+            long term = leader.group.getTerm();
+
+            cluster.network.reportDisconnect(leader.address);
+            cluster.append("b");
+            cluster.waitForValues("a", "b");
+
+            assertThat(cluster.nodes).allMatch(node -> node.group.getTerm() == term && node.group.getLeader().equals(Optional.of(leader.address)));
+        }
+    }
 
     @Test
     void replicatesAndRedirectsToTheLeader() throws IOException {

@@ -127,6 +127,7 @@ final class TestCluster implements AutoCloseable {
         final Path directory;
         volatile long freeBytes = Long.MAX_VALUE;
         volatile LongSupplier usedBytes = () -> 0;
+        Duration electionTimeout = Duration.ofMillis(500);
         Duration checkpointInterval = Duration.ofHours(1);
         volatile ListStateMachine state = new ListStateMachine();
         volatile RaftGroup<String, Integer> group;
@@ -151,7 +152,7 @@ final class TestCluster implements AutoCloseable {
         void startWith(ListStateMachine initialState) throws IOException {
             RaftSettings settings = new RaftSettings(
                     directory,
-                    Duration.ofMillis(500),
+                    electionTimeout,
                     demotionTimeout,
                     LOG_BYTES,
                     DISK_RESERVE_BYTES,
