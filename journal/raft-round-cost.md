@@ -114,3 +114,28 @@ next leader serves; a transfer *fails* if that is not the restarted node.
 
 The pause of 2.1 s in `fault-campaign.md` did not recur in either variant, so this is an improvement and not a proven
 cure. A transfer seems to fail when the new node's first election outlasts the 400 ms after which the old leader campaigns.
+
+## Fewer frames, and a native transport
+
+The next goal was half a node's CPU time at 950 operations/s. **It was missed, and none of these variants was kept.**
+
+Five storage nodes on 8-core virtual machines with tunnelled networking ran `bench undo --imap-rate 3750 --delivery-rate
+1000`. In a profile of one, applying took 25%, the log writer 14%, request workers 11% and the I/O thread 36%. Socket
+writes were 6.5% of the whole, and reads and the selector 3% each, so even a free transport would save an eighth.
+
+[The patch](replication-variants.patch), against 2cf08334, switches all nodes to the next variant every 10 s. CPU time is
+the mean of five nodes and three periods, in percent of a core and without the compiler.
+
+| Variant | CPU | p50 of each period, ms | p99, ms |
+| --- | --- | --- | --- |
+| Unchanged | 127 | 7.8, 10.2, 11.4 | 21 to 30 |
+| Heartbeats and read confirmations share the entries' connection and its writes | 125 | 8.0, 10.4, 11.0 | 23 to 28 |
+| The same, with one write per peer every 4 ms | 119 | 12.5, 12.7, 13.5 | 30 to 34 |
+| One follower at any round trip, that is, without change 6 | 118 | 8.4, 12.2, 12.3 | 22 to 31 |
+
+At this rate, messages to one peer are milliseconds apart, so they share a frame only by waiting. The last two variants
+sent 30% fewer TCP segments and saved 6% of the CPU time, which is 1% of the machine, for 1 to 3 ms more at the median.
+
+Two of the nodes used Netty's epoll transport. Their I/O thread took 1.15 and 1.26 times the CPU time of their apply
+threads, against 1.18 to 1.26 with NIO. Native TLS and fewer thread hand-offs were not tried; parking and waking threads
+is 8% of the profile.

@@ -1,6 +1,5 @@
 package org.mailrewind.rpc;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -13,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.mailrewind.rpc.RpcException.Reason;
 
 /** A network inside one process, with partitions, for tests. Messages are serialized as on a real one. */

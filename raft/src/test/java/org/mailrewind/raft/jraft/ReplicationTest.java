@@ -6,10 +6,10 @@ import static org.mailrewind.raft.jraft.TestCluster.NO_DEMOTION;
 import static org.mailrewind.raft.jraft.TestCluster.getFailureReason;
 import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
 
-import java.time.Duration;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -45,7 +45,9 @@ class ReplicationTest {
             cluster.append("b");
             cluster.waitForValues("a", "b");
 
-            assertThat(cluster.nodes).allMatch(node -> node.group.getTerm() == term && node.group.getLeader().equals(Optional.of(leader.address)));
+            assertThat(cluster.nodes)
+                    .allMatch(node -> node.group.getTerm() == term
+                            && node.group.getLeader().equals(Optional.of(leader.address)));
         }
     }
 

@@ -37,7 +37,10 @@ public record ClusterSettings(
                 defaultValue = "10m")
         Duration rebuildDelay,
 
-        @Setting(value = "How long a follower waits for its leader before it campaigns. A leader whose heartbeats have been punctual for 5 s gets 80% of it.", defaultValue = "500ms")
+        @Setting(
+                value =
+                        "How long a follower waits for its leader before it campaigns. A leader whose heartbeats have been punctual for 5 s gets 80% of it.",
+                defaultValue = "500ms")
         Duration electionTimeout) {
     private static final int SHARDS_PER_NODE = 8;
     private static final int MAX_SHARD_COUNT = 16_384;
