@@ -67,25 +67,13 @@ final class TransferDecoder {
         byte[] input = encoded.getArray();
         int end = encoded.getEnd();
         byte[] output = new byte[encoded.getLength()];
-        int literalStart = 0;
         int length = 0;
         int index = encoded.getStart();
         while (index < end) {
-            // Most bytes stand for themselves. The output is never ahead of the input, so a whole word fits.
-            for (long stops = 0; stops == 0 && index < end - Long.BYTES; ) {
-                long word = Bytes.readWord(input, index);
-                Bytes.writeWord(output, length, word);
-                stops = Bytes.markMatches(word, '=') | Bytes.markMatches(word, '\n');
-                int literalBytes = stops == 0 ? Long.BYTES : Long.numberOfTrailingZeros(stops) >>> 3;
-                index += literalBytes;
-                length += literalBytes;
-            }
-            if (input[index] == '\n') {
-                length = appendLineFeed(output, literalStart, length);
-                index++;
-            } else if (input[index] != '=') {
-                output[length++] = input[index++];
-                continue;
+            if (input[index] != '=') {
+                int runEnd = Bytes.find(input, index, end, '=');
+                length = copyWithoutTrailingSpaces(input, index, runEnd, output, length);
+                index = runEnd;
             } else if (index + 2 < end
                     && HexFormat.isHexDigit(input[index + 1])
                     && HexFormat.isHexDigit(input[index + 2])) {
@@ -103,23 +91,30 @@ final class TransferDecoder {
                     output[length++] = input[index++];
                 }
             }
-            literalStart = length;
         }
         return new ByteRange(output, 0, length);
     }
 
-    /** Drops the literal spaces and tabs before the line break (RFC 2045 6.7, rule 3), and returns the new length. */
-    private static int appendLineFeed(byte[] output, int literalStart, int outputLength) {
-        boolean hasReturn = outputLength > literalStart && output[outputLength - 1] == '\r';
-        int length = hasReturn ? outputLength - 1 : outputLength;
-        while (length > literalStart && (output[length - 1] == ' ' || output[length - 1] == '\t')) {
-            length--;
+    /** Drops the spaces and tabs before each line break (RFC 2045 6.7, rule 3), and returns the new output length. */
+    private static int copyWithoutTrailingSpaces(byte[] input, int start, int end, byte[] output, int outputLength) {
+        int length = outputLength;
+        int lineStart = start;
+        while (lineStart < end) {
+            int lineFeed = Bytes.find(input, lineStart, end, '\n');
+            int lineEnd = Math.min(end, lineFeed + 1);
+            int breakStart =
+                    lineFeed < end && lineFeed > lineStart && input[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
+            int textEnd = breakStart;
+            while (lineFeed < end && textEnd > lineStart && (input[textEnd - 1] == ' ' || input[textEnd - 1] == '\t')) {
+                textEnd--;
+            }
+            System.arraycopy(input, lineStart, output, length, textEnd - lineStart);
+            length += textEnd - lineStart;
+            System.arraycopy(input, breakStart, output, length, lineEnd - breakStart);
+            length += lineEnd - breakStart;
+            lineStart = lineEnd;
         }
-        if (hasReturn) {
-            output[length++] = '\r';
-        }
-        output[length] = '\n';
-        return length + 1;
+        return length;
     }
 
     private static int[] buildBase64Values() {
