@@ -1,35 +1,35 @@
 package org.mailrewind.store.segment;
 
-import static java.util.Objects.requireNonNullElseGet;
-
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
 
 /** The stored form of a block: a checksum of the rest, the original size, and the compressed entries. */
 final class BlockCodec {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
-    private static final int LEVEL = -1;
-
-    // Idle contexts, at most one per thread that has used them at once.
-    private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
-    private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+    private static final LZ4Factory LZ4 = loadLibrary();
 
     private BlockCodec() {}
 
+    /** lz4-java deletes its extracted library only at a normal exit, so this deletes the copies of earlier processes. */
+    private static LZ4Factory loadLibrary() {
+        long loadedBeforeMs = System.currentTimeMillis() - Duration.ofMinutes(1).toMillis();
+        File[] copies = new File(System.getProperty("java.io.tmpdir"))
+                .listFiles(file -> file.getName().startsWith("liblz4-java-") && file.lastModified() < loadedBeforeMs);
+        Stream.ofNullable(copies).flatMap(Arrays::stream).forEach(File::delete);
+        return LZ4Factory.nativeInstance();
+    }
+
     static ByteBuffer encodeBlock(byte[] entries) {
-        byte[] stored = new byte[HEADER_BYTES + (int) Zstd.compressBound(entries.length)];
-        ZstdCompressCtx context =
-                requireNonNullElseGet(COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(LEVEL));
-        int storedBytes = HEADER_BYTES
-                + context.compressByteArray(
-                        stored, HEADER_BYTES, stored.length - HEADER_BYTES, entries, 0, entries.length);
-        COMPRESSORS.add(context);
+        LZ4Compressor compressor = LZ4.fastCompressor();
+        byte[] stored = new byte[HEADER_BYTES + compressor.maxCompressedLength(entries.length)];
+        int storedBytes = HEADER_BYTES + compressor.compress(entries, 0, entries.length, stored, HEADER_BYTES);
         ByteBuffer block = ByteBuffer.wrap(stored, 0, storedBytes).putInt(Integer.BYTES, entries.length);
         return block.putInt(0, computeChecksum(stored, storedBytes));
     }
@@ -45,9 +45,7 @@ final class BlockCodec {
 
     /** Writes the entries of a verified block to the start of {@code target}. */
     static void decodeBlock(byte[] stored, int storedBytes, byte[] target) {
-        ZstdDecompressCtx context = requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
-        context.decompressByteArray(target, 0, target.length, stored, HEADER_BYTES, storedBytes - HEADER_BYTES);
-        DECOMPRESSORS.add(context);
+        LZ4.safeDecompressor().decompress(stored, HEADER_BYTES, storedBytes - HEADER_BYTES, target, 0);
     }
 
     private static int computeChecksum(byte[] stored, int storedBytes) {
