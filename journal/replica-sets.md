@@ -34,3 +34,14 @@ scatters the replicas instead, and the replacement collects them, because a bala
 
 A node asks every initial node before it creates the cluster, and kept those connections for ever. Idle ones now close.
 Seven nodes answered five clock requests per second from every node; the interval now grows with the cluster.
+
+Sixty idle storage processes ran on six 8-core virtual machines, each told that it has one core. The figures are per
+process, 90 to 100 s after the start, from one run each:
+
+| Build | Connections | CPU, percent of a core |
+| --- | --- | --- |
+| 0.1.0 | 217 | 12 |
+| 1d0fd504 | 62 | 13 |
+
+Fewer peers did not lower the idle CPU time at this size. At 50 s, the I/O thread took 6% of a core, the compiler 4%,
+the library's threads 2.5% and the probes for slow nodes 0.5%. Suspending an idle group's heartbeats was not tried.

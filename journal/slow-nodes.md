@@ -35,6 +35,7 @@ in ms, from 5 s after the fault's start.
 All eight leaderships left within 0.35 s of the first verdict, and returned 1.5 s apart. In a later run, a node that lost
 10 ms of every 30 on each core to a real-time task was marked after 3.2 s, and a stuttering front-end failed `/readyz`
 after 3.5 s. That run's p99 was 45 to 62 ms without a fault and 63 ms with it. No node was marked by any of three undos.
+Its high p99 is unexplained: on the same machines and without faults, 0.1.0 then had 35 ms and 1d0fd504 57 ms.
 
 ## What went wrong, and limits
 
