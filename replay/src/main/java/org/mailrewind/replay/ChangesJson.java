@@ -25,7 +25,7 @@ public final class ChangesJson {
     /** Longer subjects are truncated, so that senders cannot inflate a notice. */
     public static final int MAX_SUBJECT_LENGTH_CODE_POINTS = 1000;
 
-    /** Writes array elements as root values, because PagedNotice splits the arrays over pages. */
+    /** Writes array elements as root values, between the constant brackets. */
     private static final JsonFactory FACTORY = new JsonFactoryBuilder()
             .rootValueSeparator(",")
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
@@ -58,9 +58,6 @@ public final class ChangesJson {
         return ("{\"undo_id\":\"" + Diffs.formatUndoId(undo) + "\",\"changes\":[").getBytes(US_ASCII);
     }
 
-    static byte[] formatChange(ChangeRecord change, Function<EmailId, String> subjects) {
-        return generateFragment(json -> writeChange(json, change, subjects));
-    }
 
     /** Returns the bytes after the last change record. */
     static byte[] formatEnd(List<FolderRecord> folders) {

@@ -15,8 +15,8 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.proto.MailboxDiff;
 
 /**
- * The email that tells a user what an undo changed: a readable summary, and every record in {@code changes.json}. It
- * is built in memory; {@link PagedNotice} builds the same email for a large diff.
+ * The email that tells a user what an undo changed: a readable summary, and every record in {@code changes.json}. This is
+ * the format of release 0.1.0, for feature level {@code RELEASE_0_1}.
  *
  * @param subjects gives an email's decoded subject, or the empty string
  * @param isFollowUp the records are those of {@link Diffs#describeSkipped}, not a cutover's

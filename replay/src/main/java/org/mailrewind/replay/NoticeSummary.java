@@ -9,7 +9,7 @@ import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FolderRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 
-/** What a notice's text shows of a diff: totals and the first records. Adding or removing a record takes O(log n). */
+/** What a notice's text shows of a diff: totals and the first records. */
 final class NoticeSummary {
     private final int[] countsByKind = new int[ChangeKind.values().length];
     private final NavigableMap<Long, ChangeRecord> compensations = new TreeMap<>();
@@ -28,10 +28,6 @@ final class NoticeSummary {
         selectGroup(change.getCompensation()).put(change.getMessageId(), change);
     }
 
-    void removeChange(ChangeRecord change) {
-        countsByKind[change.getKind().getNumber()]--;
-        selectGroup(change.getCompensation()).remove(change.getMessageId());
-    }
 
     void setFolders(List<FolderRecord> folders) {
         this.folders = folders;

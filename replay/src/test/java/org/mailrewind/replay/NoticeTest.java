@@ -10,13 +10,8 @@ import jakarta.mail.Multipart;
 import jakarta.mail.internet.MimeMessage;
 import java.io.ByteArrayInputStream;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
@@ -120,78 +115,8 @@ class NoticeTest {
         assertThat(notice.json().findValuesAsText("reason")).containsExactly("delete-overridden", "delete-overridden");
     }
 
-    @Test
-    void patchedPagesAlwaysFormTheCurrentNotice() throws Exception {
-        SplittableRandom random = new SplittableRandom(1);
-        Function<EmailId, String> subjects = emailId -> "é".repeat((int) (emailId.value() % 300));
-        PagedNotice paged = new PagedNotice(7, RECIPIENT, TIME.toEpochMilli(), PagedNotice.MIN_PAGE_SIZE_BYTES);
-        Map<Long, ChangeRecord> changes = new TreeMap<>();
-        Map<Integer, ByteString> storedPages = new HashMap<>();
-        for (int round = 0; round < 40; round++) {
-            // Rounds differ in size, and some empty the first pages or all of them.
-            long withdrawnBelow = round % 10 == 9 ? 2000 : round % 5 == 4 ? 900 : 0;
-            List<Long> withdrawnIds = changes.values().stream()
-                    .filter(change -> change.getEmailId() < withdrawnBelow || random.nextInt(400) == 0)
-                    .map(ChangeRecord::getMessageId)
-                    .toList();
-            withdrawnIds.forEach(changes::remove);
-            MailboxDiff.Builder revised = MailboxDiff.newBuilder();
-            int revisedCount = withdrawnBelow > 0 ? 0 : round % 3 == 0 ? 1500 : 3;
-            random.longs(revisedCount, 1, 2000)
-                    .distinct()
-                    .sorted()
-                    .forEach(position -> revised.addChanges(createMove(position, "f".repeat(random.nextInt(1, 400)))
-                            .setCompensation(random.nextBoolean())));
-            if (round == 7) {
-                revised.clearChanges().addChanges(createMove(5, "larger than a page".repeat(10_000)));
-            }
-            for (int index = round % 7 == 6 ? 600 : round % 2; index > 0; index--) {
-                revised.addFolders(FolderRecord.newBuilder().setName("g".repeat(index)));
-            }
-            revised.getChangesList().forEach(change -> changes.put(change.getMessageId(), change));
-            paged.apply(new DiffUpdate(revised.build(), withdrawnIds), subjects);
-            for (int index : paged.takeDirtyPages()) {
-                storedPages.put(index, paged.renderPage(index, subjects));
-            }
 
-            List<ByteString> pages = IntStream.range(0, paged.getPageCount())
-                    .mapToObj(storedPages::get)
-                    .toList();
-            assertThat(pages.subList(0, pages.size() - 1))
-                    .allMatch(page -> page.size() == PagedNotice.MIN_PAGE_SIZE_BYTES);
-            ParsedNotice actual = parseBytes(ByteString.copyFrom(pages).toByteArray());
-            ParsedNotice expected = parseNotice(
-                    revised.clearChanges().addAllChanges(changes.values()).build(), subjects, false);
-            assertThat(actual.bytes().size()).isEqualTo(paged.getSizeBytes());
-            assertThat(actual.text().strip()).isEqualTo(expected.text().strip());
-            assertThat(actual.json().get("folders")).isEqualTo(expected.json().get("folders"));
-            assertThat(sortChanges(actual)).isEqualTo(sortChanges(expected));
-        }
-    }
 
-    @Test
-    void revisingOneRecordDirtiesOnlyItsPageAndTheText() {
-        MailboxDiff.Builder diff = MailboxDiff.newBuilder();
-        for (int position = 1; position <= 20_000; position++) {
-            diff.addChanges(createMove(position, "INBOX"));
-        }
-        PagedNotice paged = new PagedNotice(7, RECIPIENT, TIME.toEpochMilli(), PagedNotice.MIN_PAGE_SIZE_BYTES);
-        paged.apply(new DiffUpdate(diff.build(), List.of()), _ -> "Invoice");
-        assertThat(paged.takeDirtyPages()).hasSize(paged.getPageCount()).hasSizeGreaterThan(30);
-
-        diff.clearChanges().addChanges(createMove(10_000, "Archive/2026").setCompensation(true));
-        paged.apply(new DiffUpdate(diff.build(), List.of()), _ -> "Invoice");
-        assertThat(paged.takeDirtyPages()).hasSize(2).startsWith(0);
-    }
-
-    private static List<String> sortChanges(ParsedNotice notice) {
-        return notice.json()
-                .get("changes")
-                .valueStream()
-                .map(JsonNode::toString)
-                .sorted()
-                .toList();
-    }
 
     private static ChangeRecord.Builder createMove(long position, String destination) {
         return ChangeRecord.newBuilder()

@@ -209,11 +209,7 @@ class ResourceLimitsIT {
     private static String fillMailbox(int messageCount, int bodyBytes) throws IOException {
         String address = CLUSTER.takeUnusedMailbox();
         deliver(address, "Subject: mail\r\n\r\n" + repeat(TEXT_LINE, bodyBytes));
-        try (Transcript imap = selectInbox(address)) {
-            for (int count = 1; count < messageCount; count *= 2) {
-                imap.runImap("COPY 1:* INBOX");
-            }
-        }
+        CLUSTER.multiplyInbox(address, messageCount);
         return address;
     }
 

@@ -110,6 +110,41 @@ class UpgradeIT {
         }
     }
 
+    @Test
+    void undoOfThePreviousReleaseCommitsAcrossTheRiseOfTheFeatureLevel() throws Exception {
+        try (TestCluster cluster = TestCluster.startPreviousRelease(SHAPE);
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            String small = cluster.createMailbox();
+            String large = cluster.createMailbox();
+            String incident = cluster.setFilter("require \"imap4flags\"; addflag \"$Wrong\"; keep;");
+            cluster.deliver(small, "letter");
+            cluster.deliver(large, "letter");
+cluster.multiplyInbox(large, 4096);
+            cluster.run("undo", "rewind", "--to", incident);
+            cluster.run("undo", "repair", "--filter", cluster.writeFile(GOOD_FILTER));
+            cluster.run("undo", "replay");
+            cluster.useCurrentRelease();
+            cluster.run("cluster", "restart", "storage1", "storage2", "storage3");
+
+            Future<JsonNode> commit = executor.submit(() -> cluster.run("undo", "commit", "--revision", "2"));
+            TestCluster.waitUntil("the small mailbox is cut over", () -> commit.isDone() || isRepaired(cluster, small));
+assertThat(commit).isNotDone();
+            assertThat(isRepaired(cluster, large)).isFalse();
+            cluster.run("cluster", "restart", "frontend1");
+            commit.get();
+
+            assertThat(isRepaired(cluster, large)).isTrue();
+            cluster.run("undo", "verify");
+        }
+    }
+
+    private static boolean isRepaired(TestCluster cluster, String address) throws IOException {
+        try (Transcript imap = cluster.openImap(address)) {
+            imap.runImap("SELECT INBOX");
+            return imap.runImap("SEARCH KEYWORD $Wrong").contains("* SEARCH");
+        }
+    }
+
     /** Returns the number of emails that each mailbox has received and flagged. */
     private static int restartStorageNodesUnderTraffic(TestCluster cluster, List<String> addresses) throws Exception {
         int roundCount = 0;
