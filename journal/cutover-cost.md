@@ -1,5 +1,7 @@
 # The cost of a cutover
 
+This is the design of release 0.1.0. [cutover-parts.md](cutover-parts.md) has its successor.
+
 **Problem.** At full size the commit took 6.8 µs of CPU per verb, half of the undo, and most of it on the shards' apply
 threads, where live requests wait behind it. The goal was a third of that.
 

@@ -1,5 +1,7 @@
 # The rows of a staged cutover
 
+This is the design of release 0.1.0. [cutover-parts.md](cutover-parts.md) has its successor.
+
 ## Problem
 
 Writing a moved message takes about 20 µs, so 200,000 changes in one command would stop a shard for 4 s. They must be

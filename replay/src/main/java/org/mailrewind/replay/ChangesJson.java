@@ -58,7 +58,6 @@ public final class ChangesJson {
         return ("{\"undo_id\":\"" + Diffs.formatUndoId(undo) + "\",\"changes\":[").getBytes(US_ASCII);
     }
 
-
     /** Returns the bytes after the last change record. */
     static byte[] formatEnd(List<FolderRecord> folders) {
         return generateFragment(json -> {

@@ -28,7 +28,6 @@ final class NoticeSummary {
         selectGroup(change.getCompensation()).put(change.getMessageId(), change);
     }
 
-
     void setFolders(List<FolderRecord> folders) {
         this.folders = folders;
     }

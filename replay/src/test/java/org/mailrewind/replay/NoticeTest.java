@@ -115,9 +115,6 @@ class NoticeTest {
         assertThat(notice.json().findValuesAsText("reason")).containsExactly("delete-overridden", "delete-overridden");
     }
 
-
-
-
     private static ChangeRecord.Builder createMove(long position, String destination) {
         return ChangeRecord.newBuilder()
                 .setMessageId(MessageId.of(position, 0).value())

@@ -1,22 +1,22 @@
 package org.mailrewind.systemtests;
 
-import java.util.stream.Stream;
-
-import org.mailrewind.systemtests.fixture.Transcript;
-import java.util.concurrent.Executors;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AutoClose;
-import java.io.IOException;
-import org.mailrewind.bench.cluster.ClusterStatus;
-import java.util.concurrent.Future;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import org.mailrewind.systemtests.fixture.TestCluster;
-import org.mailrewind.bench.cluster.CommandResult;
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.bench.cluster.ClusterStatus;
+import org.mailrewind.bench.cluster.CommandResult;
+import org.mailrewind.systemtests.fixture.TestCluster;
+import org.mailrewind.systemtests.fixture.Transcript;
 
 /** Undos whose data would exceed the heap if they held it. The heap is a quarter of 1 GiB, and the sizes are scaled to it. */
 class LargeUndoIT {
@@ -45,16 +45,16 @@ class LargeUndoIT {
         String incident = CLUSTER.setFilter(JUNK_FILTER);
         String subject = (" " + "word".repeat(18) + "\r\n").repeat(6600);
         try (Transcript lmtp = new Transcript(CLUSTER.getAddress("lmtp", 0))) {
-lmtp.readLine();
-lmtp.exchangeSmtp("LHLO test");
-for (int index = 0; index < 600; index++) {
-for (String command : List.of("MAIL FROM:<>", "RCPT TO:<" + address + ">", "DATA")) {
-lmtp.exchangeSmtp(command);
-}
-lmtp.sendText("Subject: " + index + subject + "\r\nbody\r\n");
-assertThat(lmtp.exchangeSmtp(".")).startsWith("250 ");
-}
-}
+            lmtp.readLine();
+            lmtp.exchangeSmtp("LHLO test");
+            for (int index = 0; index < 600; index++) {
+                for (String command : List.of("MAIL FROM:<>", "RCPT TO:<" + address + ">", "DATA")) {
+                    lmtp.exchangeSmtp(command);
+                }
+                lmtp.sendText("Subject: " + index + subject + "\r\nbody\r\n");
+                assertThat(lmtp.exchangeSmtp(".")).startsWith("250 ");
+            }
+        }
 
         CLUSTER.runUndo(incident, "keep;");
 
@@ -68,14 +68,19 @@ assertThat(lmtp.exchangeSmtp(".")).startsWith("250 ");
         String address = CLUSTER.createMailbox();
         String incident = CLUSTER.setFilter(FLAGGING_FILTER);
         CLUSTER.deliver(address, "mail");
-CLUSTER.multiplyInbox(address, 1 << 15);
+        CLUSTER.multiplyInbox(address, 1 << 15);
 
         try (ExecutorService executor = Executors.newSingleThreadExecutor();
                 Transcript imap = CLUSTER.openImap(address)) {
             imap.runImap("SELECT INBOX");
             Future<JsonNode> undo = executor.submit(() -> CLUSTER.runUndo(incident, "keep;"));
             for (int step = 1; !undo.isDone(); step++) {
-                for (String command : List.of("CREATE A", "SUBSCRIBE A", "RENAME A B", "UNSUBSCRIBE A", "DELETE B",
+                for (String command : List.of(
+                        "CREATE A",
+                        "SUBSCRIBE A",
+                        "RENAME A B",
+                        "UNSUBSCRIBE A",
+                        "DELETE B",
                         "STORE " + step + " +FLAGS.SILENT (\\Flagged)")) {
                     imap.runImap(command);
                 }
@@ -84,7 +89,7 @@ CLUSTER.multiplyInbox(address, 1 << 15);
 
             assertThat(imap.runImap("SEARCH KEYWORD $Wrong")).contains("* SEARCH");
         }
-CLUSTER.run("undo", "verify");
+        CLUSTER.run("undo", "verify");
     }
 
     @Test
@@ -92,29 +97,33 @@ CLUSTER.run("undo", "verify");
         String address = CLUSTER.createMailbox();
         String incident = CLUSTER.setFilter(FLAGGING_FILTER);
         CLUSTER.deliver(address, "mail");
-CLUSTER.multiplyInbox(address, 1 << 19);
+        CLUSTER.multiplyInbox(address, 1 << 19);
 
         checkReplayFails(address, "--to", incident, "--filter", CLUSTER.writeFile("keep;"));
 
-// Here the window has one verb, and the changed messages come from the stored folder.
-String snapshot = CLUSTER.createSnapshot();
-String operation = CLUSTER.run("mailbox", "delete", address).required("operation_id").asText();
-checkReplayFails(address, "--to", snapshot, "--cancel-operation", operation);
-}
-
-private static void checkReplayFails(String address, String... repair) throws IOException {
-CommandResult result = CLUSTER.execute(Stream.concat(Stream.of("undo", "run", "--yes"), Stream.of(repair)).toArray(String[]::new));
-
-assertThat(result.exitStatus()).isEqualTo(1);
-assertThat(CLUSTER.execute("undo", "status").stdout()).contains(address, "MiB of memory");
-CLUSTER.run("undo", "abort");
+        // Here the window has one verb, and the changed messages come from the stored folder.
+        String snapshot = CLUSTER.createSnapshot();
+        String operation = CLUSTER.run("mailbox", "delete", address)
+                .required("operation_id")
+                .asText();
+        checkReplayFails(address, "--to", snapshot, "--cancel-operation", operation);
     }
 
+    private static void checkReplayFails(String address, String... repair) throws IOException {
+        CommandResult result = CLUSTER.execute(Stream.concat(Stream.of("undo", "run", "--yes"), Stream.of(repair))
+                .toArray(String[]::new));
+
+        assertThat(result.exitStatus()).isEqualTo(1);
+        assertThat(CLUSTER.execute("undo", "status").stdout()).contains(address, "MiB of memory");
+        CLUSTER.run("undo", "abort");
+    }
 
     private static List<Long> listRunningPids() throws IOException {
         return CLUSTER.getStatus().nodes().stream()
                 .map(ClusterStatus.Node::getPid)
-                .filter(pid -> ProcessHandle.of(pid).flatMap(process -> process.info().command()).isPresent())
+                .filter(pid -> ProcessHandle.of(pid)
+                        .flatMap(process -> process.info().command())
+                        .isPresent())
                 .toList();
     }
 }

@@ -119,7 +119,7 @@ class UpgradeIT {
             String incident = cluster.setFilter("require \"imap4flags\"; addflag \"$Wrong\"; keep;");
             cluster.deliver(small, "letter");
             cluster.deliver(large, "letter");
-cluster.multiplyInbox(large, 4096);
+            cluster.multiplyInbox(large, 4096);
             cluster.run("undo", "rewind", "--to", incident);
             cluster.run("undo", "repair", "--filter", cluster.writeFile(GOOD_FILTER));
             cluster.run("undo", "replay");
@@ -128,7 +128,7 @@ cluster.multiplyInbox(large, 4096);
 
             Future<JsonNode> commit = executor.submit(() -> cluster.run("undo", "commit", "--revision", "2"));
             TestCluster.waitUntil("the small mailbox is cut over", () -> commit.isDone() || isRepaired(cluster, small));
-assertThat(commit).isNotDone();
+            assertThat(commit).isNotDone();
             assertThat(isRepaired(cluster, large)).isFalse();
             cluster.run("cluster", "restart", "frontend1");
             commit.get();
