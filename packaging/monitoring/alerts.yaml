@@ -102,7 +102,7 @@ groups:
         expr: increase(mailrewind_shard_corruptions_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} found corrupt data and rebuilds the replica. Check its disk."
+          summary: "{{ $labels.instance }} found corrupt data and repairs it from a peer. Check its disk."
       - alert: MailrewindReplicasDiverged
         expr: increase(mailrewind_shard_checksum_mismatches_total[1h]) > 0
           or (mailrewind_shard_checksum_mismatches_total > 0 and process_uptime_seconds < 3600)

@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,21 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
         writeCheckpoint(2, "state.a", "state.b");
         assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.b");
         assertThat(requestedFiles).containsExactly("state.b");
+    }
+
+    /** With {@code -Dfiles=N}, it is the benchmark of journal/body-segments.md. */
+    @Test
+    void fetchesEachOfManySmallFilesOnce() throws Exception {
+        String[] names = IntStream.range(0, Integer.getInteger("files", 100))
+                .mapToObj(index -> "state." + index)
+                .toArray(String[]::new);
+        writeCheckpoint(1, names);
+        long startNanos = System.nanoTime();
+        SnapshotCopier download = download(Integer.MAX_VALUE);
+        System.out.printf("Downloaded %d files in %d ms%n", names.length, (System.nanoTime() - startNanos) / 1_000_000);
+
+        assertHoldsFiles(download, names);
+        assertThat(requestedFiles).hasSameSizeAs(names);
     }
 
     @Test
