@@ -52,6 +52,10 @@ for the notice, 2 folders, and the head, history and layout rows.
 The workers' remaining reads are the head, which loads the mailbox's first block, the folders, and the email row of each
 restored message. The history does not hold that row.
 
+Rendering notices when they are read costs nothing measurable. `bench undo --verbs 300000 --verb-api --read-changed 1000`,
+with the whole cluster on that VM, read the changed mailboxes in 5.12, 4.83 and 5.67 s, against 5.22, 5.27 and 5.37 s for
+0.1.0 in alternating runs.
+
 ## What is weaker than intended
 
 - The reader of 0.1.0's commands is not small. An old leader can publish a stage during an upgrade, and every replica must
