@@ -121,7 +121,7 @@ final class UndoJson {
     private static String getRescanState(Undo undo, RescanProgress rescan) {
         if (undo.getState() != UndoState.UNDO_STATE_REWOUND && undo.getState() != UndoState.UNDO_STATE_REPLAYING) {
             return "done";
-        } else if (!rescan.getError().isEmpty()) {
+        } else if (!rescan.getError().isEmpty() && undo.getState() == UndoState.UNDO_STATE_REPLAYING) {
             return "paused";
         } else if (!rescan.getCounted()) {
             return "counting";

@@ -45,7 +45,8 @@ const RANGES = [
  * @param {ClusterEvent[]} events
  */
 function findDefaultRange(events) {
-  const ageMs = getClusterTimeMs() - (events.find(({ kind }) => kind === "filter" || kind === "operation")?.timeMs ?? 0);
+  const ageMs =
+    getClusterTimeMs() - (events.find(({ kind }) => kind === "filter" || kind === "operation")?.timeMs ?? 0);
   return RANGES.find(({ seconds }) => seconds * 1_000 > 1.25 * ageMs) ?? RANGES[4];
 }
 

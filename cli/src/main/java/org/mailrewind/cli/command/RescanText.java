@@ -24,11 +24,18 @@ final class RescanText {
         if (unknownCount > 0) {
             text += "Not rescanned because the client is unknown: " + formatCount(unknownCount) + ".\n";
         }
-        if (rescan.hasNonNull("error")) {
+        if (isPaused(rescan)) {
             text += "The rescan is paused: " + formatValue(rescan.path("error"))
                     + ". It continues by itself once the scanner answers.\n";
+        } else if (rescan.hasNonNull("error")) {
+            text += "A sample scan failed, and the replay will wait for the scanner: "
+                    + formatValue(rescan.path("error")) + ".\n";
         }
         return text;
+    }
+
+    static boolean isPaused(JsonNode rescan) {
+        return rescan.path("state").asText().equals("paused");
     }
 
     /** Shows the rescan and returns true, unless there is none or it is done. */

@@ -25,8 +25,7 @@ final class UndoText {
             return "No undo has run.";
         }
         ObjectNode view = undo.deepCopy();
-        boolean isPaused =
-                undo.path("paused").asBoolean() || undo.path("rescan").hasNonNull("error");
+        boolean isPaused = undo.path("paused").asBoolean() || RescanText.isPaused(undo.path("rescan"));
         view.put("state", undo.path("state").asText() + (isPaused ? " (paused)" : ""));
         view.set("rewind_point", undo.path("to").isMissingNode() ? null : undo.path("to"));
         view.put("elapsed", formatSeconds(undo.path("elapsed_seconds").asDouble()));
