@@ -31,18 +31,6 @@ import org.mailrewind.replay.Layout.RepairedFolder;
 
 /** Turns a {@link Divergence} into change records and folder records. A deleted mailbox compares as having nothing. */
 final class DiffBuilder {
-    private static final Comparator<TrackedMessage> BY_ID = Comparator.comparingLong(message -> message.id);
-
-    /** Which change records a comparison returns, and whether the messages remember them. */
-    enum Mode {
-        /** Returns all records, and remembers none. */
-        WHOLE,
-        /** Returns and remembers all records. */
-        BASE,
-        /** Returns and remembers the records that differ from the remembered ones. */
-        UPDATE
-    }
-
     private final Divergence divergence;
     private final Layout layout;
     private final boolean hasFilter;
@@ -59,7 +47,6 @@ final class DiffBuilder {
 
     /** Tracks every message of each live folder that differs as a whole. Returns whether there was such a folder. */
     boolean trackDivergentFolders(LiveMailboxView live) {
-        trackSubscriptions(live);
         boolean found = false;
         for (LiveFolder folder : layout.liveFolders.values()) {
             if (folder.counterpart != null && (layout.liveDeleted != layout.repairedDeleted || !folder.isAligned())) {
@@ -73,38 +60,6 @@ final class DiffBuilder {
             }
         }
         return found;
-    }
-
-    /**
-     * Compares the timelines.
-     *
-     * @param candidates the messages to compare, each once
-     */
-    DiffUpdate build(Collection<TrackedMessage> candidates, Mode mode) {
-        MailboxDiff.Builder diff = MailboxDiff.newBuilder().setDeleted(layout.repairedDeleted);
-        List<Long> withdrawnIds = new ArrayList<>();
-        List<TrackedMessage> sorted = new ArrayList<>(candidates);
-        sorted.sort(BY_ID);
-        for (TrackedMessage message : sorted) {
-            ChangeKind kind = classify(message);
-            ChangeRecord change = kind == null ? null : createRecord(message, kind);
-            if (change == null) {
-                if (message.reportedChange != null) {
-                    withdrawnIds.add(message.id);
-                }
-                if (isStoredInRestoredMailbox(message)) {
-                    diff.addHiddenChanges(createRecord(message, ChangeKind.CHANGE_KIND_REMOVED));
-                }
-            } else if (mode != Mode.UPDATE || !Objects.equals(change, message.reportedChange)) {
-                diff.addChanges(change);
-            }
-            if (mode != Mode.WHOLE) {
-                message.reportedChange = change;
-            }
-        }
-
-        addLayoutRecords(diff);
-        return new DiffUpdate(diff.build(), withdrawnIds);
     }
 
     /** Returns the ids of the messages that have a change record, reported or hidden, in ascending order. */

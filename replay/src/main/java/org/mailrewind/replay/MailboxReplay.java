@@ -48,9 +48,8 @@ public final class MailboxReplay {
     private RescanFilter rescanFilter = RescanFilter.NONE;
     private long reasonStartPosition;
     private long lastPosition;
-    private boolean hasBaseDiff;
 
-    /** The messages touched since the last base diff or update, or null if any tracked message may have another record now. */
+    /** The messages touched since the last {@link #takeTouchedIds}, or null if any tracked message may have another record now. */
     private @Nullable LongSet dirtyIds;
 
     /**
@@ -127,10 +126,7 @@ public final class MailboxReplay {
      * @param live the state just after the last accepted record
      */
     public MailboxDiff computeDiff(LiveMailboxView live) {
-        trackDivergentFolders(live);
-        return diffBuilder
-                .build(divergence.getTrackedMessages(), DiffBuilder.Mode.WHOLE)
-                .diff();
+        return computeChanges(listChangedIds(live)).toBuilder().mergeFrom(computeLayoutDiff(live)).build();
     }
 
     /**
@@ -140,7 +136,7 @@ public final class MailboxReplay {
      * @param live the state just after the last accepted record
      */
     public long[] listChangedIds(LiveMailboxView live) {
-        diffBuilder.trackDivergentFolders(live);
+        trackDivergentFolders(live);
         return diffBuilder.listChangedIds();
     }
 
@@ -165,41 +161,6 @@ public final class MailboxReplay {
     /** Returns the diff without its change records. */
     public MailboxDiff computeLayoutDiff(LiveMailboxView live) {
         return diffBuilder.buildLayoutDiff(live);
-    }
-
-    /** Like {@link #computeDiff}, and keeps the change records in memory as the base of {@link #computeUpdate}. */
-    public MailboxDiff computeBaseDiff(LiveMailboxView live) {
-        diffBuilder.trackDivergentFolders(live);
-        dirtyIds = new LongOpenHashSet();
-        hasBaseDiff = true;
-        return diffBuilder
-                .build(divergence.getTrackedMessages(), DiffBuilder.Mode.BASE)
-                .diff();
-    }
-
-    /**
-     * Returns how the diff has changed since the last base diff or update. Unless folders were renamed or deleted in
-     * between, only the messages touched since are compared.
-     *
-     * @param live the state just after the last accepted record
-     */
-    public DiffUpdate computeUpdate(LiveMailboxView live) {
-        if (!hasBaseDiff) {
-            throw new IllegalStateException("computeUpdate requires an earlier computeBaseDiff");
-        }
-        boolean hasNewFolders = diffBuilder.trackDivergentFolders(live);
-        Collection<TrackedMessage> candidates = divergence.getTrackedMessages();
-        if (dirtyIds != null && !hasNewFolders && !layout.liveDeleted) {
-            candidates = new ArrayList<>();
-            for (long id : dirtyIds.toLongArray()) {
-                TrackedMessage message = divergence.findTracked(id);
-                if (message != null) {
-                    candidates.add(message);
-                }
-            }
-        }
-        dirtyIds = new LongOpenHashSet();
-        return diffBuilder.build(candidates, DiffBuilder.Mode.UPDATE);
     }
 
     /**

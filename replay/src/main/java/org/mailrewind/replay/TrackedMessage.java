@@ -37,10 +37,6 @@ final class TrackedMessage {
     /** The open repair cancels a verb that named or created the message. */
     boolean hasCancelledVerb;
 
-    /** The message's record in the last base diff or update. */
-    @Nullable
-    ChangeRecord reportedChange;
-
     /** Set if the open repair changes the verdict of the message's email. Such a message stays tracked. */
     ChangedVerdicts.@Nullable Entry changedVerdict;
 
@@ -105,7 +101,7 @@ final class TrackedMessage {
     /** Returns whether the before-image of a later record can restore the state and the reasons that this object holds. */
     boolean isRedundant(long lastUndo) {
         RepairedFolder folder = resolveRepairedFolder();
-        if (ruleReason != null || hasCancelledVerb || reportedChange != null) {
+        if (ruleReason != null || hasCancelledVerb) {
             return false;
         }
         if (liveFolder == null || folder == null) {

@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -157,14 +158,19 @@ final class RandomHistory {
     private void checkIncrementalEqualsOnePass(Repair repair) {
         MailboxReplay replay = mailbox.replay(repair);
         Map<Long, ChangeRecord> changes = new TreeMap<>();
-        replay.computeBaseDiff(mailbox).getChangesList().forEach(change -> changes.put(change.getMessageId(), change));
+        replay.takeTouchedIds(mailbox);
+        replay.computeDiff(mailbox).getChangesList().forEach(change -> changes.put(change.getMessageId(), change));
         for (int remainingRounds = random.nextInt(4); remainingRounds > 0; remainingRounds--) {
             traffic.logVerbs(random.nextInt(4));
             mailbox.catchUp(replay);
-            DiffUpdate update = replay.computeUpdate(mailbox);
-            update.withdrawnMessageIds().forEach(id -> Objects.requireNonNull(changes.remove(id)));
-            update.diff().getChangesList().forEach(change -> changes.put(change.getMessageId(), change));
-            MailboxDiff merged = update.diff().toBuilder()
+            long[] ids = replay.takeTouchedIds(mailbox);
+            if (ids == null) {
+                changes.clear();
+                ids = replay.listChangedIds(mailbox);
+            }
+            Arrays.stream(ids).forEach(changes::remove);
+            replay.computeChanges(ids).getChangesList().forEach(change -> changes.put(change.getMessageId(), change));
+            MailboxDiff merged = replay.computeDiff(mailbox).toBuilder()
                     .clearChanges()
                     .addAllChanges(changes.values())
                     .build();

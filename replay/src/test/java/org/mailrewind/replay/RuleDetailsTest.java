@@ -206,13 +206,14 @@ class RuleDetailsTest extends ReplayScenario {
         MessageId flagged = mailbox.deliver("Junk");
         MessageId rescued = mailbox.deliver("Junk");
         MailboxReplay replay = mailbox.replay(mailbox.createFilterRepair(start, "INBOX"));
-        assertThat(replay.computeBaseDiff(mailbox).getChangesCount()).isEqualTo(3);
+        assertThat(replay.listChangedIds(mailbox)).hasSize(3);
+assertThat(replay.takeTouchedIds(mailbox)).isNull();
         mailbox.log(addFlags("\\Flagged"), flagged);
         mailbox.log(moveTo("INBOX"), rescued);
         mailbox.catchUp(replay);
-        DiffUpdate update = replay.computeUpdate(mailbox);
-        assertRecords(update.diff(), "moved filter (c)");
-        assertThat(update.withdrawnMessageIds()).containsExactly(rescued.value());
+        long[] touchedIds = replay.takeTouchedIds(mailbox);
+        assertThat(touchedIds).containsExactlyInAnyOrder(flagged.value(), rescued.value());
+        assertRecords(replay.computeChanges(touchedIds), "moved filter (c)");
     }
 
     @Test
