@@ -6,11 +6,7 @@ import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_SUB
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_UNSUBSCRIBED;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;

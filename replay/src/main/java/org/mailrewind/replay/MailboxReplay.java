@@ -2,8 +2,6 @@ package org.mailrewind.replay;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -126,7 +124,9 @@ public final class MailboxReplay {
      * @param live the state just after the last accepted record
      */
     public MailboxDiff computeDiff(LiveMailboxView live) {
-        return computeChanges(listChangedIds(live)).toBuilder().mergeFrom(computeLayoutDiff(live)).build();
+        return computeChanges(listChangedIds(live)).toBuilder()
+                .mergeFrom(computeLayoutDiff(live))
+                .build();
     }
 
     /**

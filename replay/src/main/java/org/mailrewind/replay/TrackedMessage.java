@@ -7,7 +7,6 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.InteractionFlags;
 import org.mailrewind.model.NoChangeReason;
 import org.mailrewind.model.proto.ChangeReason;
-import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.Verb;

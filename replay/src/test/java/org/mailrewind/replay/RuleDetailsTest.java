@@ -207,7 +207,7 @@ class RuleDetailsTest extends ReplayScenario {
         MessageId rescued = mailbox.deliver("Junk");
         MailboxReplay replay = mailbox.replay(mailbox.createFilterRepair(start, "INBOX"));
         assertThat(replay.listChangedIds(mailbox)).hasSize(3);
-assertThat(replay.takeTouchedIds(mailbox)).isNull();
+        assertThat(replay.takeTouchedIds(mailbox)).isNull();
         mailbox.log(addFlags("\\Flagged"), flagged);
         mailbox.log(moveTo("INBOX"), rescued);
         mailbox.catchUp(replay);
