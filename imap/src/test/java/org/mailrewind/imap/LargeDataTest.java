@@ -1,5 +1,6 @@
 package org.mailrewind.imap;
 
+import org.mailrewind.client.UidSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,6 +72,47 @@ class LargeDataTest {
                     new IllegalStateException());
             client.run("COPY 1:* Archive");
             assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 1024)");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"+FLAGS", "+FLAGS.SILENT"})
+    void markingLargeFolderReadNamesOnlyItsUnreadMessages(String operation) throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            fillInbox(client, 4096);
+            client.run("STORE 1:6,8:* +FLAGS.SILENT \\Seen");
+            SERVER.deliver(address, "not yet announced");
+            SERVER.takeRequests();
+
+            List<String> responses = client.run("STORE 3:* " + operation + " \\Seen");
+
+            assertThat(responses)
+                    .filteredOn(response -> response.matches(".* FETCH .*Seen.*"))
+                    .hasSize(operation.endsWith("SILENT") ? 0 : 4094);
+            List<MailboxRequest> requests = SERVER.takeRequests();
+            assertThat(UidSet.fromProto(requests.getFirst().getConfirmSeen().getExcludedUids()))
+                    .isEqualTo(UidSet.ALL.subtract(UidSet.ofRange(3, 4096)));
+            assertThat(requests).filteredOn(MailboxRequest::hasStoreFlags).singleElement().satisfies(request -> {
+                assertThat(request.getStoreFlags().getSelection().getUids()).isEqualTo(UidSet.of(7).toProto());
+                assertThat(request.getStoreFlags().getSelection().getResumed()).isTrue();
+            });
+            assertThat(client.run("SEARCH UNSEEN")).contains("* SEARCH 4097");
+        }
+    }
+
+    @Test
+    void markingLargeFolderReadStillReachesMessagesThatACutoverMoved() throws IOException {
+        try (TestClient client = SERVER.logIn(address);
+                TestClient other = SERVER.logIn(address)) {
+            fillInbox(client, 4096);
+            client.run("STORE 1:* +FLAGS.SILENT \\Seen");
+            SERVER.cutOver(address, "INBOX", UidSet.of(9), "Archive");
+            other.run("SELECT Archive");
+            other.run("STORE 1 -FLAGS \\Seen");
+
+            client.run("STORE 1:* +FLAGS.SILENT \\Seen");
+
+            assertThat(other.run("SEARCH SEEN")).contains("* SEARCH 1");
         }
     }
 

@@ -1,5 +1,6 @@
 package org.mailrewind.model;
 
+import org.mailrewind.model.proto.FlagOperation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -25,6 +26,11 @@ import org.mailrewind.model.proto.Verdict;
 public final class VerbApplier {
     private static final FlagSet NOTICE_FLAGS =
             FlagSet.newBuilder().addKeywords(Flags.UNDO_NOTICE_KEYWORD).build();
+    private static final SetFlags ADD_SEEN_IN_BULK = SetFlags.newBuilder()
+            .setOperation(FlagOperation.FLAG_OPERATION_ADD)
+            .setFlags(Flags.of(Flags.SEEN))
+            .setSplit(true)
+            .build();
 
     private final UndoRules rules;
     private final MailboxState state;
@@ -158,8 +164,16 @@ public final class VerbApplier {
         }
     }
 
+    /** The logged verb has no messages. Replay adds the covered ones. */
+    void confirmSeen(Verb verb) {
+        setFlags(verb, ADD_SEEN_IN_BULK);
+    }
+
     void setFlags(Verb verb) {
-        SetFlags setFlags = verb.getSetFlags();
+        setFlags(verb, verb.getSetFlags());
+    }
+
+    private void setFlags(Verb verb, SetFlags setFlags) {
         boolean isDeletion = UndoRules.addsAny(setFlags, Flags.DELETED);
         boolean mayOpen =
                 verb.getMessagesCount() == 1 && !setFlags.getSplit() && UndoRules.addsAny(setFlags, Flags.SEEN);

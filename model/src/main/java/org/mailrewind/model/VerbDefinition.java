@@ -49,6 +49,7 @@ public final class VerbDefinition {
             case FETCH -> new VerbDefinition(VerbApplier::fetch, OWN_MESSAGES);
             case SET_FLAGS ->
                 new VerbDefinition(VerbApplier::setFlags, OWN_MESSAGES, DESTINATION_FOLDERS, SURPLUS_MESSAGES);
+            case CONFIRM_SEEN -> new VerbDefinition(VerbApplier::confirmSeen, WHOLE_MAILBOX);
             case COPY -> new VerbDefinition(VerbApplier::copy, OWN_MESSAGES, DESTINATION_FOLDERS);
             case MOVE -> new VerbDefinition(VerbApplier::move, OWN_MESSAGES, DESTINATION_FOLDERS, SURPLUS_MESSAGES);
             case EXPUNGE ->

@@ -18,6 +18,7 @@ public final class Verbs {
             case APPEND,
                     FETCH,
                     SET_FLAGS,
+                    CONFIRM_SEEN,
                     COPY,
                     MOVE,
                     EXPUNGE,

@@ -253,7 +253,7 @@ public final class MailboxReplay {
         }
         List<MessageImages> images = loadBeforeImages(record);
         if (cancelling == null) {
-            applier.apply(record, chooseRulesVersion(record));
+            applier.apply(CoveredMessages.addTo(record, divergence), chooseRulesVersion(record));
         } else if (isCancelledNow) {
             divergence.getTouchedMessages().forEach(message -> message.hasCancelledVerb = true);
         }

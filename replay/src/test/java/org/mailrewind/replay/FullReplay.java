@@ -96,6 +96,8 @@ final class FullReplay implements RuleListener {
                                 mailbox.filters.get(repair.undo()).apply(Verbs.getEmailId(position, verb.getDeliver())))
                         .orElse(verb.getDeliver().getVerdict());
                 applier.applyDelivery(record, verdict, version);
+            } else if (verb.hasConfirmSeen()) {
+                applier.apply(convertToSetFlags(mailbox, record), version);
             } else {
                 applier.apply(record, version);
             }
@@ -104,6 +106,13 @@ final class FullReplay implements RuleListener {
                 applier.getMarks().recordLiveMessages(id -> liveFolders.containsKey(id.value()));
             }
         }
+    }
+
+    /** Returns the SetFlags that names every message that a ConfirmSeen covered live. */
+    private static HistoryRecord convertToSetFlags(TestMailbox mailbox, HistoryRecord record) {
+        Verb.Builder verb = TestVerbs.addFlags("\\Seen").addAllMessages(mailbox.coveredMessages.get(record.getPosition()));
+        verb.getSetFlagsBuilder().setSplit(true);
+        return record.toBuilder().setVerb(verb).build();
     }
 
     /** Returns a view of {@link #state} that reports reads to {@link #inputs}, and rule 8's moves as reasons. */

@@ -47,6 +47,11 @@ final class RandomHistory {
         mailbox.replayRules = replayRules;
     }
 
+    void checkUndoCyclesWithConfirmSeen() {
+        traffic.logsConfirmSeen = true;
+        checkUndoCycles();
+    }
+
     void checkUndoCycles() {
         if (random.nextInt(4) == 0) {
             mailbox.rulesVersion = RulesVersion.V1;

@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.RulesVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +50,9 @@ final class RandomTraffic {
     private final Map<MessageId, String> forwardedFolders = new TreeMap<>();
     private long followUpMessageId;
 
+    /** Off by default, so that the seeds that once failed keep their histories. */
+    boolean logsConfirmSeen;
+
     RandomTraffic(TestMailbox mailbox, RandomGenerator random) {
         this.mailbox = mailbox;
         this.random = random;
@@ -61,7 +65,9 @@ final class RandomTraffic {
             mailbox.timeMs += 1000L * random.nextInt(3);
             mailbox.client = random.nextInt(4) == 0 ? TestMailbox.INTRUDER : TestMailbox.OWNER;
             int choice = random.nextInt(100);
-            if (choice < 22) {
+            if (logsConfirmSeen && mailbox.rulesVersion != RulesVersion.V1 && random.nextInt(6) == 0) {
+                logConfirmSeen();
+            } else if (choice < 22) {
                 logDelivery();
             } else if (choice < 36) {
                 logFolderVerb();
@@ -139,6 +145,14 @@ final class RandomTraffic {
             targets[index] = TARGETS.get(random.nextInt(TARGETS.size()));
         }
         return TestVerbs.parseVerdict(targets);
+    }
+
+    private void logConfirmSeen() {
+        List<Message> messages = mailbox.state.listMessages();
+        String folder = messages.isEmpty() ? "INBOX" : pick(messages).folder();
+        mailbox.log(TestVerbs.confirmSeen(
+                folder,
+                mailbox.state.listMessageIds(folder).stream().filter(_ -> random.nextInt(4) == 0).toArray(MessageId[]::new)));
     }
 
     private void logFolderVerb() {

@@ -33,6 +33,11 @@ class ReplayPropertyTest {
     }
 
     @Test
+    void keepsInvariantsWhenFoldersAreMarkedRead() {
+        checkHistories(new UndoRules(), RandomHistory::checkUndoCyclesWithConfirmSeen);
+    }
+
+    @Test
     void matchesMailboxThatAlwaysHadTheCorrectFilter() {
         checkHistories(new UndoRules(), RandomHistory::checkDeliveriesMatchCorrectFilter);
     }

@@ -53,6 +53,18 @@ class RuleDetailsTest extends ReplayScenario {
     }
 
     @Test
+    void keepsMessagesReadThatWereAlreadyReadWhenTheirFolderWasMarkedRead() {
+        mailbox.deliver("Junk \\Seen");
+        MessageId excluded = mailbox.deliver("Junk \\Seen");
+        mailbox.deliver("Trash \\Seen");
+        mailbox.log(TestVerbs.confirmSeen("Junk", excluded));
+        mailbox.deliver("Junk \\Seen");
+
+        repairFilter("INBOX");
+        assertMessages("INBOX \\Seen", "INBOX", "INBOX", "INBOX");
+    }
+
+    @Test
     void keepsDeletionsMadeInInbox() {
         deleteMessage(mailbox.deliver("INBOX"));
         assertRecords(repairFilter("Work"));

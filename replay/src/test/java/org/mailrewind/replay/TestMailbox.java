@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.Flags;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,6 +40,9 @@ final class TestMailbox implements LiveMailboxView, RepairFilter {
     final List<HistoryRecord> history = new ArrayList<>();
     final List<Repair> committedRepairs = new ArrayList<>();
     final Map<Long, Function<EmailId, Verdict>> filters = new HashMap<>();
+    /** By the position of a ConfirmSeen. */
+    final Map<Long, List<NamedMessage>> coveredMessages = new HashMap<>();
+
     UndoRules replayRules = new UndoRules();
     ByteString client = OWNER;
     RulesVersion rulesVersion = RulesVersion.LATEST;
@@ -78,6 +82,15 @@ final class TestMailbox implements LiveMailboxView, RepairFilter {
         HistoryRecord record = HistoryRecorder.apply(state, builder);
         if (verb.getFetch().getLevel() == ShownLevel.SHOWN_LEVEL_BODY) {
             verb.getMessagesList().forEach(named -> shownBodies.add(new MessageId(named.getMessageId())));
+        }
+        if (verb.hasConfirmSeen()) {
+            coveredMessages.put(
+                    position,
+                    state.listMessageIds(verb.getConfirmSeen().getFolder()).stream()
+                            .filter(id -> !verb.getConfirmSeen().getExcludedMessageIdsList().contains(id.value()))
+                            .filter(id -> Flags.hasAny(state.getMessage(id).flags(), Flags.SEEN))
+                            .map(this::nameMessage)
+                            .toList());
         }
         history.add(record);
         return record;

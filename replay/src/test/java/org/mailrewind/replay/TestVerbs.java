@@ -1,5 +1,7 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.proto.ConfirmSeen;
+import org.mailrewind.model.MessageId;
 import java.util.Arrays;
 import java.util.List;
 import org.mailrewind.model.Flags;
@@ -68,6 +70,14 @@ final class TestVerbs {
     static Verb.Builder setFlags(FlagOperation operation, String... flags) {
         return Verb.newBuilder()
                 .setSetFlags(SetFlags.newBuilder().setOperation(operation).setFlags(Flags.parse(List.of(flags))));
+    }
+
+    static Verb.Builder confirmSeen(String folder, MessageId... excludedIds) {
+        ConfirmSeen.Builder confirmSeen = ConfirmSeen.newBuilder().setFolder(folder);
+        for (MessageId id : excludedIds) {
+            confirmSeen.addExcludedMessageIds(id.value());
+        }
+        return Verb.newBuilder().setConfirmSeen(confirmSeen);
     }
 
     static Verb.Builder copyTo(String destination) {

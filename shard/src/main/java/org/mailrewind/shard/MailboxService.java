@@ -53,7 +53,7 @@ final class MailboxService {
             case WATCH -> watch(id, request);
             case FETCH_MESSAGES -> fetch(id, request);
             case DELIVER, APPEND, UPLOAD_CHUNK -> addChanges(id, request, emailIntake.submit(id, request));
-            case EXPUNGE, DELETE_FOLDER, STORE_FLAGS -> write(id, request, Priority.REMOVAL);
+            case EXPUNGE, DELETE_FOLDER, STORE_FLAGS, CONFIRM_SEEN -> write(id, request, Priority.REMOVAL);
             // SELECT claims \Recent, and must work while the disk is full or the mailbox is held.
             case CLAIM_RECENT, COMPLETE_DELIVERY -> write(id, request, Priority.ESSENTIAL);
             case COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE -> write(id, request, Priority.WRITE);

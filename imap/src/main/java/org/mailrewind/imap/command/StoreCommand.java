@@ -75,15 +75,22 @@ record StoreCommand(MessageSet messages, StoreFlags request, boolean silent) imp
         }
         UidBitmap modifiedUids = new UidBitmap();
         long knownModseq = folder.getReportedModseq();
+        UidSet confirmedUids = addsOnlySeen() ? folder.confirmSeen(uids) : UidSet.EMPTY;
+        Selection remaining = confirmedUids.isEmpty()
+                ? selection
+                : selection.toBuilder().setUids(uids.subtract(confirmedUids).toProto()).setResumed(true).build();
         session.getMailbox()
                 .writePages(
-                        selection,
+                        remaining,
                         page -> MailboxRequest.newBuilder().setStoreFlags(store.setSelection(page)),
                         response -> {
                             modifiedUids.addAll(
                                     UidSet.fromProto(response.getStoredFlags().getModified()));
                             scheduleResponses(session, response.getStoredFlags(), knownModseq);
                         });
+        if (!silent && !confirmedUids.isEmpty()) {
+            folder.scheduleFlagReports(confirmedUids);
+        }
         folder.announceNamedKeywords(request.getFlags());
         if (deletes) {
             folder.getUidsMarkedDeleted().addAll(uids);
@@ -98,6 +105,12 @@ record StoreCommand(MessageSet messages, StoreFlags request, boolean silent) imp
         UidSet modified = modifiedUids.toUidSet();
         return "[MODIFIED " + (messages.byUid() ? modified : folder.getView().convertToSequenceNumbers(modified))
                 + "] Some of the messages had changed";
+    }
+
+    private boolean addsOnlySeen() {
+        return request.getOperation() == FlagOperation.FLAG_OPERATION_ADD
+                && request.getFlags().equals(Flags.of(Flags.SEEN))
+                && !request.hasUnchangedSince();
     }
 
     private void scheduleResponses(Session session, StoredFlags stored, long knownModseq) {

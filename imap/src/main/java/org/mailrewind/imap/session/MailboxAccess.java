@@ -131,7 +131,7 @@ public final class MailboxAccess {
             Consumer<MailboxResponse> responseConsumer) {
         UidSet uids = UidSet.fromProto(selection.getUids());
         UidSet unlistedRanges = UidSet.fromProto(selection.getUnlistedRanges());
-        boolean resumed = false;
+        boolean resumed = selection.getResumed();
         do {
             UidSet batch = UidSet.ofRange(1, Math.min(getBatchEnd(uids), getBatchEnd(unlistedRanges)));
             MailboxResponse response = write(requestFactory.apply(selection.toBuilder()

@@ -142,6 +142,11 @@ final class PendingChanges {
         changedUids.add(uid);
     }
 
+    /** {@code uids} must be visible. */
+    void addChangedUids(UidSet uids) {
+        changedUids.addAll(uids);
+    }
+
     /** Returns the latest known flags of a changed message, or null if they must be read. */
     @Nullable
     MessageInfo findChanged(long uid) {

@@ -1,5 +1,7 @@
 package org.mailrewind.imap.session;
 
+import org.mailrewind.client.MailboxClient;
+import org.mailrewind.client.proto.ConfirmSeenRequest;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -41,6 +43,7 @@ public final class SelectedFolder {
     private static final Logger LOG = LoggerFactory.getLogger(SelectedFolder.class);
 
     private static final int MAX_FLAG_ROUNDS = 3;
+    private static final int MIN_CONFIRM_SEEN_MESSAGE_COUNT = 4 * MailboxClient.PAGE_MESSAGE_COUNT;
 
     /** A folder can have 256 keywords per message. Further ones appear in FETCH responses, but not in FLAGS. */
     private static final int MAX_ANNOUNCED_KEYWORD_COUNT = 2048;
@@ -142,6 +145,36 @@ public final class SelectedFolder {
     /** Makes the end of the command report the flags of {@code message}, changed or not. */
     public void scheduleFlagReport(MessageInfo message) {
         pending.addChanged(message);
+    }
+
+    /** Like {@link #scheduleFlagReport(MessageInfo)}, for messages whose flags have yet to be read. */
+    public void scheduleFlagReports(UidSet uids) {
+        pending.addChangedUids(removeExpunged(uids));
+    }
+
+    /**
+     * Adds \Seen to those of {@code uids} that have it already, in one write whose cost does not grow with their number.
+     * That is possible if {@code uids} are nearly all of a large folder.
+     *
+     * @return the UIDs that need no further write
+     */
+    public UidSet confirmSeen(UidSet uids) {
+        if (uids.size() < MIN_CONFIRM_SEEN_MESSAGE_COUNT
+                || !session.getServices().client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+            return UidSet.EMPTY;
+        }
+        UidSet unselectedUids = view.intersect(UidSet.ALL.subtract(uids));
+        if (unselectedUids.size() > MailboxClient.PAGE_MESSAGE_COUNT) {
+            return UidSet.EMPTY;
+        }
+        ConfirmSeenRequest.Builder request = ConfirmSeenRequest.newBuilder()
+                .setFolderId(view.getFolderId())
+                .setExcludedUids(unselectedUids.union(UidSet.ALL.startingAt(view.getUidNext())).toProto());
+        MailboxResponse response = session.getMailbox().write(MailboxRequest.newBuilder().setConfirmSeen(request));
+        // Only the complete changes show which UIDs a cutover had retired. Those must be forwarded.
+        return response.hasUnseenUids() && pending.isComplete()
+                ? removeExpunged(view.intersect(uids)).subtract(UidSet.fromProto(response.getUnseenUids()))
+                : UidSet.EMPTY;
     }
 
     /** Records that the client knows the flags of {@code message}, as of its MODSEQ. */

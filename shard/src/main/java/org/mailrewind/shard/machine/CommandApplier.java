@@ -174,6 +174,7 @@ final class CommandApplier {
         return switch (request.getOperationCase()) {
             case FETCH_MESSAGES -> messages.fetch(request.getFetchMessages());
             case STORE_FLAGS -> messages.storeFlags(request.getStoreFlags());
+            case CONFIRM_SEEN -> messages.confirmSeen(request.getConfirmSeen());
             case COPY -> messages.copy(request.getCopy());
             case MOVE -> messages.move(request.getMove());
             case EXPUNGE -> messages.expunge(request.getExpunge());

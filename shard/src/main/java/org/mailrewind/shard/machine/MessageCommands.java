@@ -1,5 +1,8 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.model.proto.ConfirmSeen;
+import org.mailrewind.client.proto.ConfirmSeenRequest;
+import org.mailrewind.store.UidIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +38,10 @@ import org.mailrewind.store.StoredMessage;
 /** The writes that name existing messages. A page that names none logs no verb: it has no effect on any timeline. */
 final class MessageCommands {
     private static final int MAX_RESERVATION_COUNT = 100;
+
+    /** Bounds the response to confirm_seen, and the time that it takes. */
+    private static final int MAX_UNSEEN_RANGE_COUNT = 65_536;
+
     private static final FlagSet NOTICE_FLAGS = Flags.parse(List.of(Flags.UNDO_NOTICE_KEYWORD));
 
     private final VerbLog log;
@@ -115,6 +122,33 @@ final class MessageCommands {
         if (!remaining.isEmpty()) {
             log.apply(Verb.newBuilder().setSetFlags(setFlags), remaining);
         }
+    }
+
+    /** Reads the folder's bitmap, and the rows of at most one page of excluded messages. */
+    MailboxResponse confirmSeen(ConfirmSeenRequest request) {
+        Folder folder = mailbox.getFolders().find(request.getFolderId());
+        if (folder == null || folder.getUnseenCount() == folder.getMessageCount()) {
+            return MailboxResponse.getDefaultInstance();
+        }
+        Page excluded = Selector.selectPresent(
+                mailbox, folder.getId(), UidSet.fromProto(request.getExcludedUids()), KeywordLimit.of(log));
+        UidSet.Builder unseenUids = new UidSet.Builder();
+        int[] rangeCount = {0};
+        mailbox.getFolders().visitUids(folder, UidIndex.UNSEEN, 1, (first, last) -> {
+            unseenUids.addRange(first, last);
+            return ++rangeCount[0] <= MAX_UNSEEN_RANGE_COUNT;
+        });
+        if (excluded.resumeUid() != 0 || rangeCount[0] > MAX_UNSEEN_RANGE_COUNT) {
+            return MailboxResponse.getDefaultInstance();
+        }
+        ConfirmSeen.Builder confirmSeen = ConfirmSeen.newBuilder().setFolder(folder.getName());
+        for (Selected selected : excluded.messages()) {
+            if (Flags.hasAny(selected.message().flags(), Flags.SEEN)) {
+                confirmSeen.addExcludedMessageIds(selected.message().id().value());
+            }
+        }
+        log.apply(Verb.newBuilder().setConfirmSeen(confirmSeen));
+        return MailboxResponse.newBuilder().setUnseenUids(unseenUids.build().toProto()).build();
     }
 
     private static long getModseq(Selected selected) {
