@@ -1,5 +1,6 @@
 package org.mailrewind.systemtests;
 
+import org.mailrewind.systemtests.fixture.Transcript;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -127,6 +128,26 @@ class FilterUndoIT {
             assertThat(texts.getFirst())
                     .isEqualToNormalizingNewlines(preview.get("text").asText());
             assertThat(texts.getLast()).contains("We kept them", "Unser Fehler.");
+        }
+    }
+
+    @Test
+    void markingLargeFolderReadHoldsForMailThatTheFaultyFilterHadMarkedRead() throws Exception {
+        CLUSTER.setFilter("require \"imap4flags\"; addflag \"\\\\Seen\";");
+        deliverAll("normal");
+        try (Transcript imap = CLUSTER.openImap(address)) {
+            imap.runImap("SELECT INBOX");
+            for (int count = 1; count < 2048; count *= 2) {
+                imap.runImap("COPY 1:* INBOX");
+            }
+            imap.runImap("STORE 2:* +FLAGS.SILENT \\Seen");
+            assertThat(CLUSTER.run("mailbox", "history", address).findValuesAsText("verb"))
+                    .contains("ConfirmSeen")
+                    .doesNotContain("SetFlags");
+
+            CLUSTER.runUndo(rewindPoint, REPAIRED_FILTER);
+
+            assertThat(imap.runImap("UID SEARCH UNSEEN UID 1:2048")).contains("* SEARCH 1");
         }
     }
 
