@@ -24,7 +24,7 @@ import org.mailrewind.store.Folder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 
-/** Serves the mailbox API on a shard's leader. It never blocks its caller: disk reads run on the request pool. */
+/** Serves the mailbox API on a shard's leader. It never blocks its caller: reads run on the request pool. */
 final class MailboxService {
     /** Bounds a selection's size in the log, and the seeks that it costs the apply thread. */
     private static final int MAX_SELECTION_RANGE_COUNT = 1000;
@@ -69,22 +69,12 @@ final class MailboxService {
             MailboxId id, RequestDeadline deadline, Function<ShardView, T> reader) {
         return replica.getGroup()
                 .confirmLeadership()
-                .thenCompose(_ -> readCachedFirst(reader, task -> pool.submit(id, deadline, task)));
+                .thenCompose(_ -> pool.submit(id, deadline, () -> replica.read(reader)));
     }
 
     /** Reads without a deadline, for a long poll or after a write has applied. */
     private <T> CompletableFuture<T> readLocal(Function<ShardView, T> reader) {
-        return readCachedFirst(reader, task -> CompletableFuture.supplyAsync(task, pool));
-    }
-
-    /**
-     * Runs {@code reader} on the calling thread, and again on the pool if it reads a row that
-     * is not cached. So it must have no side effect before its last read.
-     */
-    private <T> CompletableFuture<T> readCachedFirst(
-            Function<ShardView, T> reader, Function<Supplier<T>, CompletableFuture<T>> poolSubmitter) {
-        T result = replica.tryReadCached(reader);
-        return result != null ? completedFuture(result) : poolSubmitter.apply(() -> replica.read(reader));
+        return CompletableFuture.supplyAsync(() -> replica.read(reader), pool);
     }
 
     private CompletableFuture<MailboxResponse> watch(MailboxId id, MailboxRequest request) {

@@ -26,7 +26,6 @@ import org.mailrewind.shard.undo.ShardUndo;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.ShardWriter;
-import org.mailrewind.store.kv.CachedRows;
 import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.StorageException;
 import org.mailrewind.store.kv.ValuePointer;
@@ -134,15 +133,6 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
      */
     <T> T read(Function<ShardView, T> reader) {
         return readAndClose(new ShardView(database.openSnapshot()), reader);
-    }
-
-    /** Like {@link #read}, but never blocks. Returns null if {@code reader} needs more than the row cache has. */
-    <T> @Nullable T tryReadCached(Function<ShardView, T> reader) {
-        try {
-            return readAndClose(new ShardView(database.getCachedRows()), reader);
-        } catch (CachedRows.MissException _) {
-            return null;
-        }
     }
 
     /** Like {@link #read}, for a scan that must not displace the clients' blocks from the cache. */

@@ -5,7 +5,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.kv.BodySegment;
 import org.mailrewind.store.kv.BodySegmentTable;
-import org.mailrewind.store.kv.CachedRows;
 import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.RowReader;
 import org.mailrewind.store.kv.Snapshot;
@@ -14,30 +13,25 @@ import org.mailrewind.store.segment.ReplaySegments;
 /** A shard as of one applied batch. It keeps overwritten rows on disk, so close it within seconds. */
 public final class ShardView extends ShardReader implements AutoCloseable {
     final @Nullable ViewSegments segments;
-    private final Runnable closer;
+    private final Snapshot snapshot;
     private @Nullable ShardCounters counters;
 
     /** Takes ownership of {@code snapshot}. */
     public ShardView(Snapshot snapshot) {
-        this(snapshot, snapshot::close, null);
+        this(snapshot, (ViewSegments) null);
     }
 
     /** Creates a view whose replays read {@code segments}, unless those belong to rows that have been replaced. */
     public ShardView(Snapshot snapshot, ReplaySegments segments) {
         this(
                 snapshot,
-                snapshot::close,
+                
                 segments.belongsTo(snapshot.getDirectory()) ? new ViewSegments(segments) : null);
     }
 
-    /** Creates a view that never blocks. Its reads may throw {@link CachedRows.MissException}. */
-    public ShardView(CachedRows cachedRows) {
-        this(cachedRows, () -> {}, null);
-    }
-
-    private ShardView(RowReader snapshot, Runnable closer, @Nullable ViewSegments segments) {
+    private ShardView(Snapshot snapshot, @Nullable ViewSegments segments) {
         super(new ReadOnlyRows(snapshot));
-        this.closer = closer;
+        this.snapshot = snapshot;
         this.segments = segments;
     }
 
@@ -65,7 +59,7 @@ public final class ShardView extends ShardReader implements AutoCloseable {
         if (segments != null) {
             segments.close();
         }
-        closer.run();
+        snapshot.close();
     }
 
     public List<BodySegment> listBodySegments() {

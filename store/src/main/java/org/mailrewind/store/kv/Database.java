@@ -72,11 +72,6 @@ public final class Database implements AutoCloseable {
         return new Snapshot(generation, true);
     }
 
-    /** Returns a view for a thread that must not block. */
-    public CachedRows getCachedRows() {
-        return new CachedRows(generation);
-    }
-
     /** Returns the writer. Only one may be open, and it must be opened again after {@link #install} or {@link #clear}. */
     public WriteBuffer openWriteBuffer() {
         return new WriteBuffer(generation);

@@ -50,30 +50,6 @@ class RowCacheTest {
     }
 
     @Test
-    void cachedRowsAnswerOnlyWhatASnapshotHasReadAndNoCommitHasChanged() throws IOException {
-        try (Database database = new Database(engine, directory.resolve("database"));
-                WriteBuffer buffer = database.openWriteBuffer()) {
-            CachedRows before = database.getCachedRows();
-            assertMiss(() -> before.get(Family.STATE, KEY));
-            try (Snapshot snapshot = database.openSnapshot()) {
-                snapshot.get(Family.STATE, KEY);
-            }
-            assertThat(before.get(Family.STATE, KEY)).isNull();
-
-            write(buffer, KEY, new byte[0]);
-            buffer.commit();
-            assertMiss(() -> before.get(Family.STATE, KEY));
-            CachedRows after = database.getCachedRows();
-            assertMiss(() -> after.get(Family.META, KEY));
-            assertMiss(() -> after.scanPrefix(Family.STATE, KEY));
-            for (int i = 0; i < CachedRows.MAX_READ_COUNT; i++) {
-                assertThat(after.get(Family.STATE, KEY)).isEmpty();
-            }
-            assertMiss(() -> after.get(Family.STATE, KEY));
-        }
-    }
-
-    @Test
     void snapshotDoesNotCacheAValueThatALaterCommitHasReplaced() throws IOException {
         try (Database database = new Database(engine, directory.resolve("database"));
                 WriteBuffer buffer = database.openWriteBuffer();
@@ -84,10 +60,6 @@ class RowCacheTest {
             assertThat(buffer.get(Family.STATE, KEY)).containsExactly(2);
             assertThat(stale.get(Family.STATE, KEY)).isNull();
         }
-    }
-
-    private static void assertMiss(ThrowingCallable read) {
-        assertThatThrownBy(read).isInstanceOf(CachedRows.MissException.class);
     }
 
     @Test
@@ -107,25 +79,16 @@ class RowCacheTest {
     }
 
     @Test
-    void cachedRowsAndSnapshotsSeeWholeCommitsAndNeverAnEarlierOne() throws IOException {
+    void snapshotsSeeWholeCommitsAndNeverAnEarlierOne() throws IOException {
         try (Database database = new Database(engine, directory.resolve("database"))) {
             AtomicInteger committedCounter = new AtomicInteger();
             CompletableFuture<Void> writer =
                     CompletableFuture.runAsync(() -> incrementCounter(database, committedCounter));
-            Random random = new Random(1);
             int counter = 0;
             while (!writer.isDone()) {
                 int minCounter = Math.max(counter, committedCounter.get());
-                try {
-                    if (random.nextInt(4) == 0) {
-                        try (Snapshot snapshot = database.openSnapshot()) {
-                            counter = readCounter(snapshot);
-                        }
-                    } else {
-                        counter = readCounter(database.getCachedRows());
-                    }
-                } catch (CachedRows.MissException _) {
-                    continue;
+                try (Snapshot snapshot = database.openSnapshot()) {
+                    counter = readCounter(snapshot);
                 }
                 assertThat(counter).isGreaterThanOrEqualTo(minCounter);
             }
