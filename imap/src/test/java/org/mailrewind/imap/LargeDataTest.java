@@ -1,6 +1,5 @@
 package org.mailrewind.imap;
 
-import org.mailrewind.client.UidSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.mime.HeaderField;
@@ -92,10 +92,15 @@ class LargeDataTest {
             List<MailboxRequest> requests = SERVER.takeRequests();
             assertThat(UidSet.fromProto(requests.getFirst().getConfirmSeen().getExcludedUids()))
                     .isEqualTo(UidSet.ALL.subtract(UidSet.ofRange(3, 4096)));
-            assertThat(requests).filteredOn(MailboxRequest::hasStoreFlags).singleElement().satisfies(request -> {
-                assertThat(request.getStoreFlags().getSelection().getUids()).isEqualTo(UidSet.of(7).toProto());
-                assertThat(request.getStoreFlags().getSelection().getResumed()).isTrue();
-            });
+            assertThat(requests)
+                    .filteredOn(MailboxRequest::hasStoreFlags)
+                    .singleElement()
+                    .satisfies(request -> {
+                        assertThat(request.getStoreFlags().getSelection().getUids())
+                                .isEqualTo(UidSet.of(7).toProto());
+                        assertThat(request.getStoreFlags().getSelection().getResumed())
+                                .isTrue();
+                    });
             assertThat(client.run("SEARCH UNSEEN")).contains("* SEARCH 4097");
         }
     }

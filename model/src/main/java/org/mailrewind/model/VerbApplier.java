@@ -1,6 +1,5 @@
 package org.mailrewind.model;
 
-import org.mailrewind.model.proto.FlagOperation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.DeleteFolder;
 import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.HistoryRecordOrBuilder;
 import org.mailrewind.model.proto.NamedMessage;

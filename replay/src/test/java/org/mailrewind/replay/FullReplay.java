@@ -110,7 +110,8 @@ final class FullReplay implements RuleListener {
 
     /** Returns the SetFlags that names every message that a ConfirmSeen covered live. */
     private static HistoryRecord convertToSetFlags(TestMailbox mailbox, HistoryRecord record) {
-        Verb.Builder verb = TestVerbs.addFlags("\\Seen").addAllMessages(mailbox.coveredMessages.get(record.getPosition()));
+        Verb.Builder verb =
+                TestVerbs.addFlags("\\Seen").addAllMessages(mailbox.coveredMessages.get(record.getPosition()));
         verb.getSetFlagsBuilder().setSplit(true);
         return record.toBuilder().setVerb(verb).build();
     }

@@ -1,6 +1,5 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.RulesVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FlagOperation;
@@ -152,7 +152,9 @@ final class RandomTraffic {
         String folder = messages.isEmpty() ? "INBOX" : pick(messages).folder();
         mailbox.log(TestVerbs.confirmSeen(
                 folder,
-                mailbox.state.listMessageIds(folder).stream().filter(_ -> random.nextInt(4) == 0).toArray(MessageId[]::new)));
+                mailbox.state.listMessageIds(folder).stream()
+                        .filter(_ -> random.nextInt(4) == 0)
+                        .toArray(MessageId[]::new)));
     }
 
     private void logFolderVerb() {

@@ -1,6 +1,5 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.Flags;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.HistoryRecorder;
 import org.mailrewind.model.InMemoryMailbox;
 import org.mailrewind.model.Message;
@@ -87,7 +87,9 @@ final class TestMailbox implements LiveMailboxView, RepairFilter {
             coveredMessages.put(
                     position,
                     state.listMessageIds(verb.getConfirmSeen().getFolder()).stream()
-                            .filter(id -> !verb.getConfirmSeen().getExcludedMessageIdsList().contains(id.value()))
+                            .filter(id -> !verb.getConfirmSeen()
+                                    .getExcludedMessageIdsList()
+                                    .contains(id.value()))
                             .filter(id -> Flags.hasAny(state.getMessage(id).flags(), Flags.SEEN))
                             .map(this::nameMessage)
                             .toList());

@@ -1,11 +1,11 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.proto.ConfirmSeen;
-import org.mailrewind.model.MessageId;
 import java.util.Arrays;
 import java.util.List;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Append;
+import org.mailrewind.model.proto.ConfirmSeen;
 import org.mailrewind.model.proto.Copy;
 import org.mailrewind.model.proto.CreateFolder;
 import org.mailrewind.model.proto.DeleteFolder;

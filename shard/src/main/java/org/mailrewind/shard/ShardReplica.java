@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.FeatureLevel;

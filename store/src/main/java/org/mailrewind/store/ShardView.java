@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.kv.BodySegment;
 import org.mailrewind.store.kv.BodySegmentTable;
 import org.mailrewind.store.kv.Family;
-import org.mailrewind.store.kv.RowReader;
 import org.mailrewind.store.kv.Snapshot;
 import org.mailrewind.store.segment.ReplaySegments;
 
@@ -23,10 +22,7 @@ public final class ShardView extends ShardReader implements AutoCloseable {
 
     /** Creates a view whose replays read {@code segments}, unless those belong to rows that have been replaced. */
     public ShardView(Snapshot snapshot, ReplaySegments segments) {
-        this(
-                snapshot,
-                
-                segments.belongsTo(snapshot.getDirectory()) ? new ViewSegments(segments) : null);
+        this(snapshot, segments.belongsTo(snapshot.getDirectory()) ? new ViewSegments(segments) : null);
     }
 
     private ShardView(Snapshot snapshot, @Nullable ViewSegments segments) {

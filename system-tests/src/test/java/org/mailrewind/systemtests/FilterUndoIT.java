@@ -1,6 +1,5 @@
 package org.mailrewind.systemtests;
 
-import org.mailrewind.systemtests.fixture.Transcript;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;

@@ -78,7 +78,10 @@ record StoreCommand(MessageSet messages, StoreFlags request, boolean silent) imp
         UidSet confirmedUids = addsOnlySeen() ? folder.confirmSeen(uids) : UidSet.EMPTY;
         Selection remaining = confirmedUids.isEmpty()
                 ? selection
-                : selection.toBuilder().setUids(uids.subtract(confirmedUids).toProto()).setResumed(true).build();
+                : selection.toBuilder()
+                        .setUids(uids.subtract(confirmedUids).toProto())
+                        .setResumed(true)
+                        .build();
         session.getMailbox()
                 .writePages(
                         remaining,

@@ -1,7 +1,5 @@
 package org.mailrewind.imap.session;
 
-import org.mailrewind.client.MailboxClient;
-import org.mailrewind.client.proto.ConfirmSeenRequest;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -10,9 +8,11 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.ConfirmSeenRequest;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.FindMessages;
@@ -169,8 +169,11 @@ public final class SelectedFolder {
         }
         ConfirmSeenRequest.Builder request = ConfirmSeenRequest.newBuilder()
                 .setFolderId(view.getFolderId())
-                .setExcludedUids(unselectedUids.union(UidSet.ALL.startingAt(view.getUidNext())).toProto());
-        MailboxResponse response = session.getMailbox().write(MailboxRequest.newBuilder().setConfirmSeen(request));
+                .setExcludedUids(unselectedUids
+                        .union(UidSet.ALL.startingAt(view.getUidNext()))
+                        .toProto());
+        MailboxResponse response =
+                session.getMailbox().write(MailboxRequest.newBuilder().setConfirmSeen(request));
         // Only the complete changes show which UIDs a cutover had retired. Those must be forwarded.
         return response.hasUnseenUids() && pending.isComplete()
                 ? removeExpunged(view.intersect(uids)).subtract(UidSet.fromProto(response.getUnseenUids()))

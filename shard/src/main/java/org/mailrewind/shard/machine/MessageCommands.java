@@ -1,13 +1,11 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.model.proto.ConfirmSeen;
-import org.mailrewind.client.proto.ConfirmSeenRequest;
-import org.mailrewind.store.UidIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ConfirmSeenRequest;
 import org.mailrewind.client.proto.ExpungeMessages;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxResponse;
@@ -19,6 +17,7 @@ import org.mailrewind.client.proto.TransferMessages;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.ConfirmSeen;
 import org.mailrewind.model.proto.Copy;
 import org.mailrewind.model.proto.Expunge;
 import org.mailrewind.model.proto.Fetch;
@@ -34,6 +33,7 @@ import org.mailrewind.store.Folder;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.StoredMessage;
+import org.mailrewind.store.UidIndex;
 
 /** The writes that name existing messages. A page that names none logs no verb: it has no effect on any timeline. */
 final class MessageCommands {
@@ -148,7 +148,9 @@ final class MessageCommands {
             }
         }
         log.apply(Verb.newBuilder().setConfirmSeen(confirmSeen));
-        return MailboxResponse.newBuilder().setUnseenUids(unseenUids.build().toProto()).build();
+        return MailboxResponse.newBuilder()
+                .setUnseenUids(unseenUids.build().toProto())
+                .build();
     }
 
     private static long getModseq(Selected selected) {

@@ -65,7 +65,8 @@ final class HistoryEntries {
                 (verb.getFetch().getLevel() == ShownLevel.SHOWN_LEVEL_BODY ? "body of " : "metadata of ")
                         + describeMessages(verb);
             case SET_FLAGS -> describeFlags(verb.getSetFlags()) + " on " + describeMessages(verb);
-            case CONFIRM_SEEN -> "+\\Seen on the read messages in " + verb.getConfirmSeen().getFolder();
+            case CONFIRM_SEEN ->
+                "+\\Seen on the read messages in " + verb.getConfirmSeen().getFolder();
             case COPY -> describeMessages(verb) + " to " + verb.getCopy().getDestination();
             case MOVE -> describeMessages(verb) + " to " + verb.getMove().getDestination();
             case EXPUNGE, PURGE -> describeMessages(verb);
