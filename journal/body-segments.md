@@ -77,7 +77,8 @@ lacks.
 
 The last run reported 5 wrong mailboxes. A generator of the previous series was still running during the first 7 s of its
 load, and each case is an early message that the undo rescued or that was read without the new generator's knowledge.
-A third series was void, with hundreds of wrong mailboxes, because my script started two generators at once.
+A third series was void, with hundreds of wrong mailboxes, because my script started two generators at once. A new load
+with one generator, an outage and two undos then had no wrong mailbox.
 
 Segments hold bodies in the order of arrival, so a replay loads each 1 MiB block that it touches. When replicas share a
 shard's replay, each reads all of that shard's text: one node read 900 MB per undo, against 400 with BlobDB.
@@ -99,7 +100,8 @@ cores, and sync times do not show that. The figures include the cold JVM of the 
 
 A node that returned after 50 s, with `storage.log_size: 8MiB` to force a download, had missed about 750 MB by the time it
 was current. It fetched 800 MB with segments and 1,400 MB with BlobDB. That flatters BlobDB: the node had just been
-refilled, so it still shared blob files with some leaders.
+refilled, so it still shared blob files with some leaders. A node that had never been refilled fetched 490 MB with
+segments, having missed about 410.
 
 Table files still differ between replicas, and a download or a discard fetches all of them. That is why a leader keeps
 the log for an absent follower up to 1/16 of the shard: 12 GB at full size, where an hour at peak is 6.7 GB.
