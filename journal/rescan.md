@@ -40,3 +40,7 @@ is the revert that followed. The scanners' own time is their CPU time divided by
 
 Every run moved exactly 4,000 messages, and `undo verify` passed after the last. The first run misses the targets: the selection
 and the sample took 3.3 s on a cold JVM instead of 1.6 s, and the scanners are mostly idle meanwhile. In between they are 94% busy.
+
+That cluster had been killed and restarted on a build with another development format, and three shards then reported different
+rows on their replicas. To rule out the rescan, a new cluster of 94,000 deliveries ran on one build: two rescans, a kill of all storage
+nodes, and two more. They took 18.0, 14.7, 19.9 and 16.6 s, and 1,385 compared ranges were equal.
