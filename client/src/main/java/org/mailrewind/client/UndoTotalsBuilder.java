@@ -54,12 +54,19 @@ public final class UndoTotalsBuilder {
                 .forEach(row -> addVerdictRow(
                         unchangedByReason.computeIfAbsent(row.getReason(), _ -> new LinkedHashMap<>()),
                         row.getVerdicts()));
-        mostChanged.addAll(totals.getMostChangedList());
-        mostChanged.sort(MOST_CHANGED_FIRST);
-        while (mostChanged.size() > MAX_MAILBOX_COUNT) {
+        totals.getMostChangedList().forEach(this::addMailboxTotal);
+        return this;
+    }
+
+    private void addMailboxTotal(MailboxTotal total) {
+        int index = mostChanged.size();
+        while (index > 0 && MOST_CHANGED_FIRST.compare(total, mostChanged.get(index - 1)) < 0) {
+            index--;
+        }
+        mostChanged.add(index, total);
+        if (mostChanged.size() > MAX_MAILBOX_COUNT) {
             mostChanged.removeLast();
         }
-        return this;
     }
 
     /** Adds one row, without changing the overall counts. */

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  *
  * <p>All undo work is charged by its duration against one allowance, the average number of threads that may do such
  * work. The allowance follows the CPU time of the whole process, so it also accounts for the flushes, the garbage
- * collection and the compilation that an undo causes. It falls while clients are slower than they were without an undo,
+ * collection and the compilation that an undo causes. It falls while clients are twice as slow as they were without an undo,
  * which covers disks and other processes. See journal/undo-pacer.md.
  */
 public final class Pacer {
@@ -22,8 +22,8 @@ public final class Pacer {
     private static final double MIN_CORE_SHARE = 0.4;
 
     private static final double ALLOWANCE_GAIN = 0.5;
-    private static final double ALLOWED_LATENCY_FACTOR = 1.3;
-    private static final double ALLOWED_DELAY_MS = 1;
+    private static final double ALLOWED_LATENCY_FACTOR = 2;
+    private static final double ALLOWED_DELAY_MS = 2;
     private static final double DECREASE_FACTOR = 0.85;
 
     /** The reference latency follows about the last 50 samples without an undo. */
