@@ -35,11 +35,14 @@ final class ReplaySegmentUpdater implements AutoCloseable {
             BackgroundThreads.createFactory("replay-segments-"));
 
     /** Takes a live view of the node's {@code replicas}, whose files are in {@code directory}. */
-    ReplaySegmentUpdater(Collection<ShardReplica> replicas, Path directory) {
+    ReplaySegmentUpdater(Collection<ShardReplica> replicas, Path directory, BackgroundDeferral deferral) {
         this.replicas = replicas;
         this.directory = directory;
         executor.scheduleWithFixedDelay(
-                this::scheduleUpdates, INTERVAL.toMillis(), INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                deferral.wrapTask(this::scheduleUpdates),
+                INTERVAL.toMillis(),
+                INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
     }
 
     private void scheduleUpdates() {

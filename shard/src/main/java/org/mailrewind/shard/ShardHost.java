@@ -63,6 +63,7 @@ public final class ShardHost implements AutoCloseable {
     private final ReplaySegmentUpdater segmentUpdater;
     private final ScheduledExecutorService warmUpTimer =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("undo-warm-up-"));
+    private final BackgroundDeferral deferral = new BackgroundDeferral();
     private final Timer requestTimer;
     private boolean closed;
 
@@ -94,13 +95,20 @@ public final class ShardHost implements AutoCloseable {
                 TICK_MS,
                 TICK_MS,
                 TimeUnit.MILLISECONDS);
+        timer.scheduleWithFixedDelay(this::updateDeferral, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
         ConsistencyChecker checker = new ConsistencyChecker(replicas, resources, rpcServer);
         comparisonTimer.scheduleWithFixedDelay(
-                checker::compareNextRange, 0, ConsistencyChecker.RANGE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                deferral.wrapTask(checker::compareNextRange),
+                0,
+                ConsistencyChecker.RANGE_INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
         Scrubber scrubber = new Scrubber(replicas.values(), options.scrubBytesPerSecond());
         scrubTimer.scheduleWithFixedDelay(
-                scrubber::verifyNextSlice, 0, Scrubber.SLICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-        segmentUpdater = new ReplaySegmentUpdater(replicas.values(), options.dataDirectory());
+                deferral.wrapTask(scrubber::verifyNextSlice),
+                0,
+                Scrubber.SLICE_INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
+        segmentUpdater = new ReplaySegmentUpdater(replicas.values(), options.dataDirectory(), deferral);
         long warmUpMs = UndoWarmUp.CHECK_INTERVAL.toMillis();
         warmUpTimer.scheduleWithFixedDelay(
                 new UndoWarmUp(
@@ -121,6 +129,12 @@ public final class ShardHost implements AutoCloseable {
         return Timer.builder("mailrewind.shard.request")
                 .description("Mailbox requests, from their arrival at the leader to the response")
                 .register(registry);
+    }
+
+    private void updateDeferral() {
+        deferral.update(
+                replicas.values().stream().anyMatch(replica -> replica.getUndo().isNodeBusy()), TICK_MS);
+        resources.engine.setCompactionDeferred(deferral.isActive());
     }
 
     private long countRetainedVerbs() {
@@ -263,6 +277,7 @@ public final class ShardHost implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         timer.close();
+        resources.engine.setCompactionDeferred(false);
         scrubTimer.close();
         warmUpTimer.shutdownNow();
         warmUpTimer.close();

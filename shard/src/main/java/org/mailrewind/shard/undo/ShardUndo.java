@@ -95,6 +95,11 @@ public final class ShardUndo {
                 .thenApply(FollowerResult::toByteString);
     }
 
+    /** Returns whether any replica of this node has done undo work in the last second. */
+    public boolean isNodeBusy() {
+        return resources.pacer().isBusy();
+    }
+
     public void close() {
         followerWorker.close();
     }

@@ -206,6 +206,18 @@ final class Generation {
                 + rocks.getLongProperty(getHandle(family), "rocksdb.live-blob-file-size"));
     }
 
+    /** Returns the most level-0 files that one family has. */
+    long getMaxLevel0FileCount() {
+        return callWithReference(() -> {
+            long fileCount = 0;
+            for (ColumnFamilyHandle handle : handles) {
+                fileCount =
+                        Math.max(fileCount, Long.parseLong(rocks.getProperty(handle, "rocksdb.num-files-at-level0")));
+            }
+            return fileCount;
+        });
+    }
+
     /** Returns the size of the memtables that no flush has taken yet. */
     long getActiveMemtableBytes() {
         return callWithReference(() -> rocks.getAggregatedLongProperty("rocksdb.cur-size-active-mem-table"));

@@ -34,6 +34,7 @@ public final class StorageEngine implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StorageEngine.class);
     private static final long KIB = 1024;
     private static final long MIB = 1024 * KIB;
+    private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 32;
 
     private static final int MAX_OPEN_FILES_PER_DATABASE = 2048;
 
@@ -52,6 +53,7 @@ public final class StorageEngine implements AutoCloseable {
     private final long maxOpenFileCount;
     private final Cache blockCache;
     private final DBOptions databaseOptions;
+    private int deferredThreadCount;
 
     /**
      * @param memoryBytes the native memory for cached blocks, indexes, filters and write buffers together
@@ -130,7 +132,7 @@ public final class StorageEngine implements AutoCloseable {
                 .setWriteBufferSize(128 * MIB)
                 .setArenaBlockSize(128 * KIB)
                 .setMaxWriteBufferNumber(4)
-                .setLevel0SlowdownWritesTrigger(32)
+                .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
                 .setLevel0StopWritesTrigger(48)
                 .setMaxBytesForLevelBase(128 * MIB)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -208,6 +210,31 @@ public final class StorageEngine implements AutoCloseable {
     /** Returns the native memory in use for cached blocks and write buffers, or 0 once closed. */
     public synchronized long getMemoryUsageBytes() {
         return nativeObjects.isEmpty() ? 0 : blockCache.getUsage();
+    }
+
+    /**
+     * Keeps further compactions from starting, in the whole process, unless a database has half of the level-0 files at
+     * which RocksDB delays writes. Call it several times a second while it is on, and turn it off before {@link #close}.
+     */
+    public void setCompactionDeferred(boolean requested) {
+        Env environment = Env.getDefault();
+        if (requested && !hasCompactionBacklog()) {
+            deferredThreadCount = Math.max(deferredThreadCount, environment.getBackgroundThreads(Priority.LOW));
+            environment.setBackgroundThreads(0, Priority.LOW);
+        } else if (deferredThreadCount > 0) {
+            environment.incBackgroundThreadsIfNeeded(deferredThreadCount, Priority.LOW);
+            deferredThreadCount = 0;
+        }
+    }
+
+    private boolean hasCompactionBacklog() {
+        try {
+            return flushScheduler.listGenerations().stream()
+                    .anyMatch(generation -> generation.getMaxLevel0FileCount() >= LEVEL_0_SLOWDOWN_FILE_COUNT / 2);
+        } catch (StorageException e) {
+            // A database is closing.
+            return true;
+        }
     }
 
     @Override

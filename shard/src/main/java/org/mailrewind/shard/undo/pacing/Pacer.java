@@ -32,11 +32,14 @@ public final class Pacer {
     /** Bounds the wait after work that could not be delayed, such as applying other leaders' cutovers. */
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final int workerCount;
     private final LongSupplier nanoClock;
     private double allowance;
     private double referenceLatencyMs;
     private long chargedNanos;
+    private long idleNanos = MAX_IDLE_NANOS;
     private long throttleExpiryNanos;
 
     public Pacer(int workerCount, LongSupplier nanoClock) {
@@ -49,6 +52,11 @@ public final class Pacer {
     /** Returns the share of the workers that may run, up to 1. */
     public synchronized double getLevel() {
         return Math.min(1, allowance / workerCount);
+    }
+
+    /** Returns whether work was charged in the samples of the last second. */
+    public synchronized boolean isBusy() {
+        return idleNanos < MAX_IDLE_NANOS;
     }
 
     public long getNanos() {
@@ -68,6 +76,7 @@ public final class Pacer {
     public synchronized void recordSample(Sample sample) {
         double latencyMs = sample.requestCount() == 0 ? 0 : sample.latencySumMs() / sample.requestCount();
         boolean isUndoRunning = chargedNanos > 0;
+        idleNanos = isUndoRunning ? 0 : idleNanos + sample.durationNanos();
         if (!isUndoRunning && sample.requestCount() > 0) {
             referenceLatencyMs += REFERENCE_GAIN * (latencyMs - referenceLatencyMs);
         }
