@@ -51,6 +51,19 @@ that moves there delays Raft's messages.
 
 `PicocliUpgrade` stays. `mailbox list` took 463, 419 and 452 ms with it, and 562, 647 and 589 ms without (means of ten, alternately).
 
+## Against release 0.1.0
+
+Second passes with 32 outstanding, alternately on one VM per workload:
+
+| | 0.1.0 | Now |
+| --- | --- | --- |
+| IMAP commands/s | 2,352; 5,289; 4,362 | 2,254; 4,769; 4,744 |
+| 4 KB deliveries/s | 1,816; 1,528; 2,138 | 1,451; 1,533; 1,338 |
+| Deliveries' p99, ms | 40; 47; 35 | 57; 61; 65 |
+
+IMAP is level. Deliveries are a fifth slower by the median, and the cause is not known: the profiles above precede body segments
+and replay segments. The IMAP runs still had the recipient turns described below, which act only while the mailboxes are filled.
+
 ## Overload by small deliveries
 
 `bench overload deliveries --seconds 12 --body-bytes 8000`, with the servers on four cores:
