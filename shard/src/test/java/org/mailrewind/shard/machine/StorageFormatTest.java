@@ -14,8 +14,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.Point;
@@ -51,10 +52,11 @@ class StorageFormatTest {
         }
     }
 
-    @Test
-    void format1IsReadAndWritten(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void formatIsReadAndWritten(int format, @TempDir Path directory) throws IOException {
         Path checkpoint = Files.createDirectory(directory.resolve("checkpoint"));
-        try (Stream<Path> files = Files.list(Path.of("src/test/resources/format-1"))) {
+        try (Stream<Path> files = Files.list(Path.of("src/test/resources/format-" + format))) {
             for (Path file : files.toList()) {
                 Files.copy(file, checkpoint.resolve(file.getFileName()));
             }
@@ -78,6 +80,11 @@ class StorageFormatTest {
                     .isEqualTo(4);
             ByteString email = shard.readMailbox(mailbox -> mailbox.getEmails().readWhole(new EmailId(1)));
             assertThat(email).isEqualTo(Requests.createEmailWithAttachment("misfiled"));
+            if (format >= 2) {
+                ByteString notice =
+                        shard.readMailbox(mailbox -> mailbox.getEmails().readWhole(new EmailId(6)));
+                assertThat(notice.toStringUtf8()).contains("X-Mailrewind-Undo: u1", "Subject of " + new EmailId(1));
+            }
 
             shard.write(append("Work", "appended").setRequestId(REQUEST_ID));
             shard.write(deliver("misfiled"), "INBOX");
