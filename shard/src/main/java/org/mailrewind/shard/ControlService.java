@@ -1,6 +1,7 @@
 package org.mailrewind.shard;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,6 +22,9 @@ import org.mailrewind.store.ShardView;
 /** Serves the control API on a shard's leader. It never blocks its caller: scans run on the scan pool. */
 final class ControlService {
     private static final int MAX_COMMAND_ACCOUNT_COUNT = 250;
+
+    /** The admin API and the coordinator have stopped waiting for a scan by then. */
+    private static final Duration SCAN_QUEUE_TIMEOUT = Duration.ofSeconds(15);
 
     private final ShardReplica replica;
     private final ShardUndo undo;
@@ -64,7 +68,9 @@ final class ControlService {
 
     private <T> CompletableFuture<T> scan(Function<ShardView, T> reader) {
         pool.checkCapacity();
-        return replica.readBarrier().thenApplyAsync(_ -> replica.scan(reader), pool);
+        RequestDeadline deadline = RequestDeadline.after(SCAN_QUEUE_TIMEOUT);
+        return replica.readBarrier()
+                .thenCompose(_ -> pool.submit(ControlService.class, deadline, () -> replica.scan(reader)));
     }
 
     private CompletableFuture<ControlResponse> logCommand(ControlRequest request) {

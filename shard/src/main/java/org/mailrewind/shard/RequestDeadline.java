@@ -9,8 +9,11 @@ import org.mailrewind.model.OverloadedException;
 record RequestDeadline(long nanos) {
     /** Counts from now, which is no earlier than the caller's own start. */
     static RequestDeadline of(MailboxRequest request) {
-        return new RequestDeadline(
-                System.nanoTime() + ShardClient.getAnswerTimeout(request).toNanos());
+        return after(ShardClient.getAnswerTimeout(request));
+    }
+
+    static RequestDeadline after(Duration timeout) {
+        return new RequestDeadline(System.nanoTime() + timeout.toNanos());
     }
 
     Duration getRemainingTime() {

@@ -17,6 +17,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.shard.machine.Refusals;
 import org.mailrewind.shard.machine.Responses;
 import org.mailrewind.shard.machine.Selector;
@@ -36,6 +37,11 @@ public final class MailboxQueries {
 
     private static final int INFO_OVERHEAD_BYTES = 128;
 
+    private static final int MAX_UNRESERVED_NAME_COUNT = 256;
+
+    /** A name of the largest size, as a string and in the encoded response. */
+    private static final int MEMORY_BYTES_PER_NAME = 3 * FolderNames.MAX_LENGTH_BYTES;
+
     private MailboxQueries() {}
 
     /** Returns roughly the heap that the message takes in a response, without its content. */
@@ -50,7 +56,7 @@ public final class MailboxQueries {
         }
         StoredMailbox mailbox = Refusals.requireMailbox(shard.findMailbox(id), request);
         switch (request.getOperationCase()) {
-            case LIST_FOLDERS -> response.setFolderList(listFolders(mailbox.getFolders(), request.getListFolders()));
+            case LIST_FOLDERS -> response.setFolderList(listFolders(mailbox, request.getListFolders()));
             case OPEN_FOLDER ->
                 response.setOpenedFolder(
                         openFolder(mailbox.getFolders(), request.getOpenFolder().getName()));
@@ -98,11 +104,11 @@ public final class MailboxQueries {
                 .setDeleted(mailbox.isDeleted());
     }
 
-    private static FolderList listFolders(FolderTable folders, ListFolders request) {
+    private static FolderList listFolders(StoredMailbox mailbox, ListFolders request) {
+        FolderTable folders = mailbox.getFolders();
         FolderList.Builder list = FolderList.newBuilder();
         if (request.getName().isEmpty()) {
-            folders.listAll().forEach(folder -> list.addFolders(Responses.toStatus(folder)));
-            return list.addAllSubscriptions(folders.listSubscriptions()).build();
+            return listAllFolders(mailbox);
         }
         String name = FolderNames.normalize(request.getName());
         Folder folder = folders.find(name);
@@ -113,6 +119,20 @@ public final class MailboxQueries {
             list.addSubscriptions(name);
         }
         return list.build();
+    }
+
+    private static FolderList listAllFolders(StoredMailbox mailbox) {
+        FolderTable folders = mailbox.getFolders();
+        long nameCount = (long) folders.getCount() + folders.getSubscriptionCount();
+        MemoryBudget budget = MemoryBudget.PROCESS;
+        try (MemoryBudget.Reservation memory = budget.openReservation(mailbox.getId())) {
+            if (nameCount > MAX_UNRESERVED_NAME_COUNT) {
+                memory.grow(Math.min(nameCount * MEMORY_BYTES_PER_NAME, budget.getMaxReservationBytes() / 2));
+            }
+            FolderList.Builder list = FolderList.newBuilder();
+            folders.listAll().forEach(folder -> list.addFolders(Responses.toStatus(folder)));
+            return list.addAllSubscriptions(folders.listSubscriptions()).build();
+        }
     }
 
     private static OpenedFolder openFolder(FolderTable folders, String name) {

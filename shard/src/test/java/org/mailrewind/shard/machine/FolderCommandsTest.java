@@ -1,6 +1,7 @@
 package org.mailrewind.shard.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.addFlags;
 import static org.mailrewind.shard.machine.Requests.createFolder;
 import static org.mailrewind.shard.machine.Requests.deleteFolder;
@@ -12,17 +13,39 @@ import static org.mailrewind.shard.machine.TestShard.INBOX;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.ListFolders;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.OverloadedException;
+import org.mailrewind.shard.query.MailboxQueries;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 
 class FolderCommandsTest extends ShardFixture {
+
+    @Test
+    void longFolderListNeedsMemoryFromTheBudget() {
+        for (int index = 0; index < 300; index++) {
+            shard.write(Requests.createFolder("Folder" + index));
+        }
+        MailboxRequest request = Requests.start()
+                .setListFolders(ListFolders.getDefaultInstance())
+                .build();
+        Supplier<MailboxResponse> list =
+                () -> shard.read(view -> MailboxQueries.answer(view, TestShard.MAILBOX, request));
+        try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(TestShard.MAILBOX)) {
+            memory.grow(MemoryBudget.PROCESS.getMaxReservationBytes());
+            assertThatThrownBy(list::get).isInstanceOf(OverloadedException.class);
+        }
+        assertThat(list.get().getFolderList().getFoldersCount()).isEqualTo(306);
+    }
 
     @Test
     void renameKeepsIdsAndMovesChildren() {
