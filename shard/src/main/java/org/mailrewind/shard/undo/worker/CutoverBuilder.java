@@ -62,7 +62,7 @@ public final class CutoverBuilder {
         }
         if (encoded.isSealed()) {
             isSinglePart = !parts.isStaging();
-            part.setTotals(replayer.computeTotals(mailbox).toByteString());
+            part.setTotals(replayer.getSerializedTotals(mailbox));
         }
         return part.setData(encoded.data()).setRowCount(encoded.rowCount()).build();
     }

@@ -34,6 +34,7 @@ import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.store.ReplayReader;
+import com.google.protobuf.ByteString;
 import org.mailrewind.store.StoredMailbox;
 
 /**
@@ -77,6 +78,9 @@ public final class MailboxReplayer {
     private long checkedBytes;
     private long verbCount;
     private long version;
+
+    /** The last result of {@link #computeTotals}, until another verb is replayed. Serialized, it takes less memory. */
+    private @Nullable ByteString serializedTotals;
 
     // Set only during catchUp.
     private @Nullable RepairEvaluator evaluator;
@@ -126,6 +130,7 @@ public final class MailboxReplayer {
         if (version <= replay.getLastPosition()) {
             return 0;
         }
+        serializedTotals = null;
         long previousVerbCount = verbCount;
         RecordOutline outline = new RecordOutline();
         try (ReplayReader reader = new ReplayReader(mailbox, plan.usesShortcuts())) {
@@ -175,9 +180,19 @@ public final class MailboxReplayer {
             long[] page = Arrays.copyOfRange(ids, start, Math.min(ids.length, start + CHANGES_PER_PAGE));
             replay.computeChanges(page).getChangesList().forEach(changes::add);
         }
-        return UndoTotalsBuilder.limitRows(getTotals(
+        UndoTotals totals = UndoTotalsBuilder.limitRows(getTotals(
                 changes,
                 replay.computeLayoutDiff(new LiveMailboxAdapter(mailbox)).getFoldersCount()));
+        serializedTotals = totals.toByteString();
+        return totals;
+    }
+
+    /** Like {@link #computeTotals}, but reuses its last result if the mailbox has had no verb since. */
+    ByteString getSerializedTotals(StoredMailbox mailbox) {
+        if (serializedTotals == null) {
+            computeTotals(mailbox);
+        }
+        return Objects.requireNonNull(serializedTotals);
     }
 
     public List<UnchangedEmail> listUnchangedEmails() {
@@ -232,6 +247,7 @@ public final class MailboxReplayer {
         return BASE_SIZE_BYTES
                 + trackedIdBytes
                 + variableSizeBytes
+                + (serializedTotals == null ? 0 : serializedTotals.size())
                 + (long) TRACKED_MESSAGE_SIZE_BYTES * replay.getTrackedMessageCount();
     }
 
