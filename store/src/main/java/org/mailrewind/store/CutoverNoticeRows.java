@@ -84,7 +84,7 @@ final class CutoverNoticeRows {
             summary.addFolder(folder);
         }
         NoticeRoot root = summary.buildRoot(header.toBuilder());
-        NoticeRenderer renderer = StoredNotice.createRenderer(draft.rows, root);
+        NoticeRenderer renderer = draft.reader.createNoticeRenderer(root);
         Encoder row = new Encoder(root.getSerializedSize() + 16).putBytes(root.toByteArray());
         long sizeBytes = renderer.isSelfContained()
                 ? renderer.computeSizeBytes()

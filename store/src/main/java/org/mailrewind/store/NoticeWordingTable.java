@@ -5,11 +5,13 @@ import static org.mailrewind.store.kv.Family.META;
 
 import org.mailrewind.model.WordingLayers;
 import org.mailrewind.model.proto.DomainWording;
+import org.mailrewind.model.proto.NoticeRoot;
 import org.mailrewind.model.proto.NoticeSettings;
 import org.mailrewind.model.proto.NoticeWording;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Rows;
 import org.mailrewind.store.kv.WriteBuffer;
+import org.mailrewind.store.notice.NoticeRenderer;
 
 /**
  * The wording that each undo's commit began with. The rows are never changed or deleted, because the undo's notices
@@ -37,12 +39,20 @@ final class NoticeWordingTable {
         }
     }
 
-    static NoticeWording read(Rows rows, long undo, String recipient) {
+    /** Returns the undo's settings without their domains, or the default instance if it has none. */
+    static NoticeSettings readSettings(Rows rows, long undo) {
         byte[] row = rows.get(META, getKey(undo, ""));
-        if (row == null) {
-            return NoticeWording.getDefaultInstance();
-        }
-        NoticeSettings settings = new Decoder(row).readMessage(NoticeSettings.parser());
+        return row == null
+                ? NoticeSettings.getDefaultInstance()
+                : new Decoder(row).readMessage(NoticeSettings.parser());
+    }
+
+    /** @param settings the result of {@link #readSettings} for the undo of {@code root} */
+    static NoticeRenderer createRenderer(Rows rows, NoticeRoot root, NoticeSettings settings) {
+        return NoticeRenderer.of(root, readWording(rows, root.getUndo(), root.getRecipient(), settings));
+    }
+
+    private static NoticeWording readWording(Rows rows, long undo, String recipient, NoticeSettings settings) {
         byte[] domainRow = settings.getHasDomainRows()
                 ? rows.get(META, getKey(undo, recipient.substring(recipient.indexOf('@') + 1)))
                 : null;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.NoticeRoot;
+import org.mailrewind.model.proto.NoticeSettings;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -189,7 +190,11 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
 
     /** Returns a renderer with the wording that the notice's undo has for its recipient. */
     public NoticeRenderer createNoticeRenderer(NoticeRoot root) {
-        return StoredNotice.createRenderer(rows, root);
+        return NoticeWordingTable.createRenderer(rows, root, getNoticeSettings(root.getUndo()));
+    }
+
+    NoticeSettings getNoticeSettings(long undo) {
+        return NoticeWordingTable.readSettings(rows, undo);
     }
 
     /** Returns this shard's part of a purge or a mailbox deletion. */

@@ -1,8 +1,11 @@
 package org.mailrewind.store;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.proto.NoticeSettings;
 import org.mailrewind.store.kv.BodySegment;
 import org.mailrewind.store.kv.BodySegmentTable;
 import org.mailrewind.store.kv.Family;
@@ -13,6 +16,7 @@ import org.mailrewind.store.segment.ReplaySegments;
 public final class ShardView extends ShardReader implements AutoCloseable {
     final @Nullable ViewSegments segments;
     private final Snapshot snapshot;
+    private final Map<Long, NoticeSettings> noticeSettingsByUndo = new HashMap<>();
     private @Nullable ShardCounters counters;
 
     /** Takes ownership of {@code snapshot}. */
@@ -48,6 +52,12 @@ public final class ShardView extends ShardReader implements AutoCloseable {
                     rows.get(Family.META, Keys.start(Keys.COUNTERS).build()));
         }
         return counters;
+    }
+
+    /** Caches the result, which each cutover built from this view needs. */
+    @Override
+    synchronized NoticeSettings getNoticeSettings(long undo) {
+        return noticeSettingsByUndo.computeIfAbsent(undo, super::getNoticeSettings);
     }
 
     @Override

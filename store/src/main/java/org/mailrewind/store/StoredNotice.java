@@ -40,12 +40,9 @@ final class StoredNotice {
         this.undo = undo;
         rootRow = getRow(getRootKey(mailbox, undo));
         Decoder in = new Decoder(rootRow);
-        renderer = createRenderer(rows, new Decoder(in.readBytes()).readMessage(NoticeRoot.parser()));
+        NoticeRoot root = new Decoder(in.readBytes()).readMessage(NoticeRoot.parser());
+        renderer = NoticeWordingTable.createRenderer(rows, root, NoticeWordingTable.readSettings(rows, root.getUndo()));
         pageSizesOffset = in.getOffset();
-    }
-
-    static NoticeRenderer createRenderer(Rows rows, NoticeRoot root) {
-        return NoticeRenderer.of(root, NoticeWordingTable.read(rows, root.getUndo(), root.getRecipient()));
     }
 
     /** The root's key is a prefix of the pages' keys. */

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.worker;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -34,7 +35,6 @@ import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.store.ReplayReader;
-import com.google.protobuf.ByteString;
 import org.mailrewind.store.StoredMailbox;
 
 /**
