@@ -68,7 +68,13 @@ public final class SieveScript {
         reader.read(Token.Kind.END, "the end of the test");
         Command.Branch discard =
                 new Command.Branch(evaluation -> !test.holds(evaluation), List.of(new Command.Discard()));
-        return new SieveScript(List.of(new Command.If(List.of(discard))), plan.build(), reader.getRequiredLevel());
+        SieveScript script =
+                new SieveScript(List.of(new Command.If(List.of(discard))), plan.build(), reader.getRequiredLevel());
+        if (script.plan.tracksDuplicates()) {
+            throw new SieveSyntaxException(
+                    1, 1, "'duplicate' depends on earlier deliveries, so only a filter can use it");
+        }
+        return script;
     }
 
     private static TokenReader openReader(String source) throws SieveSyntaxException {

@@ -127,6 +127,11 @@ class ExtensionTest {
     }
 
     @Test
+    void singleTestCannotUseDuplicate() {
+        assertThatThrownBy(() -> SieveScript.compileTest("not duplicate")).hasMessageContaining("only a filter");
+    }
+
+    @Test
     void duplicateAsksOnlyAboutNonEmptyIds() throws SieveSyntaxException {
         List<String> calls = new ArrayList<>();
         DuplicateTracker tracker =
