@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Arrays;
 import org.mailrewind.store.RecordedRows.Row;
 
 /** The rows of a cutover that no part has taken yet. */
@@ -42,7 +43,7 @@ final class PartQueue {
         enqueueRow(new Row(OverlayRows.toOverlayKey(key), null));
     }
 
-    /** Removes and returns the rows of one part. Only its last row can exceed the size limit. */
+    /** Removes and returns the rows of one part. They exceed the size limit by at most one row. */
     List<Row> takePart() {
         List<Row> part = new ArrayList<>(Math.min(rows.size(), maxPartRowCount));
         long minRemainingBytes = sizeBytes - maxPartSizeBytes;
@@ -50,6 +51,8 @@ final class PartQueue {
             part.add(rows.removeFirst());
             sizeBytes -= part.getLast().getSizeBytes();
         }
+        // Ascending keys are cheaper to insert on every replica. The sort is stable, so a key's last write still wins.
+        part.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
         return part;
     }
 

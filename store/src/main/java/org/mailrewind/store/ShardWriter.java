@@ -131,6 +131,11 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         counters = ShardCounters.decode(savedCounters);
     }
 
+    /** See {@link WriteBuffer#deferIndexing}. */
+    void deferIndexing() {
+        buffer.deferIndexing();
+    }
+
     public long getUncommittedBytes() {
         return buffer.getSizeBytes();
     }

@@ -12,7 +12,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * Writes rows with distinct keys as one atomic batch. A JNI call per row would cost half as much as inserting the row,
+ * Writes rows as one atomic batch. A JNI call per row would cost half as much as inserting the row,
  * so small rows are serialized here. The format is that of RocksDB's write-ahead log, which is stable across releases
  * and described in its {@code db/write_batch.cc}.
  */
@@ -37,12 +37,20 @@ final class BatchEncoder {
         records = new Encoder(HEADER_BYTES + 64 * expectedRowCount).putRaw(new byte[HEADER_BYTES]);
     }
 
-    /** Adds a put, or a deletion if {@code value} is null. {@code familyId} is the id of {@code family}. */
+    /**
+     * Adds a put, or a deletion if {@code value} is null. {@code familyId} is the id of {@code family}. No other write
+     * of the batch may have the same key.
+     */
     void add(ColumnFamilyHandle family, int familyId, byte[] key, byte @Nullable [] value) {
         if (value != null && value.length > MAX_SERIALIZED_VALUE_BYTES) {
             largeRows.add(new LargeRow(family, key, value));
-            return;
+        } else {
+            addInOrder(familyId, key, value);
         }
+    }
+
+    /** Like {@link #add}, but a key may repeat: its last write wins. */
+    void addInOrder(int familyId, byte[] key, byte @Nullable [] value) {
         records.putByte(value == null ? TYPE_COLUMN_FAMILY_DELETION : TYPE_COLUMN_FAMILY_VALUE)
                 .putVarint(familyId)
                 .putBytes(key);

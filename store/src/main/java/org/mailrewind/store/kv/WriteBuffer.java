@@ -31,6 +31,14 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final List<NavigableMap<byte[], Write>> writesByFamily = new ArrayList<>();
     private final List<Rollback> sinceSavepoint = new ArrayList<>();
+
+    /** The {@link Family#STATE} writes since {@link #deferIndexing}, in order. They supersede the indexed ones. */
+    private final List<Write> unindexedWrites = new ArrayList<>();
+
+    /** How many of {@link #unindexedWrites} precede the savepoint. */
+    private int savedUnindexedCount;
+
+    private boolean defersIndexing;
     private final BodySegmentWriter segments;
     private long sizeBytes;
 
@@ -54,7 +62,7 @@ public final class WriteBuffer implements Rows, AutoCloseable {
 
     /** Returns what the row holds, which may be a {@link ValuePointer}. */
     byte @Nullable [] getRow(Family family, byte[] key) {
-        Write write = getWrites(family).get(key);
+        Write write = indexWrites(family).get(key);
         if (write != null) {
             return write.value();
         }
@@ -72,7 +80,7 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         if (Arrays.compareUnsigned(from, to) >= 0) {
             return committed;
         }
-        List<Write> writes = new ArrayList<>(getWrites(family).subMap(from, to).values());
+        List<Write> writes = new ArrayList<>(indexWrites(family).subMap(from, to).values());
         if (family.hasLargeValues()) {
             writes.replaceAll(write -> new Write(write.key(), segments.loadValue(family, write.value())));
         }
@@ -96,20 +104,62 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         add(family, new Write(key, null));
     }
 
+    /**
+     * Passes {@link Family#STATE} writes to RocksDB in the given order, without sorting or coalescing them, until the
+     * next commit or read of that family. No result changes. It is faster only for distinct, mostly ascending keys
+     * (journal/commit-cost.md).
+     */
+    public void deferIndexing() {
+        defersIndexing = true;
+    }
+
     private void add(Family family, Write write) {
-        sinceSavepoint.add(new Rollback(family, write, getWrites(family).put(write.key(), write)));
+        if (defersIndexing && family == Family.STATE) {
+            unindexedWrites.add(write);
+        } else {
+            indexWrite(family, write);
+        }
         sizeBytes += write.key().length;
+    }
+
+    private void indexWrite(Family family, Write write) {
+        sinceSavepoint.add(new Rollback(family, write, getWrites(family).put(write.key(), write)));
+    }
+
+    /** Returns all uncommitted writes of {@code family} by key. */
+    private NavigableMap<byte[], Write> indexWrites(Family family) {
+        NavigableMap<byte[], Write> writes = getWrites(family);
+        if (defersIndexing && family == Family.STATE) {
+            for (int index = 0; index < unindexedWrites.size(); index++) {
+                Write write = unindexedWrites.get(index);
+                if (index < savedUnindexedCount) {
+                    writes.put(write.key(), write);
+                } else {
+                    indexWrite(family, write);
+                }
+            }
+            endDeferral();
+        }
+        return writes;
+    }
+
+    private void endDeferral() {
+        defersIndexing = false;
+        unindexedWrites.clear();
+        savedUnindexedCount = 0;
     }
 
     /** Marks the state that {@link #rollBack} returns to. */
     public void setSavepoint() {
         segments.setSavepoint();
+        savedUnindexedCount = unindexedWrites.size();
         sinceSavepoint.clear();
     }
 
     /** Discards the writes since the last savepoint or commit. */
     public void rollBack() {
         segments.rollBack();
+        unindexedWrites.subList(savedUnindexedCount, unindexedWrites.size()).clear();
         for (Rollback rollback : sinceSavepoint.reversed()) {
             if (rollback.replaced() == null) {
                 getWrites(rollback.family()).remove(rollback.write().key());
@@ -130,7 +180,7 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         generation.checkInService();
         segments.commit();
         BatchEncoder batch =
-                new BatchEncoder(writesByFamily.stream().mapToInt(Map::size).sum());
+                new BatchEncoder(writesByFamily.stream().mapToInt(Map::size).sum() + unindexedWrites.size());
         for (Family family : Family.values()) {
             NavigableMap<byte[], Write> writes = getWrites(family);
             if (writes.isEmpty()) {
@@ -139,11 +189,16 @@ public final class WriteBuffer implements Rows, AutoCloseable {
             ColumnFamilyHandle handle = generation.getHandle(family);
             int familyId = handle.getID();
             for (Write write : writes.values()) {
-                batch.add(handle, familyId, write.key(), write.value());
                 if (family == Family.STATE) {
-                    generation.stateCache.update(write.key(), write.value());
+                    commitStateWrite(batch, familyId, write);
+                } else {
+                    batch.add(handle, familyId, write.key(), write.value());
                 }
             }
+        }
+        int stateFamilyId = generation.getHandle(Family.STATE).getID();
+        for (Write write : unindexedWrites) {
+            commitStateWrite(batch, stateFamilyId, write);
         }
         try {
             batch.writeTo(generation.rocks, writeOptions);
@@ -153,8 +208,14 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         }
         generation.stateCache.publish();
         writesByFamily.forEach(Map::clear);
+        endDeferral();
         sinceSavepoint.clear();
         sizeBytes = 0;
+    }
+
+    private void commitStateWrite(BatchEncoder batch, int familyId, Write write) {
+        batch.addInOrder(familyId, write.key(), write.value());
+        generation.stateCache.update(write.key(), write.value());
     }
 
     @SuppressWarnings("EnumOrdinal") // An array lookup on the hottest path; the ordinal is never stored.

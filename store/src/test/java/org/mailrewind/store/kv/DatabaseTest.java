@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.CompactRangeOptions;
+import java.util.TreeMap;
 import org.rocksdb.RocksDBException;
 
 class DatabaseTest {
@@ -121,6 +122,57 @@ class DatabaseTest {
             buffer.commit();
 
             assertThat(listKeys(database)).containsExactly("a");
+        }
+    }
+
+    @Test
+    void deferredIndexingChangesNoResult() throws IOException {
+        Random random = new Random(1);
+        List<String> keys = List.of("a", "b", "c", "d");
+        Map<String, byte[]> expected = new TreeMap<>();
+        Map<String, byte[]> saved = Map.of();
+        try (Database database = open();
+                WriteBuffer buffer = database.openWriteBuffer()) {
+            for (int step = 0; step < 20_000; step++) {
+                String key = keys.get(random.nextInt(keys.size()));
+                switch (random.nextInt(16)) {
+                    case 0, 1, 2 -> buffer.deferIndexing();
+                    case 3 -> assertThat(buffer.get(Family.STATE, toBytes(key))).isEqualTo(expected.get(key));
+                    case 4 -> {
+                        try (Cursor cursor = buffer.scanPrefix(Family.STATE, toBytes(key))) {
+                            assertThat(cursor.next() ? cursor.getValue() : null).isEqualTo(expected.get(key));
+                        }
+                    }
+                    case 5, 6 -> {
+                        buffer.setSavepoint();
+                        saved = Map.copyOf(expected);
+                    }
+                    case 7 -> {
+                        buffer.rollBack();
+                        expected = new TreeMap<>(saved);
+                    }
+                    case 8 -> {
+                        buffer.commit();
+                        saved = Map.copyOf(expected);
+                        try (Snapshot snapshot = database.openSnapshot()) {
+                            for (String readKey : keys) {
+                                assertThat(snapshot.get(Family.STATE, toBytes(readKey))).isEqualTo(expected.get(readKey));
+                            }
+                        }
+                    }
+                    case 9, 10 -> {
+                        buffer.delete(Family.STATE, toBytes(key));
+                        expected.remove(key);
+                    }
+                    default -> {
+                        // The row cache and the batch encoder treat large values differently.
+                        byte[] value = new byte[random.nextBoolean() ? 8 : 2000];
+                        random.nextBytes(value);
+                        buffer.put(Family.STATE, toBytes(key), value);
+                        expected.put(key, value);
+                    }
+                }
+            }
         }
     }
 
