@@ -2,9 +2,9 @@ package org.mailrewind.store;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Arrays;
 import org.mailrewind.store.RecordedRows.Row;
 
 /** The rows of a cutover that no part has taken yet. */

@@ -80,7 +80,8 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         if (Arrays.compareUnsigned(from, to) >= 0) {
             return committed;
         }
-        List<Write> writes = new ArrayList<>(indexWrites(family).subMap(from, to).values());
+        List<Write> writes =
+                new ArrayList<>(indexWrites(family).subMap(from, to).values());
         if (family.hasLargeValues()) {
             writes.replaceAll(write -> new Write(write.key(), segments.loadValue(family, write.value())));
         }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.CompactRangeOptions;
-import java.util.TreeMap;
 import org.rocksdb.RocksDBException;
 
 class DatabaseTest {
@@ -156,7 +156,8 @@ class DatabaseTest {
                         saved = Map.copyOf(expected);
                         try (Snapshot snapshot = database.openSnapshot()) {
                             for (String readKey : keys) {
-                                assertThat(snapshot.get(Family.STATE, toBytes(readKey))).isEqualTo(expected.get(readKey));
+                                assertThat(snapshot.get(Family.STATE, toBytes(readKey)))
+                                        .isEqualTo(expected.get(readKey));
                             }
                         }
                     }
