@@ -72,7 +72,7 @@ final class Campaign {
         frontends = admin.listFrontends();
     }
 
-    void runRound(List<UndoPlan> plans, int backgroundMailboxCount) throws IOException {
+    void runRound(List<UndoPlan> plans, int backgroundMailboxCount, int largeMailboxEmailCount) throws IOException {
         String name = "round" + UUID.randomUUID().toString().substring(0, 8);
         MailboxSet mailboxSet = MailboxSet.generate(name + ".example", backgroundMailboxCount);
         List<MailboxHistory> mailboxes = mailboxSet.listAll();
@@ -99,7 +99,7 @@ final class Campaign {
                     random,
                     report);
             UndoRequestFactory requests = new UndoRequestFactory(admin, mailboxSet, incidents);
-            workload.start(admin);
+            workload.start(admin, largeMailboxEmailCount);
             workload.waitUntilServing();
             Waits.sleep(WARMUP);
             for (UndoPlan plan : plans) {
@@ -162,7 +162,10 @@ final class Campaign {
             report.addViolation("an undo to " + rewindPoint, e.toViolation());
             Interval unfinished = new Interval(startNanos, Long.MAX_VALUE);
             String id = admin.get("/undo").path("id").asText();
-            round.timelines().undos().add(new UndoHistory(id, generation, unfinished, unfinished, false, repair));
+            round.timelines()
+                    .undos()
+                    .add(new UndoHistory(
+                            id, generation, unfinished, unfinished, false, repair, operator.getRulesVersion()));
         }
     }
 

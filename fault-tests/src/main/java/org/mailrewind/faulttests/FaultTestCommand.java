@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.check.AvailabilityChecker;
 import org.mailrewind.faulttests.check.Checker;
+import org.mailrewind.faulttests.check.NodeLogs;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
 import org.mailrewind.faulttests.cluster.AdminClient;
@@ -44,8 +45,16 @@ public final class FaultTestCommand {
     @Option(
             names = "--background-mailboxes",
             scope = CommandLine.ScopeType.INHERIT,
-            description = "The rarely used mailboxes that each round adds to its busiest shard. Default: 600.")
+            description =
+                    "The rarely used mailboxes that each round adds to its busiest shard, and its dormant ones. Default: 600.")
     private int backgroundMailboxCount = 600;
+
+    @Option(
+            names = "--large-mailbox-emails",
+            scope = CommandLine.ScopeType.INHERIT,
+            description =
+                    "The emails with which each round, except in `suite`, fills its large mailbox. Default: 4000.")
+    private int largeMailboxEmailCount = 4000;
 
     @Option(names = "--help", usageHelp = true, scope = CommandLine.ScopeType.INHERIT, description = "Show this help.")
     boolean helpRequested;
@@ -66,9 +75,9 @@ public final class FaultTestCommand {
     int runSuite() throws IOException {
         return reportRun(() -> {
             Campaign campaign = createSandboxCampaign(3, Checker.SAFETY);
-            campaign.runRound(UndoPlan.listFaultSuite(), backgroundMailboxCount);
+            campaign.runRound(UndoPlan.listFaultSuite(), backgroundMailboxCount, 0);
             if (!report.hasViolations()) {
-                campaign.runRound(UndoPlan.listRepairSuite(), backgroundMailboxCount);
+                campaign.runRound(UndoPlan.listRepairSuite(), backgroundMailboxCount, 0);
             }
         });
     }
@@ -88,10 +97,19 @@ public final class FaultTestCommand {
             description = "Upgrade a new cluster of an earlier release under load, and undo its history.")
     int runUpgrade(
             @Option(names = "--from", required = true, description = "The earlier release's bin/mailrewind.")
-                    Path previousLauncher)
+                    Path previousLauncher,
+            @Option(
+                            names = "--during",
+                            defaultValue = "committing",
+                            description =
+                                    "The first undo's phase in which to upgrade: one of ${COMPLETION-CANDIDATES}, where IDLE follows its commit. Default: committing.")
+                    UndoPlan.Phase phase)
             throws IOException {
         return reportRun(() -> createSandboxCampaign(previousLauncher, 3, Checker.SAFETY)
-                .runRound(UndoPlan.listUpgradeSuite(), backgroundMailboxCount));
+                .runRound(
+                        UndoPlan.listUpgradeSuite(phase, new Random(seed)),
+                        backgroundMailboxCount,
+                        largeMailboxEmailCount));
     }
 
     @Command(name = "campaign", description = "Run random faults on a new cluster. It needs four idle cores.")
@@ -179,7 +197,7 @@ public final class FaultTestCommand {
     private void repeatRounds(Campaign campaign, int minutes, Supplier<List<UndoPlan>> plans) throws IOException {
         long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(minutes);
         do {
-            campaign.runRound(plans.get(), backgroundMailboxCount);
+            campaign.runRound(plans.get(), backgroundMailboxCount, largeMailboxEmailCount);
         } while (System.nanoTime() < deadlineNanos && !report.hasViolations());
     }
 
@@ -190,6 +208,7 @@ public final class FaultTestCommand {
         } catch (ViolationException e) {
             report.addViolation("the run with seed " + seed, e.toViolation());
         }
+        NodeLogs.checkLogs(outputDirectory, violation -> report.addViolation("a node's log", violation));
         System.out.println(report.formatJson());
         return report.hasViolations() ? 1 : 0;
     }

@@ -54,6 +54,8 @@ final class Operator {
     /** The mailboxes that followers accepted in the last phase. They prepare only the cutovers of their own replays. */
     private long followerMailboxCount;
 
+    private int rulesVersion;
+
     /** @param phaseDuration how long each phase is held open for faults that come from outside */
     Operator(
             AdminClient admin,
@@ -101,6 +103,11 @@ final class Operator {
         return undo;
     }
 
+    /** Returns the version of the undo rules under which the latest replay began. */
+    int getRulesVersion() {
+        return rulesVersion;
+    }
+
     private void runDuringFault(Runnable commands, @Nullable Fault fault, @Nullable Node node, UndoPlan.Phase phase)
             throws IOException {
         try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -142,6 +149,7 @@ final class Operator {
             setRepair(id, request.repair());
             injectPlannedFault(plan, UndoPlan.Phase.REWOUND);
         }
+        rulesVersion = admin.getFeatureLevel();
         runPhase(
                 plan,
                 UndoPlan.Phase.REPLAYING,
@@ -158,7 +166,8 @@ final class Operator {
         if (plan.ending() == UndoPlan.Ending.ABORT) {
             sendStep("/undo/abort", Map.of());
             waitForState(id, "aborted");
-            return new UndoHistory(id, generation, Interval.endNow(startNanos), null, false, request.expectedRepair());
+            return new UndoHistory(
+                    id, generation, Interval.endNow(startNanos), null, false, request.expectedRepair(), rulesVersion);
         }
         AtomicLong commitStartNanos = new AtomicLong();
         runPhase(
@@ -176,7 +185,8 @@ final class Operator {
                 Interval.endNow(startNanos),
                 Interval.endNow(commitStartNanos.get()),
                 faultFree,
-                request.expectedRepair());
+                request.expectedRepair(),
+                rulesVersion);
     }
 
     /** Has the cluster replay the last committed undo again and compare the result with the mailboxes. */
@@ -207,6 +217,7 @@ final class Operator {
                 List.of("undo", "run", "--to", rewindPoint, "--filter", filterFile.toString(), "--yes"));
         incidents.listOperationsToCancel().forEach(operation -> arguments.add("--cancel-operation=" + operation));
         incidents.listClientsToCancel().forEach(host -> arguments.add("--cancel-client=" + host));
+        rulesVersion = admin.getFeatureLevel();
         Process command = admin.startCommand(arguments.toArray(String[]::new));
         Waits.waitUntil(
                 "the start of `undo run`",
@@ -221,7 +232,8 @@ final class Operator {
         String id = status.required("id").asText();
         boolean committed = waitForState(id, "committed", "aborted").equals("committed");
         Interval interval = Interval.endNow(startNanos);
-        return new UndoHistory(id, generation, interval, committed ? interval : null, false, request.expectedRepair());
+        return new UndoHistory(
+                id, generation, interval, committed ? interval : null, false, request.expectedRepair(), rulesVersion);
     }
 
     /** Injects the fault of a phase that lasts until the operator's next command. */

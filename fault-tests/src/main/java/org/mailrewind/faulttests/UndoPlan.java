@@ -128,23 +128,42 @@ record UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boole
                         Ending.COMMIT));
     }
 
-    /** The upgrade precedes the first replay, because the checkers model only the latest version of the undo rules. */
-    static List<UndoPlan> listUpgradeSuite() {
+    /**
+     * Upgrades in {@code phase} of the first undo, or for {@code IDLE} after that undo, and then reverts it. An upgrade
+     * outlasts a phase, so for {@code COMMITTING} one node is already upgraded in the replay.
+     */
+    static List<UndoPlan> listUpgradeSuite(Phase phase, Random random) {
+        Map<Phase, Fault> undoFaults = new EnumMap<>(Phase.class);
+        Map<Phase, Fault> revertFaults = new EnumMap<>(Phase.class);
+        revertFaults.put(Phase.COMMITTING, new Fault(FaultKind.KILL, FaultTarget.SHARD_LEADER));
+        (phase == Phase.IDLE ? revertFaults : undoFaults)
+                .put(phase, new Fault(FaultKind.ROLLING_UPGRADE, FaultTarget.SHARD_LEADER));
+        if (phase == Phase.COMMITTING) {
+            FaultTarget target = random.nextInt(3) == 0 ? FaultTarget.SHARD_LEADER : FaultTarget.FOLLOWER;
+            undoFaults.put(Phase.REPLAYING, new Fault(FaultKind.RESTART, target));
+        }
         return List.of(
-                planOneFault(
-                        Repair.Kind.FULL, false, Phase.REWOUND, FaultKind.ROLLING_UPGRADE, FaultTarget.SHARD_LEADER),
-                planOneFault(Repair.Kind.REVERT, false, Phase.COMMITTING, FaultKind.KILL, FaultTarget.SHARD_LEADER),
+                new UndoPlan(undoFaults, Ending.COMMIT),
+                new UndoPlan(revertFaults, Ending.COMMIT, Repair.Kind.REVERT, false),
                 FAULT_FREE);
     }
 
-    /** The fixed suite's second round: each other kind of repair, with one fault. */
+    /** The fixed suite's second round: each other kind of repair, with a fault. */
     static List<UndoPlan> listRepairSuite() {
         return List.of(
                 FAULT_FREE,
                 planOneFault(
                         Repair.Kind.REVERT, false, Phase.COMMITTING, FaultKind.POWER_LOSS, FaultTarget.SHARD_LEADER),
                 planOneFault(Repair.Kind.SCOPED, true, Phase.REWOUND, FaultKind.ISOLATE, FaultTarget.SHARD_LEADER),
-                planOneFault(Repair.Kind.SINCE_TIME, false, Phase.IDLE, FaultKind.RESTART, FaultTarget.SHARD_LEADER),
+                new UndoPlan(
+                        Map.of(
+                                Phase.IDLE,
+                                new Fault(FaultKind.RESTART, FaultTarget.SHARD_LEADER),
+                                Phase.REWOUND,
+                                new Fault(FaultKind.DAMAGED_REPLAY_SEGMENTS, FaultTarget.SHARD_LEADER)),
+                        Ending.COMMIT,
+                        Repair.Kind.SINCE_TIME,
+                        false),
                 planOneFault(
                         Repair.Kind.BOUNDED, false, Phase.REPLAYED, FaultKind.DROP_INBOUND, FaultTarget.SHARD_LEADER),
                 FAULT_FREE);

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
-import org.mailrewind.faulttests.history.Interval;
+import org.mailrewind.faulttests.history.Repair;
 import org.mailrewind.faulttests.history.Timelines;
 import org.mailrewind.faulttests.history.Write;
 
@@ -21,8 +21,6 @@ import org.mailrewind.faulttests.history.Write;
  * copies an email at most once, and writes nothing to mail that it has removed or that a filter discards.
  */
 final class EmailModel {
-    private static final Interval END_OF_TIME = new Interval(Long.MAX_VALUE, Long.MAX_VALUE);
-
     private EmailModel() {}
 
     /**
@@ -88,7 +86,7 @@ final class EmailModel {
             states.add(predictor.apply(writeCount - 1));
         }
         // Rule 2: a client may have been shown the message after a cutover restored it.
-        if (last.verb() != Write.Verb.ADD_FLAG && deletion.mayHaveReturnedBefore(END_OF_TIME)) {
+        if (last.verb() != Write.Verb.ADD_FLAG && deletion.mayHaveReturnedBefore(Repair.NEVER)) {
             states.add(addMessage(predictor.apply(writeCount), "Junk", Set.of()));
         }
         return states;
@@ -112,11 +110,10 @@ final class EmailModel {
             return reinstated ? Map.of("Junk", Set.of()) : Map.of();
         }
         Map<String, Set<String>> copies = Map.of();
-        String location = faulty && email.kind() == EmailKind.MISFILED
-                ? "Junk"
-                : email.kind() == EmailKind.TRASHED ? "Trash" : "INBOX";
+        String location =
+                faulty && email.kind().isMisfiled() ? "Junk" : email.kind() == EmailKind.TRASHED ? "Trash" : "INBOX";
         Set<String> flags = new HashSet<>();
-        if (email.kind().isDelivered()) {
+        if (email.kind().hasGenerationKeyword()) {
             flags.add(EmailKind.getGenerationKeyword(filter));
         }
         for (Write write : List.copyOf(email.writes()).subList(1, writeCount)) {

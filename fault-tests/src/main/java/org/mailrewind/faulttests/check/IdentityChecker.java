@@ -11,7 +11,10 @@ import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Timelines;
 
-/** Requires that an email has one EMAILID, the one in its 250 reply, that no other email has it, and its own body. */
+/**
+ * Requires that an email has one EMAILID, the one in its 250 reply, that no other email has it, and its own body. A
+ * notice, which the server renders for each read, must always have the same body.
+ */
 final class IdentityChecker implements Checker {
     private static final Pattern ACCEPTED_ID = Pattern.compile("ccepted as (M\\w+)");
 
@@ -19,7 +22,9 @@ final class IdentityChecker implements Checker {
     public void check(MailboxHistory mailbox, Timelines timelines, Consumer<Violation> violations) {
         Map<String, String> idsBySubject = new HashMap<>();
         Map<String, String> subjectsById = new HashMap<>();
+        Map<String, Long> checksumsBySubject = new HashMap<>();
         for (EmailHistory email : mailbox.emailsBySubject().values()) {
+            checksumsBySubject.put(email.subject(), email.bodyChecksum());
             Matcher matcher = ACCEPTED_ID.matcher(email.getCreation().reply());
             if (matcher.find()) {
                 idsBySubject.put(email.subject(), matcher.group(1));
@@ -36,10 +41,12 @@ final class IdentityChecker implements Checker {
                             listing.describe() + " shows " + message + ", but that email was " + firstId
                                     + " and that id named " + firstSubject));
                 }
-                EmailHistory email = mailbox.emailsBySubject().get(subject);
-                if (email != null && message.bodyChecksum() != null && message.bodyChecksum() != email.bodyChecksum()) {
+                Long checksum = message.bodyChecksum();
+                if (checksum != null && !checksum.equals(checksumsBySubject.computeIfAbsent(subject, _ -> checksum))) {
                     violations.accept(new Violation(
-                            Promise.BYTES_ARE_INTACT, listing.describe() + " shows " + message + " for " + email));
+                            Promise.BYTES_ARE_INTACT,
+                            listing.describe() + " shows " + message + " instead of the checksum "
+                                    + checksumsBySubject.get(subject)));
                 }
             }
         }

@@ -1,5 +1,6 @@
 package org.mailrewind.faulttests.check;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -9,8 +10,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.EmailHistory;
-import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Interval;
+import org.mailrewind.faulttests.history.Repair;
 import org.mailrewind.faulttests.history.Timelines;
 import org.mailrewind.faulttests.history.UndoHistory;
 import org.mailrewind.faulttests.history.Write;
@@ -18,7 +19,8 @@ import org.mailrewind.faulttests.history.Write;
 /**
  * Rules 4 and 6 for misfiled mail that a user moved out of Junk and then deleted. On a timeline that files it into
  * INBOX, the move gives it that return folder. It returns there, unless the user handled it or a <em>repairing</em>
- * cutover, to such a timeline, came between the listing of Junk and the deletion.
+ * cutover, to such a timeline, came between the listing of Junk and the deletion. A move that precedes a version 1
+ * cutover gives no return folder (rule 12).
  *
  * <p>The record bounds each cutover by an interval only, so both results are possible where the order is unknown.
  *
@@ -36,10 +38,14 @@ record ProtectedDeletion(
         Interval deletion) {
     private static final String SEEN = "\\Seen";
     private static final String DELETED = "\\Deleted";
+    private static final Duration MIN_READING_TIME = Duration.ofSeconds(2);
+
+    /** Two leaders' readings of the cluster's time differ by the round trips of their clock samples. */
+    private static final Duration MAX_CLUSTER_TIME_ERROR = Duration.ofMillis(100);
 
     /** Returns null unless the first {@code writeCount} writes move the email out of Junk and delete it. */
     static @Nullable ProtectedDeletion find(EmailHistory email, int writeCount, Timelines timelines, int generation) {
-        if (email.kind() != EmailKind.MISFILED) {
+        if (!email.kind().isMisfiled()) {
             return null;
         }
         List<Write> writes = List.copyOf(email.writes());
@@ -48,9 +54,7 @@ record ProtectedDeletion(
             Write write = writes.get(index);
             if (moveIndex < 0 && write.verb() == Write.Verb.MOVE) {
                 moveIndex = index;
-            } else if (moveIndex >= 0
-                    && (write.verb() == Write.Verb.DELETE_FOLDER
-                            || write.argument().equals(DELETED))) {
+            } else if (moveIndex >= 0 && isDeletion(write)) {
                 Interval junkListing = findJunkListing(writes.get(moveIndex));
                 return junkListing == null
                         ? null
@@ -79,6 +83,7 @@ record ProtectedDeletion(
     /** Returns whether the deletion may take effect on a timeline that files the email into INBOX. */
     boolean mayTakeEffect() {
         return mayHaveCutover(junkListing, deletion, this::mayRepair)
+                || mayHaveCutover(getMove(), Repair.NEVER, ProtectedDeletion::usesVersion1)
                 || streamDisplacedWrites()
                         .anyMatch(write -> (write.verb() == Write.Verb.COPY || mayOpen(write))
                                 && !mustHaveCutover(write.interval(), getMove(), _ -> true));
@@ -110,6 +115,7 @@ record ProtectedDeletion(
 
     private boolean mayReturn() {
         return !mustHaveCutover(junkListing, deletion, this::mustRepair)
+                && !mustHaveCutover(getMove(), Repair.NEVER, ProtectedDeletion::usesVersion1)
                 && streamDisplacedWrites()
                         .noneMatch(write -> write.verb() == Write.Verb.COPY
                                 && (writes.indexOf(write) > moveIndex
@@ -127,9 +133,35 @@ record ProtectedDeletion(
         return gain != null && streamDisplacedWrites().anyMatch(gain::equals) ? gain : null;
     }
 
-    /** Whether such a write opens the message depends on the server's clock, which the faults shift. */
-    private static boolean mayOpen(Write write) {
-        return write.verb() == Write.Verb.ADD_FLAG && write.argument().equals(SEEN) && write.targetCount() == 1;
+    /** Returns whether {@code write} may open the message, as rule 6 defines it. */
+    private boolean mayOpen(Write write) {
+        if (write.verb() != Write.Verb.ADD_FLAG || !write.argument().equals(SEEN) || write.targetCount() != 1) {
+            return false;
+        }
+        Write next = email.writes().stream()
+                .skip(writes.indexOf(write) + 1L)
+                .filter(later ->
+                        later.verb() == Write.Verb.MOVE || later.verb() == Write.Verb.COPY || isDeletion(later))
+                .findFirst()
+                .orElseThrow();
+        long earliestNanos = write.interval().startNanos()
+                + MIN_READING_TIME.minus(MAX_CLUSTER_TIME_ERROR).toNanos();
+        return hasBodyState(write, Write.BodyState.FETCHED_ALONE)
+                || (next.getApplyInterval().endNanos() >= earliestNanos
+                        && !hasBodyState(next, Write.BodyState.NOT_SHOWN));
+    }
+
+    private static boolean hasBodyState(Write write, Write.BodyState state) {
+        Write.Source source = write.source();
+        return source != null && source.bodyState() == state;
+    }
+
+    private static boolean isDeletion(Write write) {
+        return write.verb() == Write.Verb.DELETE_FOLDER || write.argument().equals(DELETED);
+    }
+
+    private static boolean usesVersion1(UndoHistory undo) {
+        return undo.rulesVersion() == 1;
     }
 
     private Stream<Write> streamDisplacedWrites() {

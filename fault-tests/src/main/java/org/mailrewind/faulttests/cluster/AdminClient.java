@@ -162,6 +162,11 @@ public final class AdminClient {
         return addressesByShard;
     }
 
+    /** Release 0.1.0 has level 1, and does not report it. */
+    public int getFeatureLevel() {
+        return get("/cluster").path("feature_level").asInt(1);
+    }
+
     public List<Frontend> listFrontends() {
         return get("/cluster")
                 .required("nodes")

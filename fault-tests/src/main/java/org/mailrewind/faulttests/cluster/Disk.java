@@ -9,6 +9,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -22,10 +23,13 @@ import java.util.stream.Stream;
 
 /** One node's ext4 file system on a loop device. Except where stated, the node must be stopped during a call. */
 public final class Disk {
-    private static final String SIZE = "3G";
+    /** A node keeps no replay segments with less than 2 GiB free. */
+    private static final String SIZE = "5G";
+
     private static final long EXT4_IOC_SHUTDOWN = 0x8004587DL;
     private static final int EXT4_GOING_FLAGS_NOLOGFLUSH = 2;
     private static final int CORRUPTED_BYTES = 64;
+    private static final int CORRUPTIONS_PER_BODY_SEGMENT = 8;
 
     private final Path image;
     private final Path mountPoint;
@@ -75,7 +79,7 @@ public final class Disk {
     /** Takes all free space. The node may be running. */
     public void fillSpace() throws IOException {
         long sizeBytes = 0;
-        for (long stepBytes = 1L << 31; stepBytes >= 4096; stepBytes /= 2) {
+        for (long stepBytes = 1L << 32; stepBytes >= 4096; stepBytes /= 2) {
             if (Files.getFileStore(mountPoint).getUsableSpace() >= stepBytes) {
                 // It can run out of space itself, which is the purpose, so its exit status is ignored.
                 new ProcessBuilder("fallocate", "-o", "" + sizeBytes, "-l", "" + stepBytes, ballast.toString())
@@ -108,7 +112,38 @@ public final class Disk {
                             .add(file));
         }
         List<Path> candidates = List.copyOf(filesByType.values()).get(random.nextInt(filesByType.size()));
-        Path file = candidates.get(random.nextInt(candidates.size()));
+        return invertBytes(candidates.get(random.nextInt(candidates.size())), random);
+    }
+
+    /** Returns the number of files. The node may be frozen. */
+    public int corruptBodySegments(Random random) throws IOException {
+        List<Path> files = listFiles("(?!.*/snapshot_).*\\.segment");
+        for (Path file : files) {
+            for (int count = 0; count < CORRUPTIONS_PER_BODY_SEGMENT; count++) {
+                invertBytes(file, random);
+            }
+        }
+        return files.size();
+    }
+
+    /** Deletes, truncates or corrupts each replay segment, and returns their number. The node may be frozen. */
+    public int damageReplaySegments(Random random) throws IOException {
+        List<Path> files = listFiles(".*\\.replay\\d+");
+        for (Path file : files) {
+            switch (random.nextInt(4)) {
+                case 0 -> Files.delete(file);
+                case 1 -> {
+                    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                        channel.truncate(random.nextLong(channel.size()));
+                    }
+                }
+                default -> invertBytes(file, random);
+            }
+        }
+        return files.size();
+    }
+
+    private String invertBytes(Path file, Random random) throws IOException {
         byte[] content = Files.readAllBytes(file);
         // Damage in the preallocated zeros at the end of a file would test little.
         int usedBytes = content.length;
@@ -125,8 +160,14 @@ public final class Disk {
 
     /** Returns the table, blob and segment files of the databases and their checkpoints. The node may be frozen. */
     public List<Path> listDataFiles() throws IOException {
+        return listFiles(".*\\.(sst|blob|segment|replay\\d+)");
+    }
+
+    /** Returns the files that are not empty and whose path matches {@code pathPattern}. */
+    private List<Path> listFiles(String pathPattern) throws IOException {
         try (Stream<Path> files = Files.walk(mountPoint)) {
-            return files.filter(file -> file.toString().matches(".*\\.(sst|blob|segment)"))
+            return files.filter(file -> file.toString().matches(pathPattern)
+                            && file.toFile().length() > 0)
                     .sorted()
                     .toList();
         }

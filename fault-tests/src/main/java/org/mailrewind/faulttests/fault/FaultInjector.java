@@ -107,7 +107,7 @@ public final class FaultInjector {
             case ROLLING_UPGRADE -> upgradeNodes();
             case RESTART -> {
                 terminateNode(node);
-                node.start();
+                sandbox.startUpgraded(node);
             }
             case FREEZE -> freezeNode(node, hold);
             case SLOW_NODE -> stutterNode(node, hold);
@@ -130,6 +130,21 @@ public final class FaultInjector {
                 node.kill();
                 damageDisk(kind, node);
                 node.start();
+            }
+            case DAMAGED_BODIES -> {
+                LOG.info(
+                        "Corrupted {} body segments",
+                        callWhileFrozen(node, () -> node.getDisk().corruptBodySegments(random)));
+                hold.run();
+                terminateNode(node);
+                node.start();
+            }
+            case DAMAGED_REPLAY_SEGMENTS -> {
+                for (Node storage : sandbox.getStorageNodes()) {
+                    int fileCount =
+                            callWhileFrozen(storage, () -> storage.getDisk().damageReplaySegments(random));
+                    LOG.info("Damaged {} replay segments on {}", fileCount, storage);
+                }
             }
             case OLD_DISK_WITH_STALE_PEER -> restoreBesideStalePeer(node, pickNode(peers));
             case FULL_DISK -> {
@@ -310,15 +325,24 @@ public final class FaultInjector {
 
     private static List<Path> waitForDataFiles(Node node) {
         List<Path> files = new ArrayList<>();
-        Waits.waitUntil("a data file on " + node, () -> {
-            node.sendSignal("STOP");
-            try {
-                return files.addAll(node.getDisk().listDataFiles());
-            } finally {
-                node.sendSignal("CONT");
-            }
-        });
+        Waits.waitUntil(
+                "a data file on " + node, () -> files.addAll(callWhileFrozen(node, node.getDisk()::listDataFiles)));
         return files;
+    }
+
+    private interface DiskAccess<T> {
+        T call() throws IOException;
+    }
+
+    private static <T> T callWhileFrozen(Node node, DiskAccess<T> access) throws IOException {
+        node.sendSignal("STOP");
+        try {
+            // The signal is asynchronous, and a thread first finishes its system call.
+            Waits.sleep(STUTTER_PAUSE);
+            return access.call();
+        } finally {
+            node.sendSignal("CONT");
+        }
     }
 
     /** The damage is undone in the end, so mail is lost only if a replica has discarded the last current copy. */

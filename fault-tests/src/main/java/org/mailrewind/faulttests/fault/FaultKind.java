@@ -3,7 +3,7 @@ package org.mailrewind.faulttests.fault;
 /** A failure, or an operator's action, that the cluster must tolerate. */
 public enum FaultKind {
     KILL(true),
-    /** SIGTERM and a start. */
+    /** SIGTERM and a start on the build under test. */
     RESTART(true),
     /** Restarts every node in turn on the build under test, each after SIGTERM or SIGKILL. */
     ROLLING_UPGRADE(false),
@@ -29,6 +29,10 @@ public enum FaultKind {
     OLD_DISK_WITH_STALE_PEER(false),
     FULL_DISK(true),
     CORRUPT_FILE(false),
+    /** Bytes of every body segment are inverted while the target runs. It is restarted later, so that its scrub runs. */
+    DAMAGED_BODIES(false),
+    /** Every replay segment of every running storage node is deleted, truncated or corrupted. */
+    DAMAGED_REPLAY_SEGMENTS(false),
     /** SIGKILL for every node. */
     CLUSTER_CRASH(false),
     CLUSTER_POWER_LOSS(false),
@@ -42,7 +46,7 @@ public enum FaultKind {
     FLAPPING(false),
     /** As {@link #CLOCK_SKEW}, by 30 days, which is more than the retention window. */
     LARGE_CLOCK_SKEW(false),
-    /** Every read of the target's present table, blob and segment files fails with EIO. */
+    /** Every read of the target's present table, blob, body segment and replay segment files fails with EIO. */
     READ_ERRORS(false),
     /** No sync of the target returns. */
     HUNG_DISK(false),

@@ -15,6 +15,10 @@ public enum EmailKind {
     MISFILED,
     /** Discarded by odd generations. */
     DISCARDED,
+    /** As {@link #STABLE} without the keyword, so that differential evaluation keeps every recorded verdict. */
+    UNMARKED_STABLE,
+    /** As {@link #MISFILED} without the keyword, so that only an edited test tells whether its verdict changes. */
+    UNMARKED_MISFILED,
     /** Appended to INBOX over IMAP, and never filtered. */
     APPENDED,
     /** Appended to Trash over IMAP, where a purge removes it. */
@@ -33,6 +37,14 @@ public enum EmailKind {
 
     public boolean isDelivered() {
         return this != APPENDED && this != TRASHED;
+    }
+
+    public boolean hasGenerationKeyword() {
+        return isDelivered() && this != UNMARKED_STABLE && this != UNMARKED_MISFILED;
+    }
+
+    public boolean isMisfiled() {
+        return this == MISFILED || this == UNMARKED_MISFILED;
     }
 
     public static String getGenerationKeyword(int generation) {
@@ -58,8 +70,16 @@ public enum EmailKind {
         String bodyRule = IntStream.range(0, generation % 4 == 3 ? SLOW_BODY_KEY_COUNT : BODY_KEY_COUNT)
                 .mapToObj(index -> "\"*?#" + index + "?*\"")
                 .collect(Collectors.joining(
-                        ", ", "if allof (size :under 8K, body :raw :matches [", "]) { discard; stop; }\n"));
-        return "require [\"fileinto\", \"imap4flags\", \"body\"];\naddflag \"" + getGenerationKeyword(generation)
-                + "\";\n" + bodyRule + rules + "keep;\n";
+                        ", ",
+                        "if allof (exists \"X-Kind\", size :under 8K, body :raw :matches [",
+                        "]) { discard; stop; }\n"));
+        // The edited test precedes the inserted rules, so that a comparison of two scripts aligns it with itself.
+        return """
+                require ["fileinto", "imap4flags", "body"];
+                if not header :contains "X-Kind" "UNMARKED" { addflag "%s"; }
+                %sif header :is "X-Kind" "%s" { fileinto "Junk"; stop; }
+                %skeep;
+                """.formatted(
+                getGenerationKeyword(generation), bodyRule, generation % 2 == 0 ? "NONE" : UNMARKED_MISFILED, rules);
     }
 }

@@ -22,7 +22,8 @@ public record MailboxHistory(
         Queue<Attempt> attempts,
         Queue<Search> searches,
         Queue<SettingAccess> settingAccesses,
-        Queue<Interval> idleDelays) {
+        Queue<Interval> idleDelays,
+        BodyFetches bodyFetches) {
     public MailboxHistory(String address) {
         this(
                 address,
@@ -33,7 +34,8 @@ public record MailboxHistory(
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
-                new ConcurrentLinkedQueue<>());
+                new ConcurrentLinkedQueue<>(),
+                new BodyFetches());
     }
 
     public void addEmail(String subject, EmailKind kind, long bodyChecksum, Write creation) {

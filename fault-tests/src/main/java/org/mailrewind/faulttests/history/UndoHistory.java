@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param commit from the first request that allowed a commit until the operator saw {@code committed}; null if aborted,
  *     and it ends at {@link Long#MAX_VALUE} if the undo never finished
  * @param faultFree whether the cluster was healthy at the start and no fault was injected
+ * @param rulesVersion the version of the undo rules that the cluster had when the replay began
  */
 public record UndoHistory(
         String id,
@@ -16,8 +17,9 @@ public record UndoHistory(
         Interval interval,
         @Nullable Interval commit,
         boolean faultFree,
-        Repair repair) {
+        Repair repair,
+        int rulesVersion) {
     UndoHistory withoutCommit() {
-        return new UndoHistory(id, generation, interval, null, faultFree, repair);
+        return new UndoHistory(id, generation, interval, null, faultFree, repair, rulesVersion);
     }
 }

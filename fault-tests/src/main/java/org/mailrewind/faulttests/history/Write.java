@@ -25,8 +25,15 @@ public record Write(
     /** An IMAP write to more messages is applied in pages. */
     public static final int MAX_ATOMIC_MESSAGE_COUNT = 500;
 
-    /** The listing that gave a write its UID. */
-    public record Source(String folder, Interval listing) {}
+    /** The listing that gave a write its UID, and who had fetched the message's body by the end of the write. */
+    public record Source(String folder, Interval listing, BodyState bodyState) {}
+
+    public enum BodyState {
+        NOT_SHOWN,
+        POSSIBLY_SHOWN,
+        /** The latest body fetch of the write's session in that folder may have returned this body alone. */
+        FETCHED_ALONE
+    }
 
     public enum Verb {
         CREATE,

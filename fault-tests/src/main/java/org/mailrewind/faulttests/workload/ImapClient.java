@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.Attempt;
+import org.mailrewind.faulttests.history.BodyFetches;
 import org.mailrewind.faulttests.history.FolderList;
 import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
@@ -162,8 +163,13 @@ final class ImapClient implements Closeable {
         }
     }
 
-    /** Reads a whole folder. Unless {@code reselect} is set, a session that has it selected catches up by NOOP. */
-    Listing listFolder(String folder, boolean reselect, boolean withBodies, boolean quiescent) throws IOException {
+    /**
+     * Reads a whole folder. Unless {@code reselect} is set, a session that has it selected catches up by NOOP.
+     *
+     * @param bodyFetches records the fetch of the bodies; null to fetch none
+     */
+    Listing listFolder(String folder, boolean reselect, @Nullable BodyFetches bodyFetches, boolean quiescent)
+            throws IOException {
         long startNanos = System.nanoTime();
         long uidNext = 0;
         if (reselect || !selectedFolder.equals(folder)) {
@@ -171,13 +177,21 @@ final class ImapClient implements Closeable {
         } else {
             requireOk("NOOP");
         }
+        boolean withBodies = bodyFetches != null;
+        if (bodyFetches != null) {
+            bodyFetches.recordStart();
+        }
         List<ImapResponse> responses = fetchMessages("1:*", withBodies);
         Interval interval = Interval.endNow(startNanos);
         List<Listing.Message> messages = responses.stream()
                 .filter(ImapResponse::hasHeader)
                 .map(response -> response.parseMessage(withBodies))
                 .toList();
-        return new Listing(folder, frontend.name(), interval, uidValidity, uidNext, quiescent, messages);
+        Listing listing = new Listing(folder, frontend.name(), interval, uidValidity, uidNext, quiescent, messages);
+        if (bodyFetches != null) {
+            bodyFetches.recordSuccess(listing);
+        }
+        return listing;
     }
 
     /** Reads the attachment of the notice with {@code uid} in INBOX. */

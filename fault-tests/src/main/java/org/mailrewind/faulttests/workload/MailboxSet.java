@@ -15,8 +15,10 @@ import org.mailrewind.faulttests.history.MailboxHistory;
  * @param unread get mail, and are first read at the end
  * @param background get occasional mail and visits. They share the busiest mailbox's shard, so that its leader has
  *     more mailboxes to replay than it has workers, and gives some to its followers.
+ * @param dormant have no verb until each in turn gets one email, and are first read at the end
  * @param reconfigured have their subscriptions, password, quota and alias changed
  * @param bulk has one user, who writes to hundreds of messages at once
+ * @param large can have more changes than one log entry holds, and its user writes without a pause
  * @param hijacked gets mail and has readers, and its only IMAP writer is an intruder
  * @param deleted is deleted before each undo, and read only at the end
  */
@@ -24,8 +26,10 @@ public record MailboxSet(
         List<MailboxHistory> interactive,
         List<MailboxHistory> unread,
         List<MailboxHistory> background,
+        List<MailboxHistory> dormant,
         List<MailboxHistory> reconfigured,
         MailboxHistory bulk,
+        MailboxHistory large,
         MailboxHistory hijacked,
         MailboxHistory deleted) {
     private static final int INTERACTIVE_COUNT = 24;
@@ -45,10 +49,12 @@ public record MailboxSet(
                 generateColocated("background", domain, prefix)
                         .limit(backgroundCount)
                         .toList(),
+                generateMailboxes("dormant", domain).limit(backgroundCount).toList(),
                 generateMailboxes("reconfigured", domain)
                         .limit(RECONFIGURED_COUNT)
                         .toList(),
                 generateColocated("bulk", domain, prefix).findFirst().orElseThrow(),
+                generateColocated("large", domain, prefix).findFirst().orElseThrow(),
                 generateColocated("hijacked", domain, prefix).findFirst().orElseThrow(),
                 generateColocated("deleted", domain, prefix).findFirst().orElseThrow());
     }
@@ -65,7 +71,7 @@ public record MailboxSet(
     }
 
     public List<MailboxHistory> listAll() {
-        return Stream.of(listActive(), background, reconfigured, List.of(bulk, deleted))
+        return Stream.of(listActive(), background, dormant, reconfigured, List.of(bulk, large, deleted))
                 .flatMap(List::stream)
                 .toList();
     }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -15,6 +17,7 @@ import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.MailboxHistory;
+import org.mailrewind.faulttests.history.Outcome;
 import org.mailrewind.faulttests.history.Write;
 
 /**
@@ -32,12 +35,15 @@ final class MailboxUser implements Closeable {
 
     private record Action(Write.Verb verb, String argument) {}
 
+    private record SessionFolder(Frontend frontend, String folder) {}
+
     private final MailboxHistory history;
     private final List<Frontend> frontends;
     private final Random random;
     private final MailboxReader reader;
     private final MailboxWriter writer;
     private final List<Location> locations = new ArrayList<>();
+    private final Map<SessionFolder, Set<String>> lastFetchedBodies = new HashMap<>();
 
     MailboxUser(MailboxHistory history, List<Frontend> frontends, Random random) {
         this.history = history;
@@ -61,6 +67,13 @@ final class MailboxUser implements Closeable {
         }
     }
 
+    /** Writes to a message of an earlier listing, if there is one. */
+    void writeListedMessage() {
+        if (!locations.isEmpty()) {
+            writeMessages(pickFrontend(), locations.get(random.nextInt(locations.size())));
+        }
+    }
+
     private void listFolder(Frontend frontend, String folder) {
         Listing listing = reader.listFolder(frontend, folder, random);
         if (listing == null) {
@@ -68,6 +81,9 @@ final class MailboxUser implements Closeable {
         }
         Set<String> subjects =
                 listing.messages().stream().map(Listing.Message::subject).collect(Collectors.toSet());
+        if (listing.messages().stream().anyMatch(message -> message.bodyChecksum() != null)) {
+            lastFetchedBodies.put(new SessionFolder(frontend, folder), subjects);
+        }
         locations.removeIf(location -> location.folder().equals(folder) || subjects.contains(location.subject()));
         for (Listing.Message message : listing.messages()) {
             EmailHistory email = history.emailsBySubject().get(message.subject());
@@ -107,7 +123,9 @@ final class MailboxUser implements Closeable {
         boolean relocated = action.verb() == Write.Verb.MOVE || action.verb() == Write.Verb.RENAME_FOLDER;
         boolean removed = action.verb() == Write.Verb.EXPUNGE || action.verb() == Write.Verb.DELETE_FOLDER;
         for (Location target : targets) {
-            getEmail(target).writes().add(write.withSource(new Write.Source(location.folder(), location.listing())));
+            Write.Source source =
+                    new Write.Source(location.folder(), location.listing(), getBodyState(frontend, target, write));
+            getEmail(target).writes().add(write.withSource(source));
             if (relocated || removed || !isWritable(getEmail(target))) {
                 locations.remove(target);
             }
@@ -119,6 +137,15 @@ final class MailboxUser implements Closeable {
         if (relocated && isWritable(email) && !WRITABLE_FOLDERS.contains(action.argument())) {
             listFolder(frontend, action.argument());
         }
+    }
+
+    private Write.BodyState getBodyState(Frontend frontend, Location target, Write write) {
+        if (Set.of(target.subject()).equals(lastFetchedBodies.get(new SessionFolder(frontend, target.folder())))) {
+            return Write.BodyState.FETCHED_ALONE;
+        }
+        return write.outcome() == Outcome.UNKNOWN || history.bodyFetches().mayHaveShown(target.subject())
+                ? Write.BodyState.POSSIBLY_SHOWN
+                : Write.BodyState.NOT_SHOWN;
     }
 
     /** Returns {@code first} and, for every third action, other messages of its folder. */
@@ -156,7 +183,7 @@ final class MailboxUser implements Closeable {
     }
 
     private static boolean isDisplaceable(EmailHistory email) {
-        return email.kind() == EmailKind.MISFILED && !hasWrite(email, Write.Verb.MOVE);
+        return email.kind().isMisfiled() && !hasWrite(email, Write.Verb.MOVE);
     }
 
     private Frontend pickFrontend() {

@@ -2,7 +2,9 @@ package org.mailrewind.faulttests.workload;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -46,9 +48,16 @@ public final class Workload implements AutoCloseable {
     private static final int VISITOR_COUNT = 4;
     private static final int ACTIONS_PER_VISIT = 5;
     private static final int MAX_RECIPIENT_COUNT = 4;
-    private static final Duration SENDER_PAUSE = Duration.ofMillis(12);
-    private static final Duration BACKGROUND_SENDER_PAUSE = Duration.ofMillis(30);
-    private static final Duration MULTI_RECIPIENT_SENDER_PAUSE = Duration.ofMillis(100);
+    private static final int LIST_RECIPIENT_COUNT = 6;
+    private static final int UNMARKED_EMAIL_INTERVAL = 6;
+    private static final int LARGE_MAILBOX_WRITES_PER_ACTION = 40;
+    private static final Duration SENDER_PAUSE = Duration.ofMillis(10);
+    private static final Duration DORMANT_SENDER_PAUSE = Duration.ofMillis(150);
+    private static final Duration LIST_SENDER_PAUSE = Duration.ofMillis(400);
+    private static final Duration LARGE_MAILBOX_SENDER_PAUSE = Duration.ofMillis(50);
+    private static final Duration LARGE_MAILBOX_USER_PAUSE = Duration.ofMillis(4);
+    private static final Duration BACKGROUND_SENDER_PAUSE = Duration.ofMillis(25);
+    private static final Duration MULTI_RECIPIENT_SENDER_PAUSE = Duration.ofMillis(83);
     private static final Duration USER_PAUSE = Duration.ofMillis(40);
     private static final Duration BULK_USER_PAUSE = Duration.ofMillis(10);
     private static final Duration READER_PAUSE = Duration.ofMillis(250);
@@ -57,6 +66,8 @@ public final class Workload implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final List<EmailKind> DELIVERY_KINDS =
             List.of(EmailKind.STABLE, EmailKind.STABLE, EmailKind.MISFILED, EmailKind.MISFILED, EmailKind.DISCARDED);
+    private static final List<EmailKind> UNMARKED_KINDS =
+            List.of(EmailKind.UNMARKED_STABLE, EmailKind.UNMARKED_MISFILED);
 
     private final MailboxSet mailboxes;
     private final List<Frontend> frontends;
@@ -73,8 +84,12 @@ public final class Workload implements AutoCloseable {
         seeds = new Random(seed);
     }
 
-    /** Fills the mailboxes that get little or no mail later, and starts the clients. */
-    public void start(AdminClient admin) {
+    /**
+     * Fills the mailboxes that get little or no mail later, and starts the clients.
+     *
+     * @param largeMailboxEmailCount 0 leaves the large mailbox without mail and clients
+     */
+    public void start(AdminClient admin, int largeMailboxEmailCount) {
         List<MailboxHistory> background = mailboxes.background();
         visitMailboxes(
                 Stream.concat(background.stream(), Stream.of(mailboxes.deleted()))
@@ -84,6 +99,16 @@ public final class Workload implements AutoCloseable {
                         deliverEmail(List.of(mailbox), random, false);
                     }
                 });
+        if (largeMailboxEmailCount > 0) {
+            startLargeMailbox(mailboxes.large(), largeMailboxEmailCount);
+        }
+        Iterator<MailboxHistory> dormant = mailboxes.dormant().iterator();
+        startClient(random -> repeatAction(DORMANT_SENDER_PAUSE, random, () -> {
+            if (dormant.hasNext()) {
+                deliverEmail(List.of(dormant.next()), random, true);
+            }
+        }));
+        startClient(random -> repeatAction(LIST_SENDER_PAUSE, random, () -> deliverToList(random)));
         startClient(random -> sendMail(mailboxes.listActive(), 1, SENDER_PAUSE, random));
         startClient(
                 random -> sendMail(mailboxes.listActive(), MAX_RECIPIENT_COUNT, MULTI_RECIPIENT_SENDER_PAUSE, random));
@@ -156,6 +181,39 @@ public final class Workload implements AutoCloseable {
                         return true;
                     }
                 }));
+    }
+
+    private void startLargeMailbox(MailboxHistory mailbox, int emailCount) {
+        visitMailboxes(
+                Collections.nCopies(emailCount, mailbox), (_, random) -> deliverEmail(List.of(mailbox), random, false));
+        startClient(random -> sendMail(List.of(mailbox), 1, LARGE_MAILBOX_SENDER_PAUSE, random));
+        startClient(random -> {
+            try (MailboxUser user = new MailboxUser(mailbox, frontends, random)) {
+                repeatAction(LARGE_MAILBOX_USER_PAUSE, random, () -> {
+                    if (random.nextInt(LARGE_MAILBOX_WRITES_PER_ACTION) == 0) {
+                        user.performAction();
+                    } else {
+                        user.writeListedMessage();
+                    }
+                });
+            }
+        });
+        startCachingClients(mailbox);
+    }
+
+    /** Sends an email of a realistic size to mailboxes of one shard, which can share its body, and to an unread one. */
+    private void deliverToList(Random random) {
+        List<MailboxHistory> recipients = new ArrayList<>(mailboxes.background());
+        Collections.shuffle(recipients, random);
+        recipients.addFirst(pickElement(mailboxes.unread(), random));
+        int number = deliveryCounter.incrementAndGet();
+        TestEmail email = TestEmail.generateRealistic("delivered" + number, drawKind(random), random);
+        deliverEmail(
+                email, number, recipients.stream().limit(LIST_RECIPIENT_COUNT).toList(), random, true);
+    }
+
+    private static EmailKind drawKind(Random random) {
+        return pickElement(random.nextInt(UNMARKED_EMAIL_INTERVAL) == 0 ? UNMARKED_KINDS : DELIVERY_KINDS, random);
     }
 
     /** One reader per front-end, so that a blocked front-end does not keep the others from being read. */
@@ -247,13 +305,24 @@ public final class Workload implements AutoCloseable {
         }
     }
 
+    private void deliverEmail(List<MailboxHistory> recipients, Random random, boolean interactive) {
+        int number = deliveryCounter.incrementAndGet();
+        deliverEmail(
+                TestEmail.generate("delivered" + number, drawKind(random), random),
+                number,
+                recipients,
+                random,
+                interactive);
+    }
+
     /**
      * Retries the remaining recipients like an MTA. With {@code interactive}, it changes front-end, and for half of the
      * mail gives up on a recipient that was only ever refused, whose mailbox must then never show it.
+     *
+     * @param number selects the first front-end
      */
-    private void deliverEmail(List<MailboxHistory> recipients, Random random, boolean interactive) {
-        int number = deliveryCounter.incrementAndGet();
-        TestEmail email = TestEmail.generate("delivered" + number, pickElement(DELIVERY_KINDS, random), random);
+    private void deliverEmail(
+            TestEmail email, int number, List<MailboxHistory> recipients, Random random, boolean interactive) {
         boolean lmtp = random.nextBoolean();
         boolean mayGiveUp = interactive && random.nextBoolean();
         long startNanos = System.nanoTime();

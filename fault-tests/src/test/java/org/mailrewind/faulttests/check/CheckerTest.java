@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailKind;
@@ -126,6 +127,44 @@ class CheckerTest {
         assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2))).isSubsetOf(Promise.ONE_NOTICE_PER_UNDO);
         assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2), toMessage(3, "gen4")))
                 .contains(Promise.READS_ARE_NEVER_STALE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FETCHED_ALONE, 50, true",
+        "POSSIBLY_SHOWN, 2040, true",
+        "POSSIBLY_SHOWN, 1900, false",
+        "NOT_SHOWN, 2040, false"
+    })
+    void markingReadPermitsADeletionOnlyIfItOpensTheMessage(
+            Write.BodyState bodyState, long deletionStart, boolean mayDelete) {
+        moveOutOfJunk();
+        addFlagInArchive("\\Seen", 40, bodyState);
+        addFlagInArchive("\\Deleted", deletionStart, bodyState);
+        addWrite(Write.Verb.EXPUNGE, "", 2500, Outcome.ACKNOWLEDGED);
+        addUndo(3000, new Repair(Repair.Kind.FULL));
+        assertThat(listBrokenPromisesWith("INBOX", 4000, toNotice(2)).isEmpty()).isEqualTo(mayDelete);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void deletionBeforeAVersion1CutoverMustHoldInLaterUndos(int rulesVersion) {
+        moveOutOfJunk();
+        addDeletion(50);
+        addUndo(70, new Repair(Repair.Kind.FULL), rulesVersion);
+        assertDeletion(rulesVersion == 1, "gen4", 90);
+        addUndo(100, new Repair(Repair.Kind.FULL));
+        addUndo(120, new Repair(Repair.Kind.FULL));
+        assertDeletion(rulesVersion == 1, "gen6", 140);
+    }
+
+    @Test
+    void unmarkedMailMustFollowTheRepairWithoutAKeyword() {
+        addDelivery(EmailKind.UNMARKED_MISFILED, Outcome.ACKNOWLEDGED);
+        addUndo(10, new Repair(Repair.Kind.FULL));
+        assertThat(listBrokenPromisesWith("INBOX", 5, toMessage(1))).isEmpty();
+        assertThat(listBrokenPromisesWith("Junk", 30, toMessage(1))).isEmpty();
+        assertThat(listBrokenPromisesWith("INBOX", 30, toMessage(1))).containsExactly(Promise.TIMELINE_NEVER_REGRESSES);
     }
 
     @Test
@@ -391,7 +430,22 @@ class CheckerTest {
         mailbox.emailsBySubject()
                 .get(SUBJECT)
                 .writes()
-                .add(move.withSource(new Write.Source("Junk", toInterval(25, 27))));
+                .add(move.withSource(new Write.Source("Junk", toInterval(25, 27), Write.BodyState.NOT_SHOWN)));
+    }
+
+    private void addFlagInArchive(String flag, long start, Write.BodyState bodyState) {
+        addWrite(Write.Verb.ADD_FLAG, flag, start, Outcome.ACKNOWLEDGED);
+        List<Write> writes = mailbox.emailsBySubject().get(SUBJECT).writes();
+        writes.add(writes.removeLast().withSource(new Write.Source("Archive", toInterval(35, 37), bodyState)));
+    }
+
+    /** Requires that INBOX is accepted only without the email if {@code isDeleted}, and otherwise only with it. */
+    private void assertDeletion(boolean isDeleted, String keyword, long readStart) {
+        assertThat(listBrokenPromisesWith("INBOX", readStart, toNotice(2)).contains(Promise.TIMELINE_NEVER_REGRESSES))
+                .isEqualTo(!isDeleted);
+        assertThat(listBrokenPromisesWith("INBOX", readStart, toNotice(2), toMessage(3, keyword))
+                        .contains(Promise.READS_ARE_NEVER_STALE))
+                .isEqualTo(isDeleted);
     }
 
     private void addDeletion(long start) {
@@ -448,13 +502,18 @@ class CheckerTest {
     }
 
     private void addUndo(Interval commit) {
-        undos.add(new UndoHistory("u1", 3, toInterval(5, 100), commit, true, new Repair(Repair.Kind.FULL)));
+        undos.add(new UndoHistory("u1", 3, toInterval(5, 100), commit, true, new Repair(Repair.Kind.FULL), 2));
     }
 
     /** Adds the undo after the last one, whose commit lasts 10 ms. */
     private void addUndo(long commitStart, Repair repair) {
+        addUndo(commitStart, repair, 2);
+    }
+
+    private void addUndo(long commitStart, Repair repair, int rulesVersion) {
         Interval commit = toInterval(commitStart, commitStart + 10);
-        undos.add(new UndoHistory("u" + (undos.size() + 1), undos.size() + 3, commit, commit, false, repair));
+        undos.add(new UndoHistory(
+                "u" + (undos.size() + 1), undos.size() + 3, commit, commit, false, repair, rulesVersion));
     }
 
     private List<Promise> listBrokenPromisesWith(String folder, long start, Listing.Message... messages) {
