@@ -1,5 +1,10 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.store.LostContent;
+import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.Cursor;
+import org.mailrewind.store.kv.WriteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,6 +95,31 @@ class ReplayShortcutsTest extends ShardFixture {
 
         assertThat(replay("", 0, true).diff().getChangesCount()).isEqualTo(2);
         assertThat(replay("", 0, false).diff().getChangesCount()).isEqualTo(5);
+    }
+
+    @Test
+    void evaluatesSalvagedEmailsInFull() {
+        activateFilter("require \"fileinto\"; if exists \"X-Score\" { fileinto \"Junk\"; }");
+        MailboxRequest.Builder request = Requests.deliver("m1");
+        request.getDeliverBuilder().getContentBuilder().setData(ByteString.copyFromUtf8("X-Score: 9\r\n\r\ntext\r\n"));
+        Command.Builder delivery = TestShard.prepare(request, "Junk");
+        delivery.getMailboxBuilder().setFilterVersion(activeVersion);
+        shard.apply(delivery);
+        assertThat(replay(activeSource, 0, false).diff().getChangesCount()).isZero();
+
+        try (WriteBuffer rows = shard.getDatabase().openWriteBuffer()) {
+            try (Cursor headers = rows.scanPrefix(Family.HEADERS, new Encoder().putFixed(TestShard.MAILBOX.value()).build())) {
+                assertThat(headers.next()).isTrue();
+                rows.delete(Family.HEADERS, headers.getKey());
+            }
+            rows.commit();
+        }
+        LostContent.insertPlaceholders(shard.getDatabase());
+
+        // The placeholder has no X-Score field, although the detector of two equal scripts reports nothing.
+        Result expected = replay(activeSource, 0, false);
+        assertThat(expected.diff().getChangesCount()).isOne();
+        assertThat(replay(activeSource, 0, true)).isEqualTo(expected);
     }
 
     @Test
