@@ -33,6 +33,52 @@ final class AddressParser {
         return new AddressParser(value, charset).parseList();
     }
 
+    /**
+     * Returns the {@code local@domain} of a value that is one mailbox, without allocating its parts. Returns null unless
+     * both parts are ASCII dot-atoms and the value has no comment or quoted pair; {@link #parse} handles those.
+     */
+    static @Nullable ByteRange findPlainAddress(ByteRange value) {
+        byte[] bytes = value.getArray();
+        int start = value.getStart();
+        int end = value.getEnd();
+        if (start < end && bytes[end - 1] == '>') {
+            end--;
+            start = skipPlainPhrase(bytes, start, end);
+            if (bytes[start++] != '<') {
+                return null;
+            }
+        }
+        int separatorIndex = skipAsciiAtom(bytes, start, end);
+        boolean isPlain = separatorIndex > start
+                && separatorIndex < end - 1
+                && bytes[separatorIndex] == '@'
+                && bytes[separatorIndex + 1] != '['
+                && skipAsciiAtom(bytes, separatorIndex + 1, end) == end;
+        return isPlain ? new ByteRange(bytes, start, end) : null;
+    }
+
+    /** Skips atoms, spaces and quoted strings, up to the first backslash. */
+    private static int skipPlainPhrase(byte[] bytes, int from, int to) {
+        boolean isQuoted = false;
+        for (int index = from; index < to; index++) {
+            byte next = bytes[index];
+            if (next == '"') {
+                isQuoted = !isQuoted;
+            } else if (next == '\\' || (!isQuoted && next != ' ' && isDelimiter(next))) {
+                return index;
+            }
+        }
+        return to;
+    }
+
+    private static int skipAsciiAtom(byte[] bytes, int from, int to) {
+        int index = from;
+        while (index < to && bytes[index] >= 0 && !isDelimiter(bytes[index])) {
+            index++;
+        }
+        return index;
+    }
+
     private List<Address> parseList() {
         List<Address> addresses = new ArrayList<>(2);
         String groupName = null;

@@ -72,7 +72,9 @@ final class DateParser {
         if (peek() == '+' || peek() == '-') {
             int sign = text.charAt(index++) == '+' ? 1 : -1;
             int digits = readNumber(4, 4);
-            return digits == ABSENT ? ZoneOffset.UTC : ZoneOffset.ofHoursMinutes(sign * (digits / 100), sign * (digits % 100));
+            return digits == ABSENT
+                    ? ZoneOffset.UTC
+                    : ZoneOffset.ofHoursMinutes(sign * (digits / 100), sign * (digits % 100));
         }
         return switch (readLetters()) {
             case "edt" -> ZoneOffset.ofHours(-4);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Locates the fields with chosen names in one pass over a header block. One thread reuses an instance for block after
@@ -31,11 +32,11 @@ public final class HeaderIndex {
 
     /** Indexes the fields of {@code block} that have one of the {@code names}. */
     public void scan(HeaderBlock block, HeaderNames names) {
-        if (fieldCounts.length != names.getSlotCount()) {
+        if (fieldCounts.length < names.getSlotCount()) {
             fieldCounts = new int[names.getSlotCount()];
             lastEntries = new int[names.getSlotCount()];
         }
-        Arrays.fill(fieldCounts, 0);
+        Arrays.fill(fieldCounts, 0, names.getSlotCount(), 0);
         unfoldedBytes = 0;
         HeaderCursor cursor = block.openCursor();
         bytes = cursor.getArray();
@@ -82,6 +83,16 @@ public final class HeaderIndex {
             }
         }
         return mailboxes;
+    }
+
+    /**
+     * Returns the {@code local@domain} of the slot's only mailbox, with one {@code @} and no empty part. Returns null if
+     * the fields need {@link #parseMailboxes}, which is several times slower.
+     */
+    public @Nullable ByteRange findPlainAddress(int slot) {
+        return fieldCounts[slot] == 1
+                ? AddressParser.findPlainAddress(HeaderField.truncateStructuredValue(unfoldValue(lastEntries[slot])))
+                : null;
     }
 
     private void addEntry(int entry, int slot, HeaderCursor cursor) {

@@ -60,6 +60,32 @@ final class HeaderIndexTest {
     }
 
     @Test
+    void plainAddressAgreesWithTheParser() {
+        List<String> values = List.of("a+b@c.d", "<a@b>", "Zoë B. <a@b>", "\"B, <z@y>\" <a.b@c>");
+        String insertions = "<>@,;:\"\\()[]. \tüx";
+        SplittableRandom random = new SplittableRandom(1);
+        HeaderNames names = new HeaderNames(List.of("to"));
+        HeaderIndex index = new HeaderIndex();
+        for (int trial = 0; trial < 100_000; trial++) {
+            StringBuilder value = new StringBuilder(values.get(random.nextInt(values.size())));
+            for (int count = random.nextInt(4); count > 0; count--) {
+                value.insert(
+                        random.nextInt(value.length() + 1), insertions.charAt(random.nextInt(insertions.length())));
+            }
+            index.scan(HeaderBlock.of(("To: " + value).getBytes(UTF_8)), names);
+            ByteRange address = index.findPlainAddress(0);
+            if (address == null) {
+                assertThat(value.toString()).isNotIn(values);
+            } else {
+                assertThat(index.parseMailboxes(0))
+                        .as("%s", value)
+                        .map(mailbox -> List.of(mailbox.localPart(), mailbox.domain()))
+                        .containsExactly(List.of(address.toString().split("@", -1)));
+            }
+        }
+    }
+
+    @Test
     void findIgnoresMatchesOutsideItsRange() {
         for (int matchIndex = 0; matchIndex < 50; matchIndex++) {
             byte[] bytes = new byte[50];

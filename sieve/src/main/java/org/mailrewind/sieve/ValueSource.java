@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.Address;
 import org.mailrewind.mime.ByteRange;
+import org.mailrewind.mime.Bytes;
 
 /** Extracts the UTF-8 values that a test compares with its keys. Equal sources are extracted once per email. */
 interface ValueSource {
@@ -22,7 +23,12 @@ interface ValueSource {
     record HeaderAddresses(int slot, AddressPart part) implements ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
-            return extractParts(part, evaluation.getMailboxes(slot));
+            ByteRange address = evaluation.getHeaders().findPlainAddress(slot);
+            if (address == null) {
+                return extractParts(part, evaluation.getMailboxes(slot));
+            }
+            int separatorIndex = Bytes.find(address.getArray(), address.getStart(), address.getEnd(), '@');
+            return toArray(part.extract(address, separatorIndex));
         }
     }
 
@@ -40,7 +46,7 @@ interface ValueSource {
             ByteRange value = separatorIndex < 0
                     ? extractPart(part, address, "")
                     : extractPart(part, address.substring(0, separatorIndex), address.substring(separatorIndex + 1));
-            return value == null ? new ByteRange[0] : new ByteRange[] {value};
+            return toArray(value);
         }
     }
 
@@ -58,10 +64,16 @@ interface ValueSource {
     }
 
     private static @Nullable ByteRange extractPart(AddressPart part, String localPart, String domain) {
-        String value = part.extract(localPart, domain);
-        if (localPart.isEmpty() || domain.isEmpty()) {
-            value = part != AddressPart.ALL ? null : domain.isEmpty() ? localPart : value;
+        if (part != AddressPart.ALL && (localPart.isEmpty() || domain.isEmpty())) {
+            return null;
         }
-        return value == null ? null : ByteRange.of(value);
+        ByteRange localBytes = ByteRange.of(localPart);
+        return domain.isEmpty()
+                ? localBytes
+                : part.extract(ByteRange.of(localPart + "@" + domain), localBytes.getLength());
+    }
+
+    private static ByteRange[] toArray(@Nullable ByteRange value) {
+        return value == null ? new ByteRange[0] : new ByteRange[] {value};
     }
 }

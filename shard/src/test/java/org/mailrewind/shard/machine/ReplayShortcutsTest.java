@@ -1,10 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.store.LostContent;
-import org.mailrewind.store.kv.Encoder;
-import org.mailrewind.store.kv.Family;
-import org.mailrewind.store.kv.Cursor;
-import org.mailrewind.store.kv.WriteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,8 +30,13 @@ import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.worker.MailboxReplayer;
 import org.mailrewind.sieve.DuplicateTracker;
+import org.mailrewind.store.LostContent;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.kv.Cursor;
+import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.WriteBuffer;
 
 /** Compares replays from segments and with detectors with the plain replay that a verification runs. */
 class ReplayShortcutsTest extends ShardFixture {
@@ -108,7 +108,9 @@ class ReplayShortcutsTest extends ShardFixture {
         assertThat(replay(activeSource, 0, false).diff().getChangesCount()).isZero();
 
         try (WriteBuffer rows = shard.getDatabase().openWriteBuffer()) {
-            try (Cursor headers = rows.scanPrefix(Family.HEADERS, new Encoder().putFixed(TestShard.MAILBOX.value()).build())) {
+            try (Cursor headers = rows.scanPrefix(
+                    Family.HEADERS,
+                    new Encoder().putFixed(TestShard.MAILBOX.value()).build())) {
                 assertThat(headers.next()).isTrue();
                 rows.delete(Family.HEADERS, headers.getKey());
             }
