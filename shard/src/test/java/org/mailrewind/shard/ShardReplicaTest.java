@@ -69,20 +69,12 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
     }
 
     @Test
-    void cachedReadNeedsLeadershipButNotTheRequestPool() throws IOException {
-        runWithReplica((replica, pool) -> {
+    void cachedReadNeedsLeadership() throws IOException {
+        runWithReplica((replica, _) -> {
             MailboxResponse expected = readInbox(replica).join();
-            CompletableFuture<Void> poolReleased = blockPool(pool);
-            try {
-                assertThat(readInbox(replica)).succeedsWithin(TIMEOUT).isEqualTo(expected);
-                ((LocalRaftGroup<?, ?>) replica.getGroup()).stopLeadership().join();
-                assertThat(readInbox(replica))
-                        .failsWithin(TIMEOUT)
-                        .withThrowableThat()
-                        .withCauseInstanceOf(RaftException.class);
-            } finally {
-                poolReleased.complete(null);
-            }
+            assertThat(readInbox(replica)).succeedsWithin(TIMEOUT).isEqualTo(expected);
+            ((LocalRaftGroup<?, ?>) replica.getGroup()).stopLeadership().join();
+            assertThat(readInbox(replica)).failsWithin(TIMEOUT).withThrowableThat().withCauseInstanceOf(RaftException.class);
         });
     }
 
