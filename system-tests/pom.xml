@@ -70,6 +70,18 @@
           <skipIfEmpty>true</skipIfEmpty>
         </configuration>
       </plugin>
+      <!-- The property test mostly waits for hand-offs between threads, so its cases run side by side. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.125
+            </configurationParameters>
+          </properties>
+        </configuration>
+      </plugin>
       <!-- Classes named *IT run in `mvn verify`, when bin/mailrewind has its packaged jars. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>

@@ -74,7 +74,10 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
             MailboxResponse expected = readInbox(replica).join();
             assertThat(readInbox(replica)).succeedsWithin(TIMEOUT).isEqualTo(expected);
             ((LocalRaftGroup<?, ?>) replica.getGroup()).stopLeadership().join();
-            assertThat(readInbox(replica)).failsWithin(TIMEOUT).withThrowableThat().withCauseInstanceOf(RaftException.class);
+            assertThat(readInbox(replica))
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .withCauseInstanceOf(RaftException.class);
         });
     }
 

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.mailrewind.systemtests.reference.Rule;
@@ -15,6 +17,7 @@ import org.mailrewind.systemtests.reference.Rule;
  * Compares the real store with the reference model, and runs every {@link Checker}. The system properties {@code
  * oracle.seed}, {@code oracle.histories} and {@code oracle.threads} select another run.
  */
+@Execution(ExecutionMode.CONCURRENT)
 final class UndoPropertyTest {
     private static final int DEFAULT_HISTORY_COUNT = 10_000;
     private static final long FIRST_SEED = Long.getLong("oracle.seed", 1);
