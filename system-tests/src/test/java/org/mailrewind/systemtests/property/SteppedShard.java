@@ -201,6 +201,11 @@ final class SteppedShard implements AutoCloseable {
     @Override
     public void close() {
         host.close();
+        follower.close();
+        // The engine releases its cached replays in a task.
+        while (!undoTasks.isEmpty()) {
+            runUndoTask();
+        }
     }
 
     private final class SteppedContext implements ShardContext {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.systemtests.reference.Rule;
 
 /**
@@ -22,6 +24,11 @@ final class UndoPropertyTest {
     private static final int DEFAULT_HISTORY_COUNT = 10_000;
     private static final long FIRST_SEED = Long.getLong("oracle.seed", 1);
     private static final long HISTORY_COUNT = Long.getLong("oracle.histories", DEFAULT_HISTORY_COUNT);
+
+    @AfterAll
+    static void checkMemoryIsReleased() {
+        assertThat(MemoryBudget.PROCESS.getReservedBytes()).isZero();
+    }
 
     @Test
     void storeMatchesModel(@TempDir Path directory) {
