@@ -45,6 +45,24 @@ No verification found a wrong mailbox.
 **Roofline.** Live traffic and the VM's network tunnel leave 5 to 6 cores. D's 42 core-seconds need 7 to 8 s of them, plus the
 command's start. D left about 2 cores idle on average, including its start and its tail.
 
+## A killed node, and two cores
+
+One run each, with D's options; on two cores the heap was 3 GiB and `storage.memory` 2 GiB. No mailbox was wrong.
+
+| Setting | Undo, s | p99, ms | p99 before, ms |
+| --- | --- | --- | --- |
+| One of five nodes killed after 8 s | 20.2 | 59 | 33 |
+| Two cores; the pacer's floor is 0.8 threads | 124.2 | 57 | 38 |
+| Two cores; a floor of 2 threads | 96.6 | 74 | 81 |
+
+The killed node cost 8 s more than D, on noisier hosts, against a target of 5 s. It takes its kept replays with it, and four
+nodes repeat them.
+
+On two cores, live traffic takes one, and the undo needs about 65 core-seconds, because the smaller heap keeps only a part of
+the replays. So the target of 30 s is below the roofline. In both runs some VMs lost much of their time to other tenants. The
+first sat at its floor and got half a core: the pacer charges waits for a core as work, a mistake that the old budget had also
+made. In both, some nodes stopped replaying seconds before the commit began; why they took no more tasks is not known.
+
 ## What failed
 
 - **Backing off on latency, again.** In A the collector's pauses kept the mean latency above the threshold, so the pacer sat at
@@ -58,7 +76,7 @@ command's start. D left about 2 cores idle on average, including its start and i
 - **Treating a failed command as a conflict** looped for ever, since the rebuilt part differed from the one that failed. Its parts are now logged alone.
 - **Followers apply in batches,** so they decline a commit's first tasks. The leader asks again before it gives up their replays.
 
-The p99 target of 1.3 times is missed in every row. The warm-up's own gain, and a later undo against the first, were not measured.
+The p99 target of 1.3 times is missed in every run on 8 cores. The warm-up's own gain, and a later undo against the first, were not measured.
 
 600,000 verbs in 100,000 mailboxes, 4% of them changed, took 3.4 s on three local nodes of a busy machine, against a target
 of 1.5 s. It was not profiled.
