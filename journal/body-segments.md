@@ -84,6 +84,15 @@ Segments hold bodies in the order of arrival, so a replay loads each 1 MiB block
 shard's replay, each reads all of that shard's text: one node read 900 MB per undo, against 400 with BlobDB.
 That series was to measure this read-ahead by itself, so its gain is unknown.
 
+Attachments have no read-ahead, which makes a cold `:raw` replay slower than with BlobDB. `body-read-ahead.patch`, against
+7b21a996, loads a block at its second value. It cut one thread's replay of 1.2 GB of mail from 16,500 disk reads to 3,600,
+and from 5.3–7.6 s to 4.0–6.4 s (eight alternating pairs on four VMs). `:text` stayed at 2,450 reads. It was finished after
+the release's fault checks had begun, so it is not part of the release.
+
+Segments are not why 4 KB deliveries are slower than in 0.1.0. On four VMs, 0.1.0 made 1,965 to 2,540 per second at a p99 of
+29 to 40 ms, this code 1,816 to 2,101 at 42 to 48 ms, and this code without segments 1,627 to 1,968 at 44 to 51 ms. The
+cause was not found.
+
 ### Refilling and returning
 
 Both ran under 750 IMAP commands and 200 deliveries per second, once each. Two plain TCP streams into the node reached
