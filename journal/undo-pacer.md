@@ -80,3 +80,6 @@ The p99 target of 1.3 times is missed in every run on 8 cores. The warm-up's own
 
 600,000 verbs in 100,000 mailboxes, 4% of them changed, took 3.4 s on three local nodes of a busy machine, against a target
 of 1.5 s. It was not profiled.
+
+The floor of 2 threads is `pacer-floor.patch`, against 7b21a996. It was measured after the release's fault checks had begun,
+so the release has the lower floor. It changes nothing from five cores up.
