@@ -22,6 +22,13 @@ import org.mailrewind.systemtests.reference.Rule;
 @Execution(ExecutionMode.CONCURRENT)
 final class UndoPropertyTest {
     private static final int DEFAULT_HISTORY_COUNT = 10_000;
+
+    /**
+     * The search for a history that needs a rule ends at the first one. The rarest rules matter about once in 10,000
+     * histories, and the same seeds do not always reach that history.
+     */
+    private static final int MAX_SEARCHED_HISTORY_COUNT = 150_000;
+
     private static final long FIRST_SEED = Long.getLong("oracle.seed", 1);
     private static final long HISTORY_COUNT = Long.getLong("oracle.histories", DEFAULT_HISTORY_COUNT);
 
@@ -68,7 +75,7 @@ final class UndoPropertyTest {
     @EnumSource
     void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory, @TempDir Path controlDirectory) {
         Map<Long, Throwable> failures = ScenarioRunner.runSeeds(
-                1, DEFAULT_HISTORY_COUNT / Scenario.HISTORY_COUNT, directory, Set.of(rule), new Statistics());
+                1, MAX_SEARCHED_HISTORY_COUNT / Scenario.HISTORY_COUNT, directory, Set.of(rule), new Statistics());
 
         assertThat(failures.values()).isNotEmpty().hasOnlyElementsOfType(Checker.Violation.class);
         long failedSeed = failures.keySet().iterator().next();
