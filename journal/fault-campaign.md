@@ -120,7 +120,7 @@ losses (16) passed too. The window is shorter, not closed: a second node can sti
 
 ## Seeded bugs
 
-The patches apply to 531fea4. Each run is `fault-tests/run suite`, and the last `campaign --minutes 1 --faults CUT_LINK`.
+These runs were of 531fea4; the patches have since been [rebased](#release-020). Each run is `fault-tests/run suite`, and the last `campaign --minutes 1 --faults CUT_LINK`.
 The counts are messages in listings, not incidents.
 
 | Patch | Violations |
@@ -184,3 +184,62 @@ Both suites took about 10 min 40 s, on eight cores that were mostly shared with 
 slow replay took 95 s and 83 s of its 2 minutes. Half an hour before the first, the same harness took 4 min 9 s. The cause
 of the difference was not found, except for 88 s by which the wall clock jumped during the second. In `.ci/run` on 20 shared
 cores, the same code took 4 min 27 s, so it was not the product.
+
+On six separate machines, 20751fa passed 26 faults and 10 undos.
+
+## Release 0.2.0
+
+A fourth author, who wrote none of the product, extended the harness from the manual. The product's source was read to
+see which paths the workload reaches, and to seed bugs.
+
+| The harness missed | Because | Now |
+| --- | --- | --- |
+| Differential evaluation | Every filter added another keyword to all mail, so no verdict could be kept. | A sixth of the mail is unmarked. The senders are a fifth faster, so marked mail is as frequent as before. |
+| Staged cutovers | No mailbox was sure to have over 2,048 changes. | One has 4,000 emails and a constant writer. |
+| Dormant mailboxes | Nearly all had mail before the first undo. | 600 get their first email one after another. |
+| Repair in place, and damaged replay segments | Files were damaged only on stopped nodes, one at a time. | `DAMAGED_BODIES` and `DAMAGED_REPLAY_SEGMENTS` |
+| Misfiled mail that is lost after any single `\Seen` | The model accepted that as opening. | Clients record body fetches, and the model applies rule 6 with 100 ms of tolerance. |
+| An upgrade during a replay or a commit | The model had only version 2 of the rules. | Each undo records its version. |
+
+The seeded `edited-test-ignored` passed at first. The edited test followed the inserted rules, so the comparison of the
+scripts treated it as inserted too. It now precedes them. `verb-applied-twice` passed `suite` in its one run; a round of
+kills, freezes and flapping finds it. Those two ran on f5abd313, and the other eleven on cdeca32a. All apply to 7b21a996.
+
+`suite` took 247 s and 208 s with the additions, and about 4 minutes before, each on another 8-core virtual machine.
+
+| Product | Runs | Result |
+| --- | --- | --- |
+| 21e70c4e, earlier workload | `suite`, `control`, `upgrade`, 2 campaigns | No violation |
+| cdeca32a | `suite`, 3 upgrades, 3 campaigns | No violation |
+| f5abd313 | 6 campaigns, 132 faults | No violation |
+| 7b21a996 | Upgrades with seeds 1 to 6; campaigns 2048 to 2051 and 2062 to 2070; `observe` 2076 | Bugs 10 and 11 |
+
+Seeds 2064 and 2068 had 4 and 5 storage nodes. Four seeds had a subset of the faults:
+
+| Seed | `--faults` |
+| --- | --- |
+| 2050 | `CONCURRENT_FAULTS,READ_ERRORS,HUNG_DISK,SLOW_DISK,DAMAGE_WITH_DEMOTION` |
+| 2051 | `CLOCK_SKEW,LARGE_CLOCK_SKEW,SLOW_NODE,FULL_DISK` |
+| 2069 | `POWER_LOSS,CLUSTER_POWER_LOSS,OLD_DISK,EMPTY_DISK,CORRUPT_FILE,DAMAGED_BODIES` |
+| 2070 | `KILL,FREEZE,SPLIT,DAMAGED_REPLAY_SEGMENTS,CONCURRENT_FAULTS` |
+
+### Bug 10: a rebuild kept too much of a file
+
+In seeds 2062 and 2065, a node had read errors 15 s and 12 s after a peer had lost its disk. One of its replicas downloaded
+a checkpoint, and then failed every start on a missing table file, although every checksum matched.
+
+A rebuild reuses each old file that starts with the peer's file of that name, which suits body segments. The explanation
+that fits the logs and the files' times is that the peer still held the checkpoint that it had copied from this node. The
+node's own RocksDB `MANIFEST` then starts with the peer's, and goes on to name later table files.
+
+Each failed start also leaves a directory of hard links, until the process restarts.
+
+### Bug 11: a replica out of service could not repair a body
+
+In seed 2069, bodies were damaged on one node, a segment file on a second 12 s later, and the third lost power 7 s after
+that. An undo met a damaged body on the first, which took that replica out of service. Its request for a proof made the
+second find its own damage. That the shard stops here is documented, and the scrub had not had time: it repairs one value
+per replica every 3 s.
+
+The shard stayed stopped when the third node returned, because that one was behind. Both others tried to repair their
+values every 3 s, but a replica that is out of service listed no peers to ask.
