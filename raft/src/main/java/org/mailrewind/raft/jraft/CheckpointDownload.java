@@ -11,6 +11,8 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.jraft.RemoteCheckpoint.TransferException;
 import org.mailrewind.raft.wal.DurableFiles;
@@ -224,10 +227,26 @@ final class CheckpointDownload extends SnapshotCopier {
                 }
                 LocalFileMeta remote = remoteFiles.getFileMeta(name);
                 if (remote != null && remote.hasChecksum() && startsWith(file, FileChecksum.of(remote))) {
+                    removeSuffix(file, FileChecksum.of(remote).sizeBytes());
                     DurableFiles.sync(file);
                     writer.addFile(name, remote);
                 } else {
                     Files.delete(file);
+                }
+            }
+        }
+    }
+
+    /**
+     * Shortens {@code file} to {@code sizeBytes}, because the state machine would read the later bytes too. It makes a
+     * copy, since other hard links may need those bytes.
+     */
+    private static void removeSuffix(Path file, long sizeBytes) throws IOException {
+        if (Files.size(file) > sizeBytes) {
+            try (InputStream longer = Files.newInputStream(file)) {
+                Files.delete(file);
+                try (OutputStream prefix = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
+                    IOUtils.copyLarge(longer, prefix, 0, sizeBytes);
                 }
             }
         }

@@ -135,6 +135,18 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
         assertThat(requestedFiles).containsExactly("state.b");
     }
 
+    @Test
+    void reusesOnlyThePrefixOfALongerDiscardedFile() throws Exception {
+        byte[] content = writeGrowingFile(1, 3000);
+        writeGrowingCheckpoint(1, 1000);
+        Path otherLink = Files.write(root.resolve("live"), content);
+        Files.createLink(Files.createDirectories(root.resolve("follower/temp")).resolve("state.growing"), otherLink);
+
+        assertHoldsPrefix(download(Integer.MAX_VALUE), content, 1000);
+        assertThat(requestedFiles).isEmpty();
+        assertThat(otherLink).hasBinaryContent(content);
+    }
+
     /** With {@code -Dfiles=N}, it is the benchmark of journal/body-segments.md. */
     @Test
     void fetchesEachOfManySmallFilesOnce() throws Exception {
