@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.rpc.NodeAddress;
 
@@ -69,6 +70,13 @@ public interface RaftGroup<A, R> {
 
     /** Returns a point-in-time description of this replica. */
     GroupStatus getStatus();
+
+    /** Returns the voters and learners, or for a replica that is out of service those that it last knew in this process. */
+    default List<NodeAddress> listLastKnownReplicas() {
+        GroupStatus status = getStatus();
+        return Stream.concat(status.voters().stream(), status.learners().stream())
+                .toList();
+    }
 
     /**
      * Hands leadership to the voter {@code target}. Leader only. Completes when {@code target} is the leader, and fails

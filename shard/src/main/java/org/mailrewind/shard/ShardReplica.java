@@ -173,7 +173,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         if (pointer == null) {
             rebuildIfCorrupt(failure);
         } else if (valuesInRepair.add(pointer)) {
-            List<NodeAddress> peers = getGroup().getStatus().voters().stream()
+            List<NodeAddress> peers = getGroup().listLastKnownReplicas().stream()
                     .filter(voter -> !voter.equals(raftNode.getAddress()))
                     .toList();
             var _ = new ValueRepairer(this, resources)

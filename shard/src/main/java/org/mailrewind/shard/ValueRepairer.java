@@ -48,7 +48,7 @@ record ValueRepairer(ShardReplica replica, NodeResources resources) {
                 .setChecksum(pointer.checksum())
                 .build();
         CompletableFuture<Void> result =
-                CompletableFuture.failedFuture(new IllegalStateException("there is no other voter"));
+                CompletableFuture.failedFuture(new IllegalStateException("there is no other replica"));
         for (NodeAddress peer : peers) {
             result = result.exceptionallyCompose(_ -> resources
                     .rpcClient

@@ -68,6 +68,7 @@ class ReplicatedShardTest {
     private static final UnknownFieldSet FIELD_999 =
             UnknownFieldSet.newBuilder().mergeVarintField(999, 1).build();
     private static final byte[] STRAY_KEY = {(byte) 0xFF, (byte) 0xFF};
+    private static final String BODY_SEGMENT = "shard-0/1/1.segment";
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private final InMemoryNetwork network = new InMemoryNetwork();
@@ -160,18 +161,58 @@ class ReplicatedShardTest {
         assertThat(countMessages()).isEqualTo(2);
     }
 
-    @Test
-    void damagedBodyIsRepairedInPlaceWhileItsReplicaServes() throws Exception {
-        level = FeatureLevel.RELEASE_0_2;
+    private static byte[] createLargeEmail() {
         byte[] email = new byte[50_000];
         new Random(1).nextBytes(email);
         email[0] = '\n';
+        return email;
+    }
+
+    /** Returns the email's id. */
+    private long deliverEmail(byte[] email) {
         MailboxRequest.Builder delivery = Requests.deliver("large");
         delivery.getDeliverBuilder().getContentBuilder().setData(ByteString.copyFrom(email));
-        long emailId = client.call(delivery.build()).join().getDelivered().getEmailId();
+        return client.call(delivery.build()).join().getDelivered().getEmailId();
+    }
+
+    @Test
+    void replicasThatAreOutOfServiceRepairABodyFromAPeerThatIsBehind() throws Exception {
+        level = FeatureLevel.RELEASE_0_2;
+        byte[] email = createLargeEmail();
+        deliverEmail(email);
+        for (Node node : nodes) {
+            waitUntilServing(node);
+            waitUntil(() -> node.directory().resolve(BODY_SEGMENT).toFile().length() >= email.length);
+            getGroup(node, 0).writeCheckpoint().join();
+        }
+        nodes.getLast().host().stopReplica(0);
+        client.call(Requests.deliver("missed").build()).join();
+        List<Node> damagedNodes = nodes.subList(0, 2);
+        for (Node node : damagedNodes) {
+            node.host().stopReplica(0);
+            Files.write(node.directory().resolve(BODY_SEGMENT), new byte[4096], StandardOpenOption.WRITE);
+        }
+        for (Node node : damagedNodes) {
+            RaftGroup<?, ?> group = getGroup(node, 0);
+            waitUntil(() -> group.findFailure().orElse("").contains("the damaged data is kept"));
+        }
+
+        getGroup(nodes.getLast(), 0);
+
+        for (Node node : nodes) {
+            waitUntilServing(node);
+        }
+        assertThat(countMessages()).isEqualTo(3);
+    }
+
+    @Test
+    void damagedBodyIsRepairedInPlaceWhileItsReplicaServes() throws Exception {
+        level = FeatureLevel.RELEASE_0_2;
+        byte[] email = createLargeEmail();
+        long emailId = deliverEmail(email);
         List<Path> files = new ArrayList<>();
         for (Node node : nodes) {
-            Path file = node.directory().resolve("shard-0/1/1.segment");
+            Path file = node.directory().resolve(BODY_SEGMENT);
             waitUntil(() -> file.toFile().length() >= email.length);
             files.add(getGroup(node, 0).isLeader() ? 0 : files.size(), file);
         }

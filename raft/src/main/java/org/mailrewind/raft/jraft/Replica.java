@@ -125,6 +125,11 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
+    public List<NodeAddress> listLastKnownReplicas() {
+        return supervisor.listLastKnownReplicas();
+    }
+
+    @Override
     public CompletableFuture<Void> transferLeadership(NodeAddress target) {
         return runIfInService(running -> running.runAsLeader(leadership -> target.equals(context.address())
                 ? CompletableFuture.completedFuture(null)

@@ -42,6 +42,7 @@ final class ReplicaSupervisor<A, R> {
     private volatile @Nullable Incarnation<A, R> incarnation;
     private volatile @Nullable PendingDiscard pendingDiscard;
     private volatile String failureReason = "it is starting";
+    private volatile @Nullable Membership lastMembership;
     private volatile boolean diverged;
     private volatile boolean salvageFailed;
     private @Nullable LogPosition finalCommit;
@@ -71,6 +72,12 @@ final class ReplicaSupervisor<A, R> {
     Incarnation<A, R> getRunning() {
         Incarnation<A, R> current = incarnation;
         return current != null && current.isInService() ? current : null;
+    }
+
+    /** Returns the voters and learners as of the replica's last tick in service. */
+    List<NodeAddress> listLastKnownReplicas() {
+        Membership membership = lastMembership;
+        return membership == null ? List.of() : membership.listReplicas();
     }
 
     boolean isStopped() {
@@ -138,6 +145,7 @@ final class ReplicaSupervisor<A, R> {
         ticksInState++;
         if (running != null && neededAction.get() == null) {
             restartDelayTicks = ticksInState > STABLE_TICKS ? 0 : restartDelayTicks;
+            lastMembership = running.node.getMembership();
             return running.onTick();
         }
         PendingDiscard pending = pendingDiscard;
@@ -171,6 +179,9 @@ final class ReplicaSupervisor<A, R> {
             Incarnation<A, R> next =
                     new Incarnation<>(context, groupId, log, directory, stateMachine, this::recordFailure);
             next.start(initialVoters);
+            if (next.isInService()) {
+                lastMembership = next.node.getMembership();
+            }
             // The log has stayed open, so the disk cannot have been exchanged. If the log is also complete, the replica
             // has forgotten no promise, and need not wait for a voter that may be down.
             if (fence != null
