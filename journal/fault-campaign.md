@@ -230,7 +230,8 @@ a checkpoint, and then failed every start on a missing table file, although ever
 
 A rebuild reuses each old file that starts with the peer's file of that name, which suits body segments. The explanation
 that fits the logs and the files' times is that the peer still held the checkpoint that it had copied from this node. The
-node's own RocksDB `MANIFEST` then starts with the peer's, and goes on to name later table files.
+node's own RocksDB `MANIFEST` then starts with the peer's, and goes on to name later table files. A longer file is now
+replaced by a copy of its prefix; truncating it would also shorten its other hard links.
 
 Each failed start also leaves a directory of hard links, until the process restarts.
 
@@ -242,4 +243,6 @@ second find its own damage. That the shard stops here is documented, and the scr
 per replica every 3 s.
 
 The shard stayed stopped when the third node returned, because that one was behind. Both others tried to repair their
-values every 3 s, but a replica that is out of service listed no peers to ask.
+values every 3 s, but a replica that is out of service listed no peers to ask. It now asks the replicas that it last knew.
+
+With both fixes, seeds 2062, 2065 and 2069 passed 2, 3 and 3 rounds, which include the rounds that had failed.
