@@ -405,3 +405,26 @@ groups uses 5 to 6% of a core.
 
 These are in-memory figures for generated mail in which no body key occurs, from three runs of `20751fa` on a 32-core AMD
 EPYC VM at a load average of 58 to 82. Rates count encoded bytes and are those of the slowest run.
+
+## Soak test
+
+The run is of `20751fa`, on 6 cores of an AMD EPYC virtual machine that other
+work was loading.
+
+A cell is the maximum over the three storage nodes in ten minutes. The resident set includes the whole 1 GiB heap.
+
+| Quantity | 0–10 min | 10–20 | 20–30 | 30–40 | 40–50 | 50–60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Live heap, MiB | 79 | 86 | 87 | 87 | 87 | 87 |
+| Resident set, MiB | 1,603 | 1,712 | 1,742 | 1,718 | 1,713 | 1,778 |
+| File descriptors | 699 | 829 | 863 | 871 | 853 | 865 |
+| Disk, MiB | 1,150 | 1,833 | 1,909 | 1,884 | 1,895 | 1,907 |
+
+The 12 undos left no wrong mailbox, refused no command and closed no connection. A front-end stayed under 15 MiB of live
+heap, 320 file descriptors and 1,200 MiB resident.
+
+- The Raft log reaches its limit after 13 minutes, and then takes 1,056 MiB.
+- The resident set levels off last. Its ten-minute means from minute 20 are 1,667, 1,674, 1,681 and 1,713 MiB, and it can
+  grow until `storage.memory` is used. That is 512 MiB in a local cluster, and 2 GiB elsewhere; with
+  `--set storage.memory=2GiB`, `531fea4` reached 2,381 MiB in the same test.
+- The test's live data is not quite constant: it keeps every mailbox, and duplicate records last 7 days.
