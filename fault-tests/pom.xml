@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.mailrewind</groupId>
     <artifactId>mailrewind</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>mailrewind-fault-tests</artifactId>
   <description>A workload, a fault runner and a checker of the promises. It shares no code with the product.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.mailrewind</groupId>
     <artifactId>mailrewind</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>mailrewind-system-tests</artifactId>
   <description>Tests against real processes, through the public protocols and the CLI.</description>

@@ -6,10 +6,11 @@ package org.mailrewind.model;
  */
 public enum FeatureLevel {
     RELEASE_0_1(1),
-    RELEASE_0_2(2);
+    RELEASE_0_2(2),
+    RELEASE_0_3(3);
 
     /** The highest level that this program supports, and that of a new cluster. */
-    public static final FeatureLevel LATEST = RELEASE_0_2;
+    public static final FeatureLevel LATEST = RELEASE_0_3;
 
     private final int number;
 
@@ -27,7 +28,11 @@ public enum FeatureLevel {
             throw new IllegalArgumentException("feature level " + number + " is unknown; this release supports up to "
                     + LATEST.number + ", so run a later one");
         }
-        return number == RELEASE_0_2.number ? RELEASE_0_2 : RELEASE_0_1;
+        return switch ((int) number) {
+            case 3 -> RELEASE_0_3;
+            case 2 -> RELEASE_0_2;
+            default -> RELEASE_0_1;
+        };
     }
 
     public int getNumber() {

@@ -28,7 +28,7 @@ public final class HistoryRecorder {
             DiffApplier.apply(state, verb.getCutover().getDiff());
         }
         Outcome outcome = new Outcome();
-        RulesVersion version = RulesVersion.LATEST.resolveForVerb(verb, id -> getLiveFolder(live, new MessageId(id)));
+        RulesVersion version = RulesVersion.LIVE.resolveForVerb(verb, id -> getLiveFolder(live, new MessageId(id)));
         new VerbApplier(RULES, state, outcome).apply(record, version);
         state.addImages();
         return record.setVerb(outcome.addTo(verb)).build();

@@ -7,9 +7,13 @@ import org.mailrewind.model.proto.Verb;
 /** A version of docs/undo-rules.md. Rule 12 says under which one a verb applies. */
 public enum RulesVersion {
     V1,
-    V2;
+    V2,
+    V3;
 
-    public static final RulesVersion LATEST = V2;
+    public static final RulesVersion LATEST = V3;
+
+    /** The version under which verbs run live, at every feature level. Later versions differ from it only in replays. */
+    public static final RulesVersion LIVE = V2;
 
     /**
      * Inverts {@link #getStoredNumber}.
@@ -20,18 +24,31 @@ public enum RulesVersion {
         return switch (number) {
             case 0 -> V1;
             case 2 -> V2;
+            case 3 -> V3;
             default -> throw new IllegalArgumentException("undo rules version " + number + " is unknown");
         };
     }
 
     /** Returns the latest version that every node of a cluster at {@code level} implements. */
     public static RulesVersion forFeatureLevel(FeatureLevel level) {
-        return level.isAtLeast(FeatureLevel.RELEASE_0_2) ? V2 : V1;
+        return switch (level) {
+            case RELEASE_0_1 -> V1;
+            case RELEASE_0_2 -> V2;
+            case RELEASE_0_3 -> V3;
+        };
     }
 
     /** Version 1 is stored as an absent field, as release 0.1.0 wrote it. */
     public int getStoredNumber() {
-        return this == V1 ? 0 : 2;
+        return switch (this) {
+            case V1 -> 0;
+            case V2 -> 2;
+            case V3 -> 3;
+        };
+    }
+
+    public boolean isAtLeast(RulesVersion other) {
+        return compareTo(other) >= 0;
     }
 
     /**
@@ -44,7 +61,7 @@ public enum RulesVersion {
         for (int index = 0; index < verb.getMessagesCount(); index++) {
             NamedMessage named = verb.getMessages(index);
             if (named.getForwarded()) {
-                return V2;
+                return LIVE;
             }
             if (!named.getObservedFolder().equals(liveFolderById.apply(named.getMessageId()))) {
                 return V1;

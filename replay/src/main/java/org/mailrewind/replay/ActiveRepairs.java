@@ -15,12 +15,13 @@ final class ActiveRepairs {
 
     private final List<BoundedRepair> latestFirst = new ArrayList<>();
     private long lastVersion1Position;
+    private long lastVersion2Position;
     private long endPosition = Long.MAX_VALUE;
 
     ActiveRepairs(ReplayPlan plan, List<HistoryRecord> layoutIndex) {
         latestFirst.add(new BoundedRepair(plan.getOpenRepair(), Long.MAX_VALUE));
         Set<Long> revertedUndos = new HashSet<>(plan.getOpenRepair().revertedUndos());
-        lastVersion1Position = plan.getRulesVersion() == RulesVersion.V1 ? Long.MAX_VALUE : 0;
+        limitRulesVersion(plan.getRulesVersion(), Long.MAX_VALUE);
         for (HistoryRecord entry : layoutIndex.reversed()) {
             if (!entry.getVerb().hasCutover()) {
                 continue;
@@ -30,14 +31,21 @@ final class ActiveRepairs {
                 endPosition = entry.getPosition();
                 continue;
             }
-            if (RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()) == RulesVersion.V1) {
-                lastVersion1Position = Math.max(lastVersion1Position, entry.getPosition());
-            }
+            limitRulesVersion(RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()), entry.getPosition());
             Repair repair = plan.getCommittedRepair(cutover.getUndo());
             if (!revertedUndos.contains(repair.undo())) {
                 latestFirst.add(new BoundedRepair(repair, entry.getPosition()));
                 revertedUndos.addAll(repair.revertedUndos());
             }
+        }
+    }
+
+    /** Rule 12: no verb up to {@code position} replays under a version above {@code version}. */
+    private void limitRulesVersion(RulesVersion version, long position) {
+        if (version == RulesVersion.V1) {
+            lastVersion1Position = Math.max(lastVersion1Position, position);
+        } else if (version == RulesVersion.V2) {
+            lastVersion2Position = Math.max(lastVersion2Position, position);
         }
     }
 
@@ -48,7 +56,10 @@ final class ActiveRepairs {
 
     /** Rule 12: returns the version for the verb at {@code position}, unless it was forwarded. */
     RulesVersion getRulesVersion(long position) {
-        return position <= lastVersion1Position ? RulesVersion.V1 : RulesVersion.V2;
+        if (position <= lastVersion1Position) {
+            return RulesVersion.V1;
+        }
+        return position <= lastVersion2Position ? RulesVersion.V2 : RulesVersion.V3;
     }
 
     /** Returns false if {@link #findCancelling} would return null. */

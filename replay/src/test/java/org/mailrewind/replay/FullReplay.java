@@ -54,7 +54,6 @@ final class FullReplay implements RuleListener {
         }
         long revertedStart = findRevertedStart(mailbox, open);
         VerbApplier applier = new VerbApplier(new UndoRules(), observeState(), this);
-        long lastVersion1Position = findLastVersion1Position(mailbox);
         Map<Long, String> liveFolders = new HashMap<>();
         for (HistoryRecord record : mailbox.history) {
             long position = record.getPosition();
@@ -62,8 +61,7 @@ final class FullReplay implements RuleListener {
             List<MessageImages> images = LiveImages.list(record);
             images.forEach(image ->
                     liveFolders.put(image.getMessageId(), image.getBefore().getFolder()));
-            RulesVersion version = (position <= lastVersion1Position ? RulesVersion.V1 : RulesVersion.V2)
-                    .resolveForVerb(verb, liveFolders::get);
+            RulesVersion version = findRulesVersion(mailbox, position).resolveForVerb(verb, liveFolders::get);
             images.stream()
                     .filter(image -> !image.hasAfter() && !image.getUnchanged())
                     .forEach(image -> liveFolders.remove(image.getMessageId()));
@@ -130,15 +128,14 @@ final class FullReplay implements RuleListener {
                 });
     }
 
-    private static long findLastVersion1Position(TestMailbox mailbox) {
-        return mailbox.rulesVersion == RulesVersion.V1
-                ? Long.MAX_VALUE
-                : mailbox.history.stream()
-                        .filter(record -> record.getVerb().hasCutover()
-                                && record.getVerb().getCutover().getDiff().getRulesVersion() == 0)
-                        .mapToLong(HistoryRecord::getPosition)
-                        .max()
-                        .orElse(0);
+    /** Rule 12: returns the lowest version of the open undo and of the Cutovers from {@code position} on. */
+    private static RulesVersion findRulesVersion(TestMailbox mailbox, long position) {
+        return mailbox.history.stream()
+                .filter(record ->
+                        record.getPosition() >= position && record.getVerb().hasCutover())
+                .map(record -> RulesVersion.fromStoredNumber(
+                        record.getVerb().getCutover().getDiff().getRulesVersion()))
+                .reduce(mailbox.rulesVersion, (first, second) -> first.isAtLeast(second) ? second : first);
     }
 
     ChangeReason getReason(MessageId id, ChangeKind kind) {

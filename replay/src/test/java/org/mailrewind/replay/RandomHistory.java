@@ -59,10 +59,14 @@ final class RandomHistory {
         }
         for (int remainingUndos = random.nextInt(1, 6); remainingUndos > 0; remainingUndos--) {
             traffic.logVerbs(random.nextInt(20));
-            if (mailbox.rulesVersion == RulesVersion.V1 && random.nextBoolean()) {
-                // The cluster is upgraded. An undo that was previewed before that still commits under version 1.
+            if (mailbox.rulesVersion != RulesVersion.LATEST && random.nextBoolean()) {
+                // The cluster is upgraded. An undo that was previewed before that still commits under the old version.
                 mailbox.marksForwardedVerbs = true;
-                mailbox.rulesVersion = random.nextInt(4) == 0 ? RulesVersion.V1 : RulesVersion.V2;
+                mailbox.rulesVersion = switch (random.nextInt(4)) {
+                    case 0 -> mailbox.rulesVersion;
+                    case 1 -> RulesVersion.V2;
+                    default -> RulesVersion.LATEST;
+                };
                 traffic.logVerbs(random.nextInt(8));
             }
             snapshots.put(mailbox.position, MailboxContents.of(mailbox.state));

@@ -28,6 +28,8 @@ final class ShardCounters {
     boolean overBudget;
     /** No message without an {@link Arrival} arrived after this one. Stored from {@code RELEASE_0_2} on. */
     Arrival lastUntrackedArrival = Arrival.UNKNOWN;
+    /** The shard's position when it reached {@code RELEASE_0_3}. Stored from that level on. */
+    long lastPositionBelowLevel3;
 
     static ShardCounters decode(byte @Nullable [] value) {
         ShardCounters counters = new ShardCounters();
@@ -56,6 +58,9 @@ final class ShardCounters {
         if (in.hasRemaining()) {
             counters.lastUntrackedArrival = new Arrival(in.readVarint(), in.readVarint());
         }
+        if (counters.featureLevel.isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            counters.lastPositionBelowLevel3 = in.readVarint();
+        }
         return counters;
     }
 
@@ -75,6 +80,9 @@ final class ShardCounters {
                 .putBoolean(overBudget);
         if (tracksArrivals()) {
             out.putVarint(lastUntrackedArrival.position()).putVarint(lastUntrackedArrival.timeMs());
+        }
+        if (featureLevel.isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            out.putVarint(lastPositionBelowLevel3);
         }
         return out.build();
     }

@@ -209,15 +209,22 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
                 : new Arrival(getPosition(), getTimeMs());
     }
 
+    /** Returns the position after which every verb ran at {@code RELEASE_0_3} or later. */
+    public long getLastPositionBelowLevel3() {
+        return getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
+                ? getCounters().lastPositionBelowLevel3
+                : getPosition();
+    }
+
     /**
-     * Returns the position after which a delivery's filter version still gives its recorded verdict. Release 0.1.0
-     * decodes some emails differently, and a salvage can replace their content.
+     * Returns the position after which a delivery's filter version still gives its recorded verdict. Earlier releases
+     * decode some emails differently, and a salvage can replace their content.
      */
     public long getLastUnreproducibleVerdictPosition() {
         // A release that changes any verdict must exclude the deliveries before its feature level here.
         return switch (getFeatureLevel()) {
-            case RELEASE_0_1 -> Long.MAX_VALUE;
-            case RELEASE_0_2 -> Math.max(getLastUntrackedArrival().position(), LostContent.readLastEmailId(rows));
+            case RELEASE_0_1, RELEASE_0_2 -> Long.MAX_VALUE;
+            case RELEASE_0_3 -> Math.max(getLastPositionBelowLevel3(), LostContent.readLastEmailId(rows));
         };
     }
 

@@ -61,6 +61,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         if (!counters.tracksArrivals()) {
             counters.lastUntrackedArrival = getLastUntrackedArrival();
         }
+        counters.lastPositionBelowLevel3 = getLastPositionBelowLevel3();
         counters.featureLevel = counters.featureLevel.max(level);
     }
 

@@ -81,12 +81,12 @@ final class TopologyDiscovery {
                     initialClusterId,
                     seeds.size(),
                     shardCount);
-            // A node of release 0.1.0 computes another topology, and all nodes must get the same.
-            boolean allUpgraded = responses.stream()
+            // All nodes must compute the same topology, so each takes the level of the oldest release among them.
+            int commonLevel = responses.stream()
                     .flatMap(Optional::stream)
-                    .allMatch(response -> FeatureLevel.LATEST.isSupportedBy(response.getSupportedFeatureLevel()));
-            return Optional.of(InitialTopology.create(
-                    initialNodes, shardCount, allUpgraded ? FeatureLevel.LATEST : FeatureLevel.RELEASE_0_1));
+                    .mapToInt(TopologyResponse::getSupportedFeatureLevel)
+                    .reduce(FeatureLevel.LATEST.getNumber(), Math::min);
+            return Optional.of(InitialTopology.create(initialNodes, shardCount, FeatureLevel.fromNumber(commonLevel)));
         }
         if (++attemptCount % ATTEMPTS_PER_WARNING == 0) {
             LOG.warn("Cannot create the cluster yet: {}", String.join("; ", obstacles));

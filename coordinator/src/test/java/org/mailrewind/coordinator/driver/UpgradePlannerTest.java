@@ -25,13 +25,15 @@ import org.mailrewind.coordinator.state.Commands;
 import org.mailrewind.model.FeatureLevel;
 
 class UpgradePlannerTest {
+    private static final int LATEST_NUMBER = FeatureLevel.LATEST.getNumber();
     private static final Command OPEN_UNDO = Command.newBuilder()
             .setIdempotencyKey("key")
             .setOpenUndo(OpenUndo.getDefaultInstance())
             .build();
 
     /** The supported level that each node that is up reports, by name. */
-    private final Map<String, Integer> levels = new HashMap<>(Map.of("storage", 2, "frontend", 2));
+    private final Map<String, Integer> levels =
+            new HashMap<>(Map.of("storage", LATEST_NUMBER, "frontend", LATEST_NUMBER));
 
     private CoordinatorState state = CoordinatorState.getDefaultInstance();
     private long reportedEpoch;

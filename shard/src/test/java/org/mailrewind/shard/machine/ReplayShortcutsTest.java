@@ -90,7 +90,7 @@ class ReplayShortcutsTest extends ShardFixture {
         startShardAt(FeatureLevel.RELEASE_0_1);
         // The built-in filter, which both deliveries record, would have kept them in INBOX.
         shard.deliverMany(2, "Junk");
-        shard.featureLevel = FeatureLevel.RELEASE_0_2;
+        shard.featureLevel = FeatureLevel.LATEST;
         shard.deliverMany(3, "Junk");
 
         assertThat(replay("", 0, true).diff().getChangesCount()).isEqualTo(2);

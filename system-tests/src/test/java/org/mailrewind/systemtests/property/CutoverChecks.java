@@ -63,7 +63,7 @@ final class CutoverChecks {
             boolean isSeen = mailbox.model.mayHaveBecomeUnseen(key)
                     ? knownToClients.seenMessages().contains(key)
                     : mailbox.model.isSeen(key);
-            if (to != null && !to.folder().equals(from.folder()) && (isSeen || mailbox.model.getRulesVersion() == 2)) {
+            if (to != null && !to.folder().equals(from.folder()) && (isSeen || mailbox.model.getRulesVersion() >= 2)) {
                 mailbox.forwards.add(knownToClients.uids().get(key), new Forward(key, from.folder(), repair.undo()));
             }
         });

@@ -158,7 +158,7 @@ final class MailboxActions {
 
     void storeFlags(UidSelection selection, Verb.FlagOperation operation, Set<String> flags, boolean afterBodyFetch) {
         List<Resolved> messages = resolveUids(selection);
-        boolean bodyFetched = afterBodyFetch && messages.size() == 1 && model.getRulesVersion() == 2;
+        boolean bodyFetched = afterBodyFetch && messages.size() == 1 && model.getRulesVersion() >= 2;
         var request = StoreFlags.newBuilder()
                 .setBodyFetched(bodyFetched)
                 .setSelection(toProto(selection))

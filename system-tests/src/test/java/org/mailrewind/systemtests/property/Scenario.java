@@ -45,6 +45,8 @@ final class Scenario {
 
     private int remainingInterferenceCount;
 
+    private int earlierLevelUndoCount;
+
     private Scenario(SteppedShard shard, Choices choices, Set<Rule> disabledRules, Statistics statistics) {
         this.shard = shard;
         this.choices = choices;
@@ -58,7 +60,7 @@ final class Scenario {
         Choices choices = new Choices(seed);
         int maxInlineChangeCount = choices.pickOne(List.of(0, 2, 256, 256));
         var options = new UndoOptions(1, choices.withPercent(75) ? 64 << 20 : 0, maxInlineChangeCount);
-        FeatureLevel level = choices.withPercent(30) ? FeatureLevel.RELEASE_0_1 : FeatureLevel.RELEASE_0_2;
+        FeatureLevel level = choices.withPercent(30) ? FeatureLevel.RELEASE_0_1 : pickUpgradedLevel(choices);
         try (SteppedShard shard = new SteppedShard(directory, options, level)) {
             Scenario scenario = new Scenario(shard, choices, disabledRules, statistics);
             try {
@@ -92,12 +94,20 @@ final class Scenario {
         statistics.add("histories", HISTORY_COUNT);
     }
 
-    /** Until then the shard computes undos and forwards UIDs as release 0.1.0 did, under rules version 1. */
+    private static FeatureLevel pickUpgradedLevel(Choices choices) {
+        return choices.withPercent(25) ? FeatureLevel.RELEASE_0_2 : FeatureLevel.LATEST;
+    }
+
+    /** Until then the shard computes undos and forwards UIDs as an earlier release did, under its rules version. */
     private void finishUpgrade() {
-        if (shard.getFeatureLevel() == FeatureLevel.RELEASE_0_1) {
-            statistics.add("version 1 undos", repairs.size());
-            shard.setFeatureLevel(FeatureLevel.RELEASE_0_2);
-            users.forEach(user -> user.mailbox.model.setRulesVersion(2));
+        FeatureLevel oldLevel = shard.getFeatureLevel();
+        if (oldLevel != FeatureLevel.LATEST) {
+            statistics.add("version " + oldLevel.getNumber() + " undos", repairs.size() - earlierLevelUndoCount);
+            earlierLevelUndoCount = repairs.size();
+            FeatureLevel level =
+                    oldLevel == FeatureLevel.RELEASE_0_1 ? pickUpgradedLevel(choices) : FeatureLevel.LATEST;
+            shard.setFeatureLevel(level);
+            users.forEach(user -> user.mailbox.model.setRulesVersion(level.getNumber()));
             runTraffic(4);
         }
     }

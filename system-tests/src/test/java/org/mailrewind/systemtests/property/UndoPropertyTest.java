@@ -58,6 +58,7 @@ final class UndoPropertyTest {
                             "forwarded ranges",
                             "forwarded sequence numbers",
                             "version 1 undos",
+                            "version 2 undos",
                             "follow-up notices",
                             "leader changes",
                             "repeated undos",

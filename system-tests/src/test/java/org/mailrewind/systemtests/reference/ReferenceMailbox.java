@@ -42,8 +42,9 @@ public final class ReferenceMailbox {
     private final Map<MessageKey, Long> lastRepeatPositions = new HashMap<>();
     private Timeline live;
     private boolean overQuota;
-    private int rulesVersion = 2;
-    private long lastVersion1Position;
+    private int rulesVersion = 3;
+    /** The position of the last Cutover of each rules version. */
+    private final Map<Integer, Long> lastCutoverPositions = new HashMap<>();
 
     /** What the store holds while the mailbox is deleted, which no cutover changes. */
     private Set<MessageKey> hiddenMessages = Set.of();
@@ -119,6 +120,11 @@ public final class ReferenceMailbox {
         rulesVersion = version;
     }
 
+    /** Rule 12: version 3 differs from version 2 only in replays. */
+    private int getLiveVersion() {
+        return Math.min(rulesVersion, 2);
+    }
+
     public int getRulesVersion() {
         return rulesVersion;
     }
@@ -126,13 +132,13 @@ public final class ReferenceMailbox {
     /** Refers to a live message, as found by a client in {@code observedFolder}. */
     public Named nameMessage(MessageKey key, String observedFolder, boolean forwarded) {
         boolean isRecognized =
-                rulesVersion == 2 || !live.messages.get(key).folder().equals(observedFolder);
+                rulesVersion >= 2 || !live.messages.get(key).folder().equals(observedFolder);
         return new Named(
                 key,
                 live.messages.get(key).emailId(),
                 observedFolder,
                 bodyShown.contains(key),
-                forwarded && isRecognized ? rulesVersion : 0);
+                forwarded && isRecognized ? getLiveVersion() : 0);
     }
 
     public Named nameMessage(MessageKey key) {
@@ -204,8 +210,8 @@ public final class ReferenceMailbox {
                 Set.copyOf(repaired.returnFolders.keySet()),
                 repaired.deleted ? hiddenMessages : Set.copyOf(repaired.messages.keySet()));
         Entry entry = applyLive(addEntry(null, 0, cutover, List.of()));
-        if (rulesVersion == 1 && !disabledRules.contains(Rule.RULE_12_VERSIONS)) {
-            lastVersion1Position = entry.position();
+        if (!disabledRules.contains(Rule.RULE_12_VERSIONS)) {
+            lastCutoverPositions.put(rulesVersion, entry.position());
         }
         committedRepairs.add(new AppliedRepair(repair, entry.position()));
         return outcome;
@@ -224,7 +230,7 @@ public final class ReferenceMailbox {
     }
 
     private Entry applyLive(Entry entry) {
-        live.rulesVersion = entry.getRulesVersion(rulesVersion);
+        live.rulesVersion = entry.getRulesVersion(getLiveVersion());
         entry.skipped().addAll(live.applyVerb(entry));
         return entry;
     }
@@ -252,7 +258,9 @@ public final class ReferenceMailbox {
             if (isCancelled(entry, repairs) || (enforcesQuota && entry.verb() instanceof Verb.Copy)) {
                 continue;
             }
-            int version = rulesVersion == 1 || entry.position() <= lastVersion1Position ? 1 : 2;
+            int version = lastCutoverPositions.keySet().stream()
+                    .filter(candidate -> entry.position() <= lastCutoverPositions.get(candidate))
+                    .reduce(rulesVersion, Math::min);
             timeline.rulesVersion =
                     disabledRules.contains(Rule.RULE_12_FORWARDED_VERBS) ? version : entry.getRulesVersion(version);
             if (entry.verb() instanceof Verb.Deliver deliver) {

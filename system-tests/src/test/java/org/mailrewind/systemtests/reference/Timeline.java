@@ -33,7 +33,7 @@ final class Timeline {
     boolean deleted;
 
     /** The version under which the next verb applies. */
-    int rulesVersion = 2;
+    int rulesVersion = 3;
 
     private final Set<String> subscriptions = new TreeSet<>();
     private final Set<MessageKey> copiedWhileDisplaced = new HashSet<>();
@@ -111,7 +111,7 @@ final class Timeline {
     private void markSurplus(long emailId, Verb.Deliver deliver) {
         deliver.liveOrdinals().forEach((folder, ordinal) -> {
             MessageKey key = new MessageKey(emailId, ordinal);
-            if (!messages.containsKey(key) && rulesVersion == 2 && isEnabled(Rule.RULE_1_SURPLUS)) {
+            if (!messages.containsKey(key) && rulesVersion >= 2 && isEnabled(Rule.RULE_1_SURPLUS)) {
                 surplus.put(key, folder);
                 surplusAbsentLive.remove(key);
             }
@@ -288,7 +288,7 @@ final class Timeline {
         messages.put(key, before.withFlags(flags));
         if (!flags.contains(SEEN)) {
             gainedSeen.remove(key);
-        } else if (displaced && !before.flags().contains(SEEN) && rulesVersion == 2) {
+        } else if (displaced && !before.flags().contains(SEEN) && rulesVersion >= 2) {
             gainedSeen.add(key);
         }
         if (added.contains(DELETED)
@@ -342,7 +342,7 @@ final class Timeline {
         String folder = returnFolders.getOrDefault(
                 source.key(), setsNone ? null : getPlacement(source).folder());
         if (folder != null
-                && rulesVersion == 2
+                && rulesVersion >= 2
                 && isProtected(source)
                 && !endsReturnFolder(folder, destination)
                 && isEnabled(Rule.RULE_4_RETURN_FOLDER)) {
@@ -361,7 +361,7 @@ final class Timeline {
     private void applyToCopySource(Entry entry, Named source, MessageKey copyKey) {
         Placement copy = messages.get(copyKey);
         decideOpening(entry, source);
-        if (gainedSeen.contains(source.key()) && copy.flags().contains(SEEN) && rulesVersion == 2) {
+        if (gainedSeen.contains(source.key()) && copy.flags().contains(SEEN) && rulesVersion >= 2) {
             gainedSeen.add(copyKey);
         }
         if (!isDisplaced(source)) {
@@ -409,7 +409,7 @@ final class Timeline {
         if (returnFolders.containsKey(key)) {
             moveMessage(key, returnFolders.get(key));
         }
-        if (rulesVersion == 2 && gainedSeen.remove(key) && isEnabled(Rule.RULE_6_GAINED_SEEN_IS_REMOVED)) {
+        if (rulesVersion >= 2 && gainedSeen.remove(key) && isEnabled(Rule.RULE_6_GAINED_SEEN_IS_REMOVED)) {
             removeFlag(key, SEEN);
         }
     }

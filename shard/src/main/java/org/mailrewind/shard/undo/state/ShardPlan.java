@@ -51,7 +51,8 @@ public final class ShardPlan {
         ResolvedRepair emptyRepair = ResolvedRepair.newBuilder()
                 .setUndo(committed.getLast().getUndo() + 1)
                 .setRewindPosition(repair.getRewindPosition())
-                .setRulesVersion(RulesVersion.LATEST.getStoredNumber())
+                .setRulesVersion(
+                        RulesVersion.forFeatureLevel(reader.getFeatureLevel()).getStoredNumber())
                 .build();
         return new ShardPlan(reader, committed, emptyRepair, false);
     }
