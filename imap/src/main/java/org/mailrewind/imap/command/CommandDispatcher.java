@@ -62,12 +62,11 @@ public final class CommandDispatcher {
 
     private void executeCommand(Session session, CommandReader reader) {
         long startNanos = System.nanoTime();
-        String name = "UNKNOWN";
+        CommandType type = null;
         String status = "OK";
         try {
             reader.readTag();
-            CommandType type = CommandType.read(reader);
-            name = type.name();
+            type = CommandType.read(reader);
             type.checkState(session);
             boolean checksLogin = session.isAuthenticated() && type != CommandType.LOGOUT;
             if (checksLogin) {
@@ -84,10 +83,14 @@ public final class CommandDispatcher {
         } catch (RuntimeException e) {
             ImapException failure = classifyFailure(session, e);
             status = failure.getStatus().name();
+            if (type != null && type.selectsFolder() && failure.getStatus() != ImapException.Status.BYE) {
+                // Commands that the client has pipelined must not run in the previous folder.
+                SelectCommand.closeFolder(session);
+            }
             failCommand(session, reader, failure);
         }
         timers.computeIfAbsent(
-                        new TimerKey(name, status),
+                        new TimerKey(type == null ? "UNKNOWN" : type.name(), status),
                         key -> registry.timer(
                                 "mailrewind.imap.commands", "command", key.command(), "status", key.status()))
                 .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);

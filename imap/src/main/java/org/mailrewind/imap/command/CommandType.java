@@ -82,6 +82,10 @@ public enum CommandType {
         return type;
     }
 
+    boolean selectsFolder() {
+        return this == SELECT || this == EXAMINE;
+    }
+
     String getWireName() {
         return name().replace('_', ' ');
     }

@@ -8,6 +8,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.imap.search.FolderSearch;
 import org.mailrewind.imap.search.SearchKey;
@@ -36,7 +37,7 @@ record SearchCommand(
         SAVE
     }
 
-    static SearchCommand parse(CommandReader reader, boolean byUid) {
+    static Command parse(CommandReader reader, boolean byUid) {
         reader.expect(' ');
         Set<ReturnOption> options = EnumSet.noneOf(ReturnOption.class);
         if (reader.accept("RETURN ")) {
@@ -48,11 +49,17 @@ record SearchCommand(
         }
         Charset charset = UTF_8;
         if (reader.accept("CHARSET ")) {
-            charset = parseCharset(reader.readString());
+            charset = findCharset(reader.readString());
             reader.expect(' ');
         }
-        SearchKeyParser parser = new SearchKeyParser(reader, charset);
+        SearchKeyParser parser = new SearchKeyParser(reader, charset == null ? UTF_8 : charset);
         List<SearchKey> keys = parser.parseKeys();
+        if (charset == null) {
+            return session -> {
+                clearSavedResult(session, options);
+                throw ImapException.no("[BADCHARSET (UTF-8 US-ASCII)] Unknown charset");
+            };
+        }
         return new SearchCommand(
                 reader.getTag(), byUid, options, keys, parser.usesModseq(), parser.usesSequenceNumbers());
     }
@@ -69,10 +76,7 @@ record SearchCommand(
         }
         FolderView view = session.getSelectedFolder().getView();
         FolderSearch search = new FolderSearch(session, keys, byUid, usesModseq);
-        if (options.contains(ReturnOption.SAVE)) {
-            // A search that fails leaves the saved result empty.
-            view.saveResult(UidSet.EMPTY);
-        }
+        clearSavedResult(session, options);
         boolean returnsAll = options.isEmpty() || options.contains(ReturnOption.ALL);
         boolean returnsBound = options.contains(ReturnOption.MIN) || options.contains(ReturnOption.MAX);
         boolean showsUids = byUid && (returnsAll || returnsBound);
@@ -95,6 +99,13 @@ record SearchCommand(
             writeExtendedResponse(session.getWriter(), numbers, modseq, returnsAll);
         }
         return allowsExpunges() ? "Done" : MessageSet.describeExpunges(session, UidSet.ALL);
+    }
+
+    /** A search with SAVE that ends with NO leaves {@code $} empty (RFC 5182 section 2.1). */
+    private static void clearSavedResult(Session session, Set<ReturnOption> options) {
+        if (options.contains(ReturnOption.SAVE)) {
+            session.getSelectedFolder().getView().saveResult(UidSet.EMPTY);
+        }
     }
 
     private UidSet selectBounds(UidSet uids) {
@@ -141,13 +152,13 @@ record SearchCommand(
         }
     }
 
-    private static Charset parseCharset(String name) {
+    private static @Nullable Charset findCharset(String name) {
         try {
             Charset charset = Charset.forName(name);
             // Clients send UTF-8 under the name of its subset.
             return charset.equals(US_ASCII) ? UTF_8 : charset;
         } catch (IllegalArgumentException e) {
-            throw ImapException.no("[BADCHARSET (UTF-8 US-ASCII)] Unknown charset");
+            return null;
         }
     }
 }

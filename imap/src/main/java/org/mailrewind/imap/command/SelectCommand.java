@@ -56,10 +56,7 @@ record SelectCommand(
         if (resync != null && !session.isEnabled(Extension.QRESYNC)) {
             throw ImapException.bad("Send ENABLE QRESYNC first");
         }
-        if (session.findSelectedFolder() != null) {
-            session.unselectFolder();
-            session.getWriter().writeLine("* OK [CLOSED] Previous folder closed");
-        }
+        closeFolder(session);
         if (condstore) {
             session.enable(Extension.CONDSTORE);
         }
@@ -72,14 +69,17 @@ record SelectCommand(
         if (resync != null
                 && resync.uidValidity()
                         == Integer.toUnsignedLong(opened.getStatus().getUidValidity())) {
-            try {
-                resynchronize(folder, resync);
-            } catch (RuntimeException e) {
-                session.unselectFolder();
-                throw e;
-            }
+            resynchronize(folder, resync);
         }
         return readOnly ? "[READ-ONLY] Done" : "[READ-WRITE] Done";
+    }
+
+    /** Leaves the selected folder, if any. The dispatcher also calls it after every failed SELECT or EXAMINE. */
+    static void closeFolder(Session session) {
+        if (session.findSelectedFolder() != null) {
+            session.unselectFolder();
+            session.getWriter().writeLine("* OK [CLOSED] Previous folder closed");
+        }
     }
 
     private static void describeFolder(Session session, SelectedFolder folder, OpenedFolder opened) {

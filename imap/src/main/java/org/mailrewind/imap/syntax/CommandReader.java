@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -149,7 +150,13 @@ public final class CommandReader {
     }
 
     public String readFolderName() {
-        String name = readString();
+        String name;
+        try {
+            // Replacement characters would give different byte strings the same name.
+            name = UTF_8.newDecoder().decode(ByteBuffer.wrap(readStringBytes())).toString();
+        } catch (CharacterCodingException _) {
+            throw ImapException.no("[CANNOT] Folder name is not valid UTF-8");
+        }
         String decoded = utf8Names ? name : ModifiedUtf7.decode(name);
         if (decoded == null) {
             throw ImapException.no("[CANNOT] Folder name is not valid modified UTF-7; write '&' as '&-'");
