@@ -1,6 +1,5 @@
 package org.mailrewind.mime;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -16,13 +15,9 @@ public final class AbridgedEmail {
     private final List<MimePart> parts;
     private final List<Integer> gapIndexes;
 
-    /**
-     * Parses {@code bytes}.
-     *
-     * @param gapIndexes the ascending indexes at which lines are omitted; each follows base64 digits and a line break
-     */
-    public AbridgedEmail(ByteBuffer bytes, List<Integer> gapIndexes) {
-        this.parts = MimePart.parse(bytes).flatten();
+    /** @param gapIndexes the ascending indexes at which lines are omitted; each follows base64 digits and a line break */
+    public AbridgedEmail(MimePart root, List<Integer> gapIndexes) {
+        this.parts = root.flatten();
         this.gapIndexes = gapIndexes;
     }
 

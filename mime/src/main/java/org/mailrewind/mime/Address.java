@@ -1,13 +1,9 @@
 package org.mailrewind.mime;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An element of an address list (RFC 5322 3.4). Names are unquoted, and their encoded words stay encoded. */
 public sealed interface Address {
-    /** Returns this mailbox, or the members of this group. */
-    List<Mailbox> getMailboxes();
-
     /**
      * One address.
      *
@@ -16,18 +12,11 @@ public sealed interface Address {
      * @param localPart unquoted; empty if missing
      * @param domain empty if missing
      */
-    record Mailbox(@Nullable String name, @Nullable String route, String localPart, String domain) implements Address {
-        @Override
-        public List<Mailbox> getMailboxes() {
-            return List.of(this);
-        }
-    }
+    record Mailbox(@Nullable String name, @Nullable String route, String localPart, String domain) implements Address {}
 
-    /** A named list of addresses, which may be empty. */
-    record Group(String name, List<Mailbox> members) implements Address {
-        @Override
-        public List<Mailbox> getMailboxes() {
-            return members;
-        }
-    }
+    /** Precedes the members of a group, which may have none. */
+    record GroupStart(String name) implements Address {}
+
+    /** Follows the members of each group. */
+    record GroupEnd() implements Address {}
 }

@@ -1,8 +1,8 @@
 package org.mailrewind.mime;
 
 import java.nio.charset.Charset;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A lenient single-pass parser for RFC 5322 address lists, including the obsolete forms of section 4.4. */
@@ -20,6 +20,8 @@ final class AddressParser {
 
     private int tokenLength;
     private @Nullable String comment;
+    private boolean isInGroup;
+    private boolean isAtGroupEnd;
 
     private AddressParser(ByteRange value, Charset charset) {
         this.charset = charset;
@@ -29,8 +31,13 @@ final class AddressParser {
         token = new byte[value.getLength()];
     }
 
-    static List<Address> parse(ByteRange value, Charset charset) {
-        return new AddressParser(value, charset).parseList();
+    /** The stream is lazy, because the objects for a list can be 50 times as large as its bytes. */
+    static Stream<Address> parse(ByteRange value, Charset charset) {
+        return Stream.generate(new AddressParser(value, charset)::readElement).takeWhile(Objects::nonNull);
+    }
+
+    static Stream<Address.Mailbox> selectMailboxes(Stream<Address> addresses) {
+        return addresses.filter(Address.Mailbox.class::isInstance).map(Address.Mailbox.class::cast);
     }
 
     /**
@@ -79,38 +86,32 @@ final class AddressParser {
         return index;
     }
 
-    private List<Address> parseList() {
-        List<Address> addresses = new ArrayList<>(2);
-        String groupName = null;
-        List<Address.Mailbox> members = new ArrayList<>();
-        while (index < end) {
+    /** Returns null at the end of the list. */
+    private @Nullable Address readElement() {
+        while (index < end && !isAtGroupEnd) {
             comment = null;
             int start = index;
             String phrase = readWords(false);
-            if (peek() == ':' && groupName == null) {
-                groupName = phrase;
+            if (peek() == ':' && !isInGroup) {
+                isInGroup = true;
                 index++;
-                continue;
+                return new Address.GroupStart(phrase);
             }
             Address.Mailbox mailbox = parseMailbox(start, phrase);
-            if (mailbox != null && groupName != null) {
-                members.add(mailbox);
-            } else if (mailbox != null) {
-                addresses.add(mailbox);
-            }
-            if (peek() == ';' && groupName != null) {
-                addresses.add(new Address.Group(groupName, List.copyOf(members)));
-                groupName = null;
-                members.clear();
-            }
+            isAtGroupEnd = isInGroup && peek() == ';';
             if (peek() == ',' || peek() == ';' || index == start) {
                 index++;
             }
+            if (mailbox != null) {
+                return mailbox;
+            }
         }
-        if (groupName != null) {
-            addresses.add(new Address.Group(groupName, List.copyOf(members)));
+        if (!isInGroup) {
+            return null;
         }
-        return addresses;
+        isInGroup = false;
+        isAtGroupEnd = false;
+        return new Address.GroupEnd();
     }
 
     private Address.@Nullable Mailbox parseMailbox(int start, String phrase) {

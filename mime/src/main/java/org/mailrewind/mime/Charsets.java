@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Converts text in a MIME charset to UTF-8. */
@@ -20,7 +21,7 @@ final class Charsets {
     private static final Map<String, Charset> BY_NAME = indexCharsets();
 
     /** A conversion through a String is faster, but needs up to seven times the size of the text. */
-    private static final int MAX_STRING_CONVERSION_BYTES = 256 * 1024;
+    private static final int MAX_STRING_CONVERSION_BYTES = 32 * 1024;
 
     private Charsets() {}
 
@@ -32,15 +33,22 @@ final class Charsets {
 
     /** Text in an absent or unknown charset is returned unchanged, so its ASCII and UTF-8 content stays searchable. */
     static ByteRange convertToUtf8(ByteRange text, @Nullable String charsetName) {
-        Charset charset = resolveName(charsetName);
+        return convertToUtf8(text, resolveName(charsetName), _ -> {});
+    }
+
+    /** {@code memory} gets the size of the result if that is a new array; for a large one, before it is allocated. */
+    static ByteRange convertToUtf8(ByteRange text, Charset charset, LongConsumer memory) {
         if (charset.equals(UTF_8)) {
             return text;
         }
         if (text.getLength() <= MAX_STRING_CONVERSION_BYTES) {
-            return ByteRange.of(new String(text.getArray(), text.getStart(), text.getLength(), charset));
+            ByteRange converted = ByteRange.of(new String(text.getArray(), text.getStart(), text.getLength(), charset));
+            memory.accept(converted.getLength());
+            return converted;
         }
         int[] sizeBytes = {0};
         convertInPieces(text, charset, piece -> sizeBytes[0] += piece.remaining());
+        memory.accept(sizeBytes[0]);
         ByteBuffer converted = ByteBuffer.allocate(sizeBytes[0]);
         convertInPieces(text, charset, converted::put);
         return ByteRange.of(converted.array());

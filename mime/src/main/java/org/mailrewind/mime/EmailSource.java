@@ -2,6 +2,7 @@ package org.mailrewind.mime;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Function;
 
 /** Reads one email on demand. The result of one method stays valid when the other is called. */
 @FunctionalInterface
@@ -9,7 +10,7 @@ public interface EmailSource {
     ByteBuffer readWhole();
 
     /** Returns the email without the base64 lines that are costly to read. By default it omits nothing. */
-    default AbridgedEmail readAbridged() {
-        return new AbridgedEmail(readWhole(), List.of());
+    default AbridgedEmail readAbridged(Function<ByteBuffer, MimePart> parser) {
+        return new AbridgedEmail(parser.apply(readWhole()), List.of());
     }
 }

@@ -1,10 +1,7 @@
 package org.mailrewind.mime;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,11 +57,16 @@ public final class HeaderBlock {
     }
 
     public Stream<HeaderField> streamFields(String name) {
-        return streamFields().filter(field -> field.hasName(name));
+        HeaderCursor cursor = openCursor();
+        return Stream.generate(() -> findNext(cursor, name)).takeWhile(Objects::nonNull);
     }
 
     public @Nullable HeaderField findFirst(String name) {
-        for (HeaderCursor cursor = openCursor(); cursor.advance(); ) {
+        return findNext(openCursor(), name);
+    }
+
+    private static @Nullable HeaderField findNext(HeaderCursor cursor, String name) {
+        while (cursor.advance()) {
             if (cursor.hasName(name)) {
                 return cursor.getField();
             }
@@ -72,28 +74,26 @@ public final class HeaderBlock {
         return null;
     }
 
-    /** Parses the fields named {@code name}, until they exceed {@link HeaderField#MAX_STRUCTURED_VALUE_BYTES} together. */
-    public List<Address> parseAddresses(String name) {
-        return parseAddresses(name, HeaderField::parseAddresses);
+    /**
+     * Parses the fields named {@code name} lazily, until they exceed {@link HeaderField#MAX_STRUCTURED_VALUE_BYTES}
+     * together.
+     */
+    public Stream<Address.Mailbox> parseMailboxes(String name) {
+        return streamStructuredFields(name).flatMap(HeaderField::parseMailboxes);
     }
 
-    /** Like {@link #parseAddresses(String)}, but with one char per byte, which preserves 8-bit text in any charset. */
-    public List<Address> parseRawAddresses(String name) {
-        return parseAddresses(name, HeaderField::parseRawAddresses);
+    /** Like {@link #parseMailboxes}, with groups and one char per byte, which preserves 8-bit text in any charset. */
+    public Stream<Address> parseRawAddresses(String name) {
+        return streamStructuredFields(name).flatMap(HeaderField::parseRawAddresses);
     }
 
-    private List<Address> parseAddresses(String name, Function<HeaderField, List<Address>> parser) {
-        List<Address> addresses = new ArrayList<>();
-        long parsedBytes = 0;
-        for (HeaderCursor cursor = openCursor();
-                parsedBytes < HeaderField.MAX_STRUCTURED_VALUE_BYTES && cursor.advance(); ) {
-            if (cursor.hasName(name)) {
-                HeaderField field = cursor.getField();
-                addresses.addAll(parser.apply(field));
-                parsedBytes += field.unfoldValue().getLength();
-            }
-        }
-        return addresses;
+    private Stream<HeaderField> streamStructuredFields(String name) {
+        long[] parsedBytes = {0};
+        return streamFields(name).takeWhile(field -> {
+            boolean isWithinLimit = parsedBytes[0] < HeaderField.MAX_STRUCTURED_VALUE_BYTES;
+            parsedBytes[0] += field.unfoldValue().getLength();
+            return isWithinLimit;
+        });
     }
 
     /** Returns the decoded text of the first field named {@code name}. */

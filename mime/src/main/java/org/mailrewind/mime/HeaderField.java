@@ -5,13 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.OffsetDateTime;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One header field, as a view of the raw bytes. 8-bit bytes are read as UTF-8 (RFC 6532). No method throws. */
 public final class HeaderField {
     /** Structured parsers ignore the rest of a longer value, which bounds the objects that one field can produce. */
     public static final int MAX_STRUCTURED_VALUE_BYTES = 1 << 20;
+
+    /** Unfolding turns at most three bytes into one, so no later byte is part of a structured value. */
+    private static final int MAX_FOLDED_VALUE_BYTES = 3 * (MAX_STRUCTURED_VALUE_BYTES + 1);
 
     private final byte[] bytes;
     private final int start;
@@ -47,7 +50,10 @@ public final class HeaderField {
      */
     public ByteRange unfoldValue() {
         int from = Bytes.skipWhitespace(bytes, valueStart, end);
-        int to = Bytes.skipTrailingWhitespace(bytes, from, end);
+        return unfoldRange(from, Bytes.skipTrailingWhitespace(bytes, from, end));
+    }
+
+    private ByteRange unfoldRange(int from, int to) {
         return Bytes.find(bytes, from, to, '\n') == to
                 ? new ByteRange(bytes, from, to)
                 : unfold(bytes, from, to, new byte[to - from], 0);
@@ -94,11 +100,17 @@ public final class HeaderField {
         return EncodedWords.decode(unfoldValue(), false).toString();
     }
 
-    public List<Address> parseAddresses() {
+    /** The stream is lazy. */
+    public Stream<Address> parseAddresses() {
         return AddressParser.parse(getStructuredValue(), UTF_8);
     }
 
-    List<Address> parseRawAddresses() {
+    /** Returns the mailboxes among {@link #parseAddresses}. */
+    public Stream<Address.Mailbox> parseMailboxes() {
+        return AddressParser.selectMailboxes(parseAddresses());
+    }
+
+    Stream<Address> parseRawAddresses() {
         return AddressParser.parse(getStructuredValue(), ISO_8859_1);
     }
 
@@ -113,7 +125,9 @@ public final class HeaderField {
     }
 
     private ByteRange getStructuredValue() {
-        return truncateStructuredValue(unfoldValue());
+        int from = Bytes.skipWhitespace(bytes, valueStart, end);
+        int length = Bytes.skipTrailingWhitespace(bytes, from, end) - from;
+        return truncateStructuredValue(unfoldRange(from, from + Math.min(length, MAX_FOLDED_VALUE_BYTES)));
     }
 
     static ByteRange truncateStructuredValue(ByteRange value) {

@@ -2,9 +2,8 @@ package org.mailrewind.mime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,18 +70,10 @@ public final class HeaderIndex {
         return values;
     }
 
-    /** Returns the mailboxes in {@link HeaderField#parseAddresses} of the slot's fields, in order. */
-    public List<Address.Mailbox> parseMailboxes(int slot) {
-        List<Address.Mailbox> mailboxes = new ArrayList<>(1);
-        for (ByteRange value : unfoldValues(slot)) {
-            for (Address address : AddressParser.parse(HeaderField.truncateStructuredValue(value), UTF_8)) {
-                switch (address) {
-                    case Address.Mailbox mailbox -> mailboxes.add(mailbox);
-                    case Address.Group group -> mailboxes.addAll(group.members());
-                }
-            }
-        }
-        return mailboxes;
+    /** Returns {@link HeaderField#parseMailboxes} of the slot's fields, in order. */
+    public Stream<Address.Mailbox> parseMailboxes(int slot) {
+        return AddressParser.selectMailboxes(Arrays.stream(unfoldValues(slot))
+                .flatMap(value -> AddressParser.parse(HeaderField.truncateStructuredValue(value), UTF_8)));
     }
 
     /**

@@ -28,7 +28,7 @@ public final class HtmlText {
     private final int end;
     private int index;
 
-    /** Never longer than the input: every reference is at least as long as its UTF-8 encoding. */
+    /** Overwrites the input that has been read: every reference is at least as long as its UTF-8 encoding. */
     private final byte[] output;
 
     private int length;
@@ -37,11 +37,16 @@ public final class HtmlText {
         input = html.getArray();
         index = html.getStart();
         end = html.getEnd();
-        output = new byte[html.getLength()];
+        output = input;
     }
 
     /** Both the input and the result are UTF-8. */
     public static ByteRange extract(ByteRange html) {
+        return extractInPlace(ByteRange.of(html.toByteArray()));
+    }
+
+    /** Like {@link #extract}, but overwrites the array of {@code html}. */
+    static ByteRange extractInPlace(ByteRange html) {
         return new HtmlText(html).extractText();
     }
 
@@ -73,8 +78,12 @@ public final class HtmlText {
                     | Bytes.markMatches(word, '&')
                     | (blanks & ~Bytes.markMatches(word, ' '))
                     | (blanks & Bytes.markBlanks(Bytes.readWord(input, index - 1)));
-            Bytes.writeWord(output, length, word);
             int plainBytes = Long.numberOfTrailingZeros(stops) >>> 3;
+            if (length + Long.BYTES < index) {
+                Bytes.writeWord(output, length, word);
+            } else {
+                System.arraycopy(input, index, output, length, plainBytes);
+            }
             index += plainBytes;
             length += plainBytes;
         }

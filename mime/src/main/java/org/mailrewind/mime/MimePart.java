@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * A node of an email's MIME tree (RFC 2045, RFC 2046). Offsets are indexes of the parsed buffer, which must not change
@@ -20,6 +21,8 @@ public final class MimePart {
 
     /** After this many parts, the rest of the email belongs to the last one. */
     public static final int MAX_PART_COUNT = 10_000;
+
+    private static final int PART_OVERHEAD_BYTES = 640;
 
     /** How a part contains others. */
     public enum Kind {
@@ -90,9 +93,10 @@ public final class MimePart {
         return header.subtype();
     }
 
-    /** The Content-Type parameters as written; no default charset is added. */
+    /** Parses the Content-Type parameters, as written; no default charset is added. */
     public List<ParameterizedValue.Parameter> getParameters() {
-        return header.contentType().parameters();
+        HeaderField field = header.contentType();
+        return field == null ? List.of() : field.parseParameterizedValue().parameters();
     }
 
     /** Lower case; {@code 7bit} if absent. */
@@ -163,8 +167,7 @@ public final class MimePart {
 
     /** Streams the characters of {@link #decodeText} in constant memory. */
     public Reader openText() {
-        return new InputStreamReader(
-                openContent(), Charsets.resolveName(header.contentType().findParameter("charset")));
+        return new InputStreamReader(openContent(), header.charset());
     }
 
     /** Streams the characters of a preamble or an epilogue. */
@@ -176,10 +179,45 @@ public final class MimePart {
         return new ContentStream(getBody(), getKind() == Kind.LEAF ? getTransferEncoding() : "binary");
     }
 
-    /** Returns the decoded content as UTF-8. Content in an absent or unknown charset is not converted. */
-    public ByteBuffer decodeText() {
-        String charset = header.contentType().findParameter("charset");
-        return Charsets.convertToUtf8(ByteRange.of(decodeContent()), charset).toBuffer();
+    /**
+     * Returns the decoded content as UTF-8. Content in an absent or unknown charset is not converted.
+     *
+     * @param memory gets the size of each array that the decoding allocates
+     */
+    public ByteRange decodeText(LongConsumer memory) {
+        if (!email.hasArray() || isTransferEncoded()) {
+            memory.accept(end - getBodyStart());
+        }
+        return Charsets.convertToUtf8(ByteRange.of(decodeContent()), header.charset(), memory);
+    }
+
+    /** Returns {@link #decodeText} without its markup; see {@link HtmlText}. */
+    public ByteRange decodeHtmlText(LongConsumer memory) {
+        ByteRange html = decodeText(memory);
+        boolean isView =
+                email.hasArray() && !isTransferEncoded() && header.charset().equals(UTF_8);
+        if (isView) {
+            memory.accept(html.getLength());
+            html = ByteRange.of(html.toByteArray());
+        }
+        return HtmlText.extractInPlace(html);
+    }
+
+    private boolean isTransferEncoded() {
+        return getKind() == Kind.LEAF
+                && (getTransferEncoding().equals("base64")
+                        || getTransferEncoding().equals("quoted-printable"));
+    }
+
+    /** Returns an upper bound of the heap that a tree keeps for a part whose header block has {@code headerBytes}. */
+    public static long estimateRetainedBytes(int headerBytes) {
+        // The media type and the encoding keep a byte per byte, and the boundary of an open multipart up to five.
+        return PART_OVERHEAD_BYTES + 5L * Math.min(headerBytes, 2 * HeaderField.MAX_STRUCTURED_VALUE_BYTES);
+    }
+
+    /** Returns an upper bound of the heap that is needed only while such a header block is parsed. */
+    public static long estimateTransientBytes(int headerBytes) {
+        return 16L * Math.min(headerBytes, HeaderField.MAX_STRUCTURED_VALUE_BYTES);
     }
 
     private ByteBuffer slice(int from, int to) {

@@ -56,7 +56,7 @@ final class MimeScanner {
     }
 
     private MimePart scanMultipart(PartHeader header, int depth) {
-        String boundary = header.contentType().findParameter("boundary");
+        String boundary = header.boundary();
         int level = boundaries.size();
         if (boundary != null && !boundary.isEmpty()) {
             boundaries.add(boundary.getBytes(UTF_8));

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.apache.james.mime4j.stream.NameValuePair;
 import org.apache.james.mime4j.stream.ParserCursor;
-import org.apache.james.mime4j.stream.RawBody;
 import org.apache.james.mime4j.stream.RawFieldParser;
 import org.apache.james.mime4j.util.ByteArrayBuffer;
 import org.jspecify.annotations.Nullable;
@@ -22,21 +22,26 @@ public record ParameterizedValue(String value, List<Parameter> parameters) {
     /** Further parameters are ignored. */
     public static final int MAX_PARAMETER_COUNT = 128;
 
+    private static final BitSet VALUE_DELIMITERS = RawFieldParser.INIT_BITSET(';');
+
     /** One {@code name=value} pair. */
     public record Parameter(String name, String value) {}
 
     static ParameterizedValue parse(ByteRange field) {
         // The library decodes its input as UTF-8.
         byte[] input = new String(field.getArray(), field.getStart(), field.getLength(), ISO_8859_1).getBytes(UTF_8);
-        RawBody body = RawFieldParser.DEFAULT.parseRawBody(
-                new ByteArrayBuffer(input, true), new ParserCursor(0, input.length));
+        ByteArrayBuffer buffer = new ByteArrayBuffer(input, true);
+        ParserCursor cursor = new ParserCursor(0, input.length);
+        String value = RawFieldParser.DEFAULT.parseToken(buffer, cursor, VALUE_DELIMITERS);
         List<Parameter> parameters = new ArrayList<>();
-        for (NameValuePair pair : body.getParams()) {
-            if (!pair.getName().isEmpty() && parameters.size() < MAX_PARAMETER_COUNT) {
+        // The library's parseRawBody would create an object for every parameter beyond the limit.
+        while (!cursor.atEnd() && parameters.size() < MAX_PARAMETER_COUNT) {
+            NameValuePair pair = RawFieldParser.DEFAULT.parseParameter(buffer, cursor);
+            if (!pair.getName().isEmpty()) {
                 parameters.add(new Parameter(pair.getName(), Objects.requireNonNullElse(pair.getValue(), "")));
             }
         }
-        return new ParameterizedValue(body.getValue(), List.copyOf(parameters));
+        return new ParameterizedValue(value, List.copyOf(parameters));
     }
 
     /** Returns the value of the first parameter named {@code name}, ignoring letter case, decoded as UTF-8. */

@@ -1,10 +1,18 @@
 package org.mailrewind.mime;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
-/** The header block {@code [start, end)} of a MIME part and what it says about the body. */
+/**
+ * The header block {@code [start, end)} of a MIME part and what it says about the body. It keeps no parameters, whose
+ * objects can be 25 times as large as their bytes.
+ *
+ * @param contentType the field that holds the parameters, if any applies
+ * @param boundary of a multipart
+ */
 record PartHeader(
         HeaderBlock fields,
         int start,
@@ -12,7 +20,9 @@ record PartHeader(
         MimePart.Kind kind,
         String type,
         String subtype,
-        ParameterizedValue contentType,
+        @Nullable HeaderField contentType,
+        @Nullable String boundary,
+        Charset charset,
         String transferEncoding) {
     private static final ParameterizedValue TEXT = new ParameterizedValue("text/plain", List.of());
     private static final ParameterizedValue MESSAGE = new ParameterizedValue("message/rfc822", List.of());
@@ -26,18 +36,17 @@ record PartHeader(
      */
     static PartHeader parse(ByteBuffer email, int start, int end, boolean inDigest, boolean mayNest) {
         HeaderBlock fields = HeaderBlock.of(email.slice(start, end - start));
-        ParameterizedValue contentType = null;
+        HeaderField field = null;
         String encoding = "";
         for (HeaderCursor cursor = fields.openCursor(); cursor.advance(); ) {
-            if (contentType == null && cursor.hasName("Content-Type")) {
-                contentType = cursor.getField().parseParameterizedValue();
+            if (field == null && cursor.hasName("Content-Type")) {
+                field = cursor.getField();
             } else if (encoding.isEmpty() && cursor.hasName("Content-Transfer-Encoding")) {
                 encoding = cursor.getField().parseParameterizedValue().value().toLowerCase(Locale.ROOT);
             }
         }
-        if (contentType == null) {
-            contentType = inDigest ? MESSAGE : TEXT;
-        }
+        ParameterizedValue defaultType = inDigest ? MESSAGE : TEXT;
+        ParameterizedValue contentType = field == null ? defaultType : field.parseParameterizedValue();
         String mediaType = contentType.value().replace(" ", "").toLowerCase(Locale.ROOT);
         if (mediaType.indexOf('/') <= 0 || mediaType.endsWith("/")) {
             mediaType = TEXT.value();
@@ -45,6 +54,7 @@ record PartHeader(
         MimePart.Kind kind = classify(mediaType, encoding);
         if (kind != MimePart.Kind.LEAF && !mayNest) {
             kind = MimePart.Kind.LEAF;
+            field = null;
             contentType = OPAQUE;
             mediaType = OPAQUE.value();
         }
@@ -56,7 +66,9 @@ record PartHeader(
                 kind,
                 mediaType.substring(0, slash),
                 mediaType.substring(slash + 1),
-                contentType,
+                field,
+                kind == MimePart.Kind.MULTIPART ? contentType.findParameter("boundary") : null,
+                Charsets.resolveName(contentType.findParameter("charset")),
                 encoding.isEmpty() ? "7bit" : encoding);
     }
 

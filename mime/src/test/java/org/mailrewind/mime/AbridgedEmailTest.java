@@ -46,7 +46,7 @@ class AbridgedEmailTest {
                 }
             }
 
-            AbridgedEmail email = new AbridgedEmail(US_ASCII.encode(abridged.toString()), gapIndexes);
+            AbridgedEmail email = new AbridgedEmail(MimePart.parse(US_ASCII.encode(abridged.toString())), gapIndexes);
 
             if (!gapIndexes.isEmpty() && email.isCompleteFor(AbridgedEmailTest::isNeeded)) {
                 completeCount++;

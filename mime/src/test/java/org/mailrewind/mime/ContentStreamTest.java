@@ -37,7 +37,7 @@ class ContentStreamTest {
                 .put(body)
                 .flip());
 
-        assertThat(part.decodeText()).isEqualTo(UTF_8.encode(expected));
+        assertThat(part.decodeText(_ -> {}).toBuffer()).isEqualTo(UTF_8.encode(expected));
         assertThat(part.openText().readAllAsString()).isEqualTo(expected);
     }
 }

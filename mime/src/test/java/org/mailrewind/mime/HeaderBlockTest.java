@@ -4,14 +4,18 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.mailrewind.mime.Address.Group;
+import org.mailrewind.mime.Address.GroupEnd;
+import org.mailrewind.mime.Address.GroupStart;
 import org.mailrewind.mime.Address.Mailbox;
 import org.mailrewind.mime.ParameterizedValue.Parameter;
 
@@ -67,10 +71,12 @@ class HeaderBlockTest {
                 .containsExactly(
                         new Mailbox("Doe, J \"x\"", null, "j", "a.example"),
                         new Mailbox("Bé", null, "b.c", "a.example"),
-                        new Group(
-                                "Team",
-                                List.of(new Mailbox(null, "@r1,@r2", "m", "x"), new Mailbox(null, null, "n", "[::1]"))),
-                        new Group("Empty", List.of()),
+                        new GroupStart("Team"),
+                        new Mailbox(null, "@r1,@r2", "m", "x"),
+                        new Mailbox(null, null, "n", "[::1]"),
+                        new GroupEnd(),
+                        new GroupStart("Empty"),
+                        new GroupEnd(),
                         new Mailbox(null, null, "local", ""),
                         new Mailbox("p@q", null, "r", "s"),
                         new Mailbox(null, null, "", ""));
@@ -105,5 +111,18 @@ class HeaderBlockTest {
     void findsMessageId(String value, String expected) {
         assertThat(HeaderBlock.of(("Message-Id: " + value).getBytes(UTF_8)).findMessageId())
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void firstAddressOfALongListNeedsNoObjectsForTheRest() {
+        byte[] header = ("From: " + "a,".repeat(500_000) + "\r\n").getBytes(UTF_8);
+        HeaderBlock block = HeaderBlock.of(header);
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        Optional<Address> first = block.parseRawAddresses("From").findFirst();
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8L * header.length);
+        assertThat(first).contains(new Mailbox(null, null, "a", ""));
     }
 }

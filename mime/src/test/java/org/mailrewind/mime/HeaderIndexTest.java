@@ -49,8 +49,7 @@ final class HeaderIndexTest {
                 ByteRange[] values = index.decodeValues(slot);
                 assertThat(index.parseMailboxes(slot))
                         .isEqualTo(fields.stream()
-                                .flatMap(field -> field.parseAddresses().stream())
-                                .flatMap(address -> address.getMailboxes().stream())
+                                .flatMap(HeaderField::parseMailboxes)
                                 .toList());
                 assertThat(Arrays.stream(values).map(ByteRange::toString).toList())
                         .isEqualTo(fields.stream().map(HeaderField::decodeText).toList());

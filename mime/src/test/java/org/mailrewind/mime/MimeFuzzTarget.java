@@ -14,10 +14,11 @@ public final class MimeFuzzTarget {
         assertThat(root.getEnd()).isEqualTo(input.length);
         for (MimePart part : root.flatten()) {
             checkOffsets(part);
-            HtmlText.extract(ByteRange.of(part.decodeText()));
+            part.decodeHtmlText(_ -> {});
+            part.getParameters();
             for (HeaderField field : part.getHeaders().streamFields().toList()) {
                 field.decodeText();
-                field.parseAddresses();
+                field.parseAddresses().forEach(_ -> {});
                 field.parseDate();
                 field.parseParameterizedValue();
             }

@@ -59,7 +59,8 @@ class MimePartTest {
                         "multipart/mixed", "text/plain", "message/rfc822", "multipart/alternative", "text/plain");
         assertThat(decode(root.getPreamble())).isEqualTo("preamble");
         assertThat(decode(root.getEpilogue())).isEqualTo("epilogue");
-        assertThat(decode(root.getChildren().getFirst().decodeText())).isEqualTo("café 1=2");
+        assertThat(decode(root.getChildren().getFirst().decodeText(_ -> {}).toBuffer()))
+                .isEqualTo("café 1=2");
         MimePart inner = root.flatten().getLast();
         assertThat(decode(inner.getBody())).isEqualTo("line 1" + lineEnding + "line 2" + lineEnding);
         assertThat(inner.countBodyLines()).isEqualTo(2);

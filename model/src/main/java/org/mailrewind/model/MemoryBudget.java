@@ -133,6 +133,10 @@ public final class MemoryBudget {
             return sizeBytes;
         }
 
+        long getMaxSizeBytes() {
+            return getMaxReservationBytes();
+        }
+
         /** Adds {@code extraBytes} if a new reservation of the resulting size would be granted. Never waits. */
         public boolean tryGrow(long extraBytes) {
             synchronized (MemoryBudget.this) {

@@ -14,6 +14,7 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.IncomingEmail;
@@ -77,7 +78,11 @@ final class EmailIntake {
     private CompletableFuture<Command> prepareCommand(MailboxId id, MailboxRequest request, RequestDeadline deadline) {
         ActiveFilter filter = replica.getActiveFilter();
         EmailContent content = getContent(request);
-        Supplier<Command> task = () -> createCommand(id, request, filter);
+        Supplier<Command> task = () -> {
+            try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(id)) {
+                return createCommand(id, request, filter, memory);
+            }
+        };
         if (!content.hasUploadId()) {
             int queuedBytes = content.getData().size()
                     + request.getUploadChunk().getData().size();
@@ -98,12 +103,13 @@ final class EmailIntake {
                         ? FilterEvaluator.reserveMemory(id, content.getSizeBytes(), deadline.getRemainingTime())
                                 .thenCompose(memory -> resources
                                         .largeEmailPool
-                                        .submit(id, deadline, task)
+                                        .submit(id, deadline, () -> createCommand(id, request, filter, memory))
                                         .whenComplete((_, _) -> memory.close()))
                         : CompletableFuture.completedFuture(task.get()));
     }
 
-    private Command createCommand(MailboxId id, MailboxRequest request, ActiveFilter filter) {
+    private Command createCommand(
+            MailboxId id, MailboxRequest request, ActiveFilter filter, MemoryBudget.Reservation memory) {
         MailboxCommand.Builder command =
                 MailboxCommand.newBuilder().setMailboxId(id.value()).setRequest(request);
         boolean needsStore = getContent(request).hasUploadId()
@@ -111,13 +117,13 @@ final class EmailIntake {
         if (request.hasUploadChunk()) {
             PackedBodies.packChunk(command);
         } else if (!needsStore) {
-            describeEmail(command, filter, null);
+            describeEmail(command, filter, null, memory);
         } else {
             replica.read(view -> {
                 StoredMailbox mailbox = view.findMailbox(id);
                 // The state machine refuses a command without a summary, unless it repeats one that has applied.
                 if (mailbox != null && IncomingEmail.isComplete(getContent(request), mailbox.getEmails())) {
-                    describeEmail(command, filter, mailbox);
+                    describeEmail(command, filter, mailbox, memory);
                 }
                 return command;
             });
@@ -129,7 +135,10 @@ final class EmailIntake {
     }
 
     private void describeEmail(
-            MailboxCommand.Builder command, ActiveFilter filter, @Nullable StoredMailbox storedMailbox) {
+            MailboxCommand.Builder command,
+            ActiveFilter filter,
+            @Nullable StoredMailbox storedMailbox,
+            MemoryBudget.Reservation memory) {
         Supplier<StoredMailbox> mailbox = () -> Objects.requireNonNull(storedMailbox);
         EmailContent content = getContent(command.getRequest());
         IncomingEmail email = new IncomingEmail(content, () -> mailbox.get().getEmails());
@@ -147,7 +156,8 @@ final class EmailIntake {
                             name -> mailbox.get().getFolders().find(FolderNames.normalize(name)) != null,
                             storedMailbox == null
                                     ? DuplicateTracker.EMPTY
-                                    : trackedIds.startLiveDelivery(storedMailbox, replica.getTimeMs())))
+                                    : trackedIds.startLiveDelivery(storedMailbox, replica.getTimeMs()),
+                            memory))
                     .addAllTrackedIdHashes(trackedIds.getPendingHashes());
         }
         PackedBodies.packBody(command, email);

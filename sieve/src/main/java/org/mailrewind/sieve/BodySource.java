@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderBlock;
-import org.mailrewind.mime.HtmlText;
 import org.mailrewind.mime.MimePart;
 
 /** The body transforms of RFC 5173 section 5. Each part is one value, so no match spans two parts. */
@@ -26,8 +25,8 @@ interface BodySource extends ValueSource {
             List<ByteRange> values = new ArrayList<>();
             for (MimePart part : evaluation.getParts(Text::isSearched)) {
                 if (isSearched(part)) {
-                    ByteRange text = evaluation.getText(part);
-                    values.add(isHtml(part) ? HtmlText.extract(text) : text);
+                    evaluation.addMemory(Evaluation.VALUE_OVERHEAD_BYTES);
+                    values.add(isHtml(part) ? part.decodeHtmlText(evaluation::addMemory) : evaluation.getText(part));
                 }
             }
             return values.toArray(ByteRange[]::new);
@@ -51,6 +50,7 @@ interface BodySource extends ValueSource {
                 if (!isSearched(part)) {
                     continue;
                 }
+                evaluation.addMemory(2 * Evaluation.VALUE_OVERHEAD_BYTES);
                 switch (part.getKind()) {
                     case LEAF -> values.add(evaluation.getText(part));
                     case MESSAGE ->

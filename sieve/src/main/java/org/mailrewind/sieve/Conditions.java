@@ -40,6 +40,7 @@ final class Conditions {
     /** Holds if a value of any source matches any key. Substring keys join the plan's shared searches. */
     static Condition match(ScanPlan.Builder plan, List<ValueSource> sources, MatchOptions options, List<String> keys) {
         int[] sourceIds = sources.stream().mapToInt(plan::addSource).toArray();
+        keys.forEach(key -> plan.addMemory(WildcardPattern.estimateSizeBytes(key)));
         if (options.getMatchType() == MatchType.COUNT) {
             return matchCount(sourceIds, createMatcher(options, keys));
         }
@@ -99,7 +100,6 @@ final class Conditions {
         return false;
     }
 
-    /** @throws IllegalArgumentException if a key is not a valid regular expression */
     static Predicate<ByteRange> createMatcher(MatchOptions options, List<String> keyTexts) {
         Collation collation = options.getCollation();
         ByteRange[] keys =
@@ -114,12 +114,7 @@ final class Conditions {
                                 .toList(),
                         collation);
             case MATCHES -> matchPatterns(keyTexts, collation);
-            case REGEX -> {
-                List<RegexPattern> patterns = keyTexts.stream()
-                        .map(key -> new RegexPattern(key, collation))
-                        .toList();
-                yield value -> patterns.stream().anyMatch(pattern -> pattern.matches(value));
-            }
+            case REGEX -> throw new IllegalStateException("only a KeyMatcher compares with :regex keys");
         };
     }
 

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.sieve.Token.Kind;
 
@@ -12,21 +13,17 @@ import org.mailrewind.sieve.Token.Kind;
 final class DuplicateCompiler {
     private record Test(
             Function<Evaluation, String> handle,
-            Function<Evaluation, List<ByteRange>> ids,
+            Function<Evaluation, Stream<ByteRange>> ids,
             Duration window,
             boolean renews)
             implements Condition {
         @Override
         public boolean holds(Evaluation evaluation) {
-            List<ByteRange> values = ids.apply(evaluation);
+            ByteRange id = ids.apply(evaluation).findFirst().orElse(ByteRange.EMPTY);
             // Unrelated emails can share an empty id.
-            return !values.isEmpty()
-                    && values.getFirst().getLength() > 0
+            return id.getLength() > 0
                     && !window.isZero()
-                    && evaluation
-                            .getInput()
-                            .duplicates()
-                            .testAndTrack(handle.apply(evaluation), values.getFirst(), window, renews);
+                    && evaluation.getInput().duplicates().testAndTrack(handle.apply(evaluation), id, window, renews);
         }
     }
 
@@ -36,7 +33,7 @@ final class DuplicateCompiler {
         plan.markReadsAnyHeader();
         plan.markTracksDuplicates();
         Function<Evaluation, String> handle = _ -> "";
-        Function<Evaluation, List<ByteRange>> ids = evaluation -> evaluation.decodeFields(List.of("Message-ID"));
+        Function<Evaluation, Stream<ByteRange>> ids = evaluation -> evaluation.decodeFields(List.of("Message-ID"));
         long seconds = DuplicateTracker.MAX_WINDOW.toSeconds();
         Set<String> tags = new HashSet<>();
         while (reader.peek().kind() == Kind.TAG) {
@@ -46,7 +43,8 @@ final class DuplicateCompiler {
             }
             switch (tag.text()) {
                 case ":handle" -> handle = reader.readArgument("a handle in quotes", text -> text);
-                case ":uniqueid" -> ids = reader.readArgument("an id in quotes", id -> List.of(ByteRange.of(id)));
+                case ":uniqueid" ->
+                    ids = reader.readArgument("an id in quotes", ByteRange::of).andThen(Stream::of);
                 case ":header" -> {
                     Function<Evaluation, List<String>> name = reader.readArgument("a header name in quotes", List::of);
                     ids = evaluation -> evaluation.decodeFields(name.apply(evaluation));

@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.AbridgedEmail;
-import org.mailrewind.mime.Address;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderField;
@@ -24,12 +24,19 @@ final class Evaluation {
     private static final List<SieveTarget> KEEP_IN_INBOX =
             List.of(new SieveTarget(FolderNames.INBOX, List.of(), false));
 
+    /** A cached value's objects and its references, without its bytes. */
+    static final int VALUE_OVERHEAD_BYTES = 80;
+
+    /** The index entry and the decoded value of a field of three bytes, which also covers decoding a long one. */
+    private static final int MEMORY_PER_HEADER_BYTE = 32;
+
     private static final ThreadLocal<HeaderIndex> HEADER_INDEXES = ThreadLocal.withInitial(HeaderIndex::new);
 
     private final ScanPlan plan;
     private final SieveInput input;
+    private final LongConsumer memory;
+    private long memoryBytes;
 
-    private final @Nullable List<Address.Mailbox>[] mailboxesBySlot;
     private final ByteRange[][] valuesBySource;
     private final long[] searchResults;
     private final boolean[] searchesDone;
@@ -44,16 +51,17 @@ final class Evaluation {
     private FlagSet flags = Flags.NONE;
     private boolean implicitKeep = true;
 
-    Evaluation(ScanPlan plan, SieveInput input) {
+    Evaluation(ScanPlan plan, SieveInput input, LongConsumer memory) {
         this.plan = plan;
         this.input = input;
-        mailboxesBySlot = createListArray(plan.getHeaderNames().getSlotCount());
+        this.memory = memory;
         valuesBySource = new ByteRange[plan.getSources().size()][];
         searchResults = new long[plan.getSearches().size()];
         searchesDone = new boolean[searchResults.length];
     }
 
     List<SieveTarget> computeVerdict(List<Command> script) {
+        addMemory((long) Math.min(input.headers().remaining(), SieveScript.MAX_HEADER_BYTES) * MEMORY_PER_HEADER_BYTE);
         try {
             runBlock(script);
         } catch (SieveRuntimeException e) {
@@ -137,6 +145,16 @@ final class Evaluation {
         }
     }
 
+    /** Reports an allocation before it is made, or a release as a negative size. */
+    void addMemory(long deltaBytes) {
+        memoryBytes += deltaBytes;
+        memory.accept(deltaBytes);
+    }
+
+    long getMemoryBytes() {
+        return memoryBytes;
+    }
+
     SieveInput getInput() {
         return input;
     }
@@ -165,8 +183,8 @@ final class Evaluation {
         return names.stream().flatMap(getHeaderBlock()::streamFields);
     }
 
-    List<ByteRange> decodeFields(List<String> names) {
-        return streamFields(names).map(HeaderField::decodeValue).toList();
+    Stream<ByteRange> decodeFields(List<String> names) {
+        return streamFields(names).map(HeaderField::decodeValue);
     }
 
     private HeaderBlock getHeaderBlock() {
@@ -177,17 +195,9 @@ final class Evaluation {
                         : block);
     }
 
-    List<Address.Mailbox> getMailboxes(int slot) {
-        List<Address.Mailbox> mailboxes = mailboxesBySlot[slot];
-        if (mailboxes == null) {
-            mailboxes = getHeaders().parseMailboxes(slot);
-            mailboxesBySlot[slot] = mailboxes;
-        }
-        return mailboxes;
-    }
-
     ByteBuffer getWholeEmail() {
         if (wholeEmail == null) {
+            addMemoryForEmail();
             wholeEmail = input.email().readWhole();
         }
         return wholeEmail;
@@ -195,7 +205,7 @@ final class Evaluation {
 
     private List<MimePart> getWholeParts() {
         if (wholeParts == null) {
-            wholeParts = MimePart.parse(getWholeEmail()).flatten();
+            wholeParts = parseEmail(getWholeEmail()).flatten();
         }
         return wholeParts;
     }
@@ -205,10 +215,36 @@ final class Evaluation {
         if (wholeParts != null) {
             return wholeParts;
         }
-        if (abridged == null) {
-            abridged = input.email().readAbridged();
+        if (abridged != null) {
+            return abridged.isCompleteFor(isNeeded) ? abridged.getParts() : getWholeParts();
         }
-        return abridged.isCompleteFor(isNeeded) ? abridged.getParts() : getWholeParts();
+        long startBytes = memoryBytes;
+        if (tryReadAbridged(isNeeded)) {
+            return getParts(isNeeded);
+        }
+        addMemory(startBytes - memoryBytes);
+        return getWholeParts();
+    }
+
+    /** Keeps the abridged email only if it has the needed parts. */
+    private boolean tryReadAbridged(Predicate<MimePart> isNeeded) {
+        addMemoryForEmail();
+        AbridgedEmail email = input.email().readAbridged(this::parseEmail);
+        abridged = email.isCompleteFor(isNeeded) ? email : null;
+        return abridged != null;
+    }
+
+    /** The buffer is copied whenever it grows. */
+    private void addMemoryForEmail() {
+        addMemory(2 * input.sizeBytes());
+        addMemory(-input.sizeBytes());
+    }
+
+    private MimePart parseEmail(ByteBuffer email) {
+        return MimePart.parse(email, headerBytes -> {
+            addMemory(MimePart.estimateRetainedBytes(headerBytes) + MimePart.estimateTransientBytes(headerBytes));
+            addMemory(-MimePart.estimateTransientBytes(headerBytes));
+        });
     }
 
     /** Body transforms that select the same part share one copy of its text. */
@@ -216,7 +252,7 @@ final class Evaluation {
         if (textsByPart == null) {
             textsByPart = new HashMap<>();
         }
-        return textsByPart.computeIfAbsent(part, key -> ByteRange.of(key.decodeText()));
+        return textsByPart.computeIfAbsent(part, key -> key.decodeText(this::addMemory));
     }
 
     ByteRange[] getValues(int sourceId) {
@@ -236,10 +272,5 @@ final class Evaluation {
             searchesDone[searchId] = true;
         }
         return searchResults[searchId];
-    }
-
-    @SuppressWarnings("unchecked") // Java cannot create an array of a generic type.
-    private static <T> @Nullable List<T>[] createListArray(int length) {
-        return (List<T>[]) new List<?>[length];
     }
 }

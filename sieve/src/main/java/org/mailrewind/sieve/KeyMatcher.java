@@ -1,8 +1,10 @@
 package org.mailrewind.sieve;
 
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.sieve.MatchOptions.MatchType;
@@ -11,39 +13,56 @@ import org.mailrewind.sieve.MatchOptions.MatchType;
 @FunctionalInterface
 interface KeyMatcher {
     /** Returns whether any value matches any key. */
-    boolean matchValues(List<ByteRange> values, Evaluation evaluation);
+    boolean matchValues(Stream<ByteRange> values, Evaluation evaluation);
 
-    /** With {@code captures}, a successful {@code :matches} or {@code :regex} sets the match variables. */
-    static KeyMatcher create(MatchOptions options, List<String> keys, boolean captures) {
+    /**
+     * With {@code captures}, a successful {@code :matches} or {@code :regex} sets the match variables.
+     *
+     * @param memory gets an upper bound of the matcher's size first
+     * @throws IllegalArgumentException if a key is not a valid regular expression
+     */
+    static KeyMatcher create(MatchOptions options, List<String> keys, boolean captures, LongConsumer memory) {
         if (captures && options.getMatchType().hasCaptures()) {
-            return createCapturing(
-                    keys.stream().map(key -> compilePattern(options, key)).toList());
+            return createCapturing(keys.stream()
+                    .map(key -> compilePattern(options, key, memory))
+                    .toList());
         }
+        if (options.getMatchType() == MatchType.REGEX) {
+            List<RegexPattern> patterns = keys.stream()
+                    .map(key -> new RegexPattern(key, options.getCollation(), memory))
+                    .toList();
+            return (values, evaluation) -> values.anyMatch(
+                    value -> patterns.stream().anyMatch(pattern -> pattern.matches(value, evaluation::addMemory)));
+        }
+        keys.forEach(key -> memory.accept(WildcardPattern.estimateSizeBytes(key)));
         Predicate<ByteRange> matcher = Conditions.createMatcher(options, keys);
         return options.getMatchType() == MatchType.COUNT
-                ? (values, _) -> matcher.test(ByteRange.of(Integer.toString(values.size())))
-                : (values, _) -> values.stream().anyMatch(matcher);
+                ? (values, _) -> matcher.test(ByteRange.of(Long.toString(values.count())))
+                : (values, _) -> values.anyMatch(matcher);
     }
 
-    private static Function<ByteRange, @Nullable List<String>> compilePattern(MatchOptions options, String key) {
+    private static BiFunction<ByteRange, Evaluation, @Nullable List<String>> compilePattern(
+            MatchOptions options, String key, LongConsumer memory) {
         if (options.getMatchType() == MatchType.REGEX) {
-            return new RegexPattern(key, options.getCollation())::findCaptures;
+            RegexPattern pattern = new RegexPattern(key, options.getCollation(), memory);
+            return (value, evaluation) -> pattern.findCaptures(value, evaluation::addMemory);
         }
-        return new WildcardPattern(key, options.getCollation())::findCaptures;
+        memory.accept(WildcardPattern.estimateSizeBytes(key));
+        WildcardPattern pattern = new WildcardPattern(key, options.getCollation());
+        return (value, _) -> pattern.findCaptures(value);
     }
 
-    private static KeyMatcher createCapturing(List<Function<ByteRange, @Nullable List<String>>> patterns) {
-        return (values, evaluation) -> {
-            for (ByteRange value : values) {
-                for (Function<ByteRange, @Nullable List<String>> pattern : patterns) {
-                    List<String> captures = pattern.apply(value);
-                    if (captures != null) {
-                        evaluation.getVariables().setCaptures(captures);
-                        return true;
-                    }
+    private static KeyMatcher createCapturing(
+            List<BiFunction<ByteRange, Evaluation, @Nullable List<String>>> patterns) {
+        return (values, evaluation) -> values.anyMatch(value -> {
+            for (BiFunction<ByteRange, Evaluation, @Nullable List<String>> pattern : patterns) {
+                List<String> captures = pattern.apply(value, evaluation);
+                if (captures != null) {
+                    evaluation.getVariables().setCaptures(captures);
+                    return true;
                 }
             }
             return false;
-        };
+        });
     }
 }

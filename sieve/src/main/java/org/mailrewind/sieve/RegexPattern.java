@@ -3,10 +3,13 @@ package org.mailrewind.sieve;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import com.google.re2j.Re2jInternals;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.ByteRange;
@@ -17,33 +20,79 @@ final class RegexPattern {
     private static final Pattern ELEMENT = Pattern.compile(
             "\\\\Q.*?\\\\E|\\\\.|\\[\\^?]?(?:\\[:\\w+:]|\\\\.|[^]])*]|\\{(?:\\d+,)?(\\d{1,9}),?}|.", Pattern.DOTALL);
 
-    private final Pattern pattern;
+    private static final int KEY_OVERHEAD_BYTES = 768;
+    private static final int BYTES_PER_INSTRUCTION = 96;
 
-    /** @throws IllegalArgumentException if {@code key} is invalid or too large */
-    RegexPattern(String key, Collation collation) {
+    /** A class such as {@code \\pL} has hundreds of ranges. Repetitions share them. */
+    private static final int UNICODE_CLASS_BYTES = 16 * 1024;
+
+    /** Case folding adds ranges to a bracket expression. */
+    private static final int BYTES_PER_KEY_CHARACTER = 96;
+
+    /** A search has up to two states per instruction, and each state has two offsets per group. */
+    private static final int SEARCH_BYTES_PER_GROUP = 16;
+
+    static {
+        Re2jInternals.closeFoldCycles();
+    }
+
+    private final Pattern pattern;
+    private final long searchBytes;
+
+    /**
+     * @param memory gets an upper bound of the compiled key's size first
+     * @throws IllegalArgumentException if {@code key} is invalid or too large
+     */
+    RegexPattern(String key, Collation collation, LongConsumer memory) {
         checkSize(key);
+        memory.accept(KEY_OVERHEAD_BYTES
+                + (long) key.length() * BYTES_PER_KEY_CHARACTER
+                + countUnicodeClasses(key) * UNICODE_CLASS_BYTES);
+        long instructionCount;
         int caseFlag = collation == Collation.ASCII_CASEMAP ? Pattern.CASE_INSENSITIVE : 0;
         try {
+            // checkSize reads some keys differently from the library, so it is no bound for a hostile one.
+            instructionCount = Re2jInternals.countInstructions(key);
+            memory.accept(instructionCount * BYTES_PER_INSTRUCTION);
             pattern = Pattern.compile(key, Pattern.DOTALL | Pattern.LONGEST_MATCH | caseFlag);
         } catch (PatternSyntaxException e) {
             throw new IllegalArgumentException("invalid regular expression: " + e.getDescription(), e);
         }
+        searchBytes = instructionCount * (BYTES_PER_INSTRUCTION + (long) pattern.groupCount() * SEARCH_BYTES_PER_GROUP);
     }
 
-    boolean matches(ByteRange value) {
-        return pattern.matcher(value.toString()).find();
+    boolean matches(ByteRange value, LongConsumer memory) {
+        return search(Utf8Chars.decode(value), memory, Matcher::find);
     }
 
     /** Returns the leftmost longest match and its groups, or null if there is none. */
     @Nullable
-    List<String> findCaptures(ByteRange value) {
-        Matcher matcher = pattern.matcher(value.toString());
-        return !matcher.find()
-                ? null
-                : IntStream.rangeClosed(0, matcher.groupCount())
-                        .limit(SieveScript.MAX_CAPTURE_COUNT)
-                        .mapToObj(group -> Objects.requireNonNullElse(matcher.group(group), ""))
-                        .toList();
+    List<String> findCaptures(ByteRange value, LongConsumer memory) {
+        List<String> captures =
+                search(value.toString(), memory, matcher -> matcher.find() ? listCaptures(matcher) : List.of());
+        return captures.isEmpty() ? null : captures;
+    }
+
+    private static List<String> listCaptures(Matcher matcher) {
+        return IntStream.rangeClosed(0, matcher.groupCount())
+                .limit(SieveScript.MAX_CAPTURE_COUNT)
+                .mapToObj(group -> Variables.truncateValue(Objects.requireNonNullElse(matcher.group(group), "")))
+                .toList();
+    }
+
+    private <T> T search(CharSequence text, LongConsumer memory, Function<Matcher, T> searcher) {
+        memory.accept(searchBytes);
+        T result = searcher.apply(pattern.matcher(text));
+        // The pattern would keep the states of each concurrent search for as long as its script exists.
+        pattern.reset();
+        memory.accept(-searchBytes);
+        return result;
+    }
+
+    private static long countUnicodeClasses(String key) {
+        return IntStream.range(0, key.length())
+                .filter(index -> key.regionMatches(true, index, "\\p", 0, 2))
+                .count();
     }
 
     /** RE2/J writes counted repetitions out, so a short key with nested ones would exhaust the heap. */

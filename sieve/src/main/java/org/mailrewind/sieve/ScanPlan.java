@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderNames;
 
@@ -76,11 +77,21 @@ final class ScanPlan {
         private final Map<ValueSource, Integer> sourceIds = new LinkedHashMap<>();
         private final List<PendingSearch> searches = new ArrayList<>();
         private final Map<Scope, PendingSearch> latestSearches = new HashMap<>();
+        private final LongConsumer memory;
         private long substringBytes;
         private long prefilterBytes;
         private boolean readsFolders;
         private boolean readsAnyHeader;
         private boolean tracksDuplicates;
+
+        /** @param memory gets an upper bound of the size of each part of the compiled script, before it is allocated */
+        Builder(LongConsumer memory) {
+            this.memory = memory;
+        }
+
+        void addMemory(long sizeBytes) {
+            memory.accept(sizeBytes);
+        }
 
         int addHeader(String lowerCaseName) {
             return headerSlots.computeIfAbsent(lowerCaseName, _ -> headerSlots.size());
@@ -134,6 +145,10 @@ final class ScanPlan {
         }
 
         ScanPlan build() {
+            for (PendingSearch search : searches) {
+                addMemory(SubstringSearch.estimateSizeBytes(
+                        search.keysByTest(), search.scope().collation()));
+            }
             return new ScanPlan(this);
         }
     }

@@ -3,6 +3,7 @@ package org.mailrewind.sieve;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 
@@ -36,6 +37,12 @@ public final class SieveScript {
     /** The elements of one regular expression, with its counted repetitions written out. */
     public static final int MAX_REGEX_SIZE = 4096;
 
+    /** Applies only to a new script, because a stored one must always compile. */
+    public static final int MAX_COMPILED_BYTES = 64 << 20;
+
+    /** The tokens, commands and tests of a script, without their keys. */
+    private static final int MEMORY_PER_SOURCE_CHARACTER = 64;
+
     private final List<Command> commands;
     private final ScanPlan plan;
     private final boolean readsBody;
@@ -51,19 +58,61 @@ public final class SieveScript {
                 || plan.getSources().stream().anyMatch(ValueSource.Envelope.class::isInstance);
     }
 
-    /** Compiles {@code source}, or reports its first error, unsupported feature or exceeded limit. */
+    /** Compiles a script that has been accepted before, or reports its first error, unsupported feature or exceeded limit. */
     public static SieveScript compile(String source) throws SieveSyntaxException {
+        return compile(openReader(source), new ScanPlan.Builder(_ -> {}));
+    }
+
+    /**
+     * Like {@link #compile}, for a script that a request brings: it must also fit {@link #MAX_COMPILED_BYTES}.
+     *
+     * @param memory gets an upper bound of the size of each part of the result before it is allocated, and may throw
+     */
+    public static SieveScript compileNew(String source, LongConsumer memory) throws SieveSyntaxException {
+        return compileWithinLimit(source, memory, SieveScript::compile);
+    }
+
+    /** Like {@link #compileNew}, for {@link #compileTest}. */
+    public static SieveScript compileNewTest(String source, LongConsumer memory) throws SieveSyntaxException {
+        return compileWithinLimit(source, memory, SieveScript::compileTest);
+    }
+
+    private interface Compiler {
+        SieveScript compile(TokenReader reader, ScanPlan.Builder plan) throws SieveSyntaxException;
+    }
+
+    private static SieveScript compileWithinLimit(String source, LongConsumer memory, Compiler compiler)
+            throws SieveSyntaxException {
         TokenReader reader = openReader(source);
-        ScanPlan.Builder plan = new ScanPlan.Builder();
+        long[] compiledBytes = {0};
+        ScanPlan.Builder plan = new ScanPlan.Builder(sizeBytes -> {
+            compiledBytes[0] += sizeBytes;
+            if (compiledBytes[0] > MAX_COMPILED_BYTES) {
+                throw new IllegalArgumentException("the compiled script exceeds " + (MAX_COMPILED_BYTES >> 20)
+                        + " MiB; use fewer counted repetitions in :regex keys, and :is for long lists");
+            }
+            memory.accept(sizeBytes);
+        });
+        try {
+            plan.addMemory((long) source.length() * MEMORY_PER_SOURCE_CHARACTER);
+            return compiler.compile(reader, plan);
+        } catch (IllegalArgumentException e) {
+            throw reader.peek().createError(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static SieveScript compile(TokenReader reader, ScanPlan.Builder plan) throws SieveSyntaxException {
         List<Command> commands = new CommandCompiler(reader, new TestCompiler(reader, plan)).compileScript();
         return new SieveScript(commands, plan.build(), reader.getRequiredLevel());
     }
 
     /** Compiles one test, which needs no {@code require}, to a script that discards an email unless the test holds. */
     public static SieveScript compileTest(String source) throws SieveSyntaxException {
-        TokenReader reader = openReader(source);
+        return compileTest(openReader(source), new ScanPlan.Builder(_ -> {}));
+    }
+
+    private static SieveScript compileTest(TokenReader reader, ScanPlan.Builder plan) throws SieveSyntaxException {
         reader.enableAllExtensions();
-        ScanPlan.Builder plan = new ScanPlan.Builder();
         Condition test = new TestCompiler(reader, plan).compileTest(1);
         reader.read(Token.Kind.END, "the end of the test");
         Command.Branch discard =
@@ -121,6 +170,16 @@ public final class SieveScript {
      * makes it throw, but exceptions from the callbacks of {@code input} propagate.
      */
     public List<SieveTarget> evaluate(SieveInput input) {
-        return new Evaluation(plan, input).computeVerdict(commands);
+        return evaluate(input, _ -> {});
+    }
+
+    /**
+     * Like {@link #evaluate(SieveInput)}.
+     *
+     * @param memory gets an upper bound of each allocation whose size the email or a key decides before it is made, and
+     *     each release as a negative size. Its exceptions propagate.
+     */
+    public List<SieveTarget> evaluate(SieveInput input, LongConsumer memory) {
+        return new Evaluation(plan, input, memory).computeVerdict(commands);
     }
 }

@@ -40,7 +40,7 @@ final class SpamScore {
     /** The highest ratio counts, so a sender cannot lower the result with a field of its own. */
     private static OptionalDouble computeRatio(Evaluation evaluation) {
         DoubleStream.Builder ratios = DoubleStream.builder();
-        for (ByteRange value : evaluation.decodeFields(SCORE_FIELDS)) {
+        evaluation.decodeFields(SCORE_FIELDS).forEach(value -> {
             String text = value.toString();
             Matcher score = SCORE.matcher(text);
             if (score.find()) {
@@ -48,7 +48,7 @@ final class SpamScore {
                 double divisor = threshold.find() ? Double.parseDouble(threshold.group(1)) : 0;
                 ratios.add(Double.parseDouble(score.group(1)) / (divisor > 0 ? divisor : DEFAULT_THRESHOLD));
             }
-        }
+        });
         evaluation
                 .decodeFields(List.of("X-Spam-Level"))
                 .forEach(asterisks -> ratios.add(asterisks.getLength() / DEFAULT_THRESHOLD));

@@ -22,9 +22,12 @@ final class SubstringSearch {
     private static final int TABLE_ENTRIES_PER_GRAM = 512;
     private static final int MAX_HASH_BITS = 18;
     private static final int ROOT = 0;
+    private static final int OCTET_COUNT = 256;
+    private static final int OVERHEAD_BYTES = 2048;
+    private static final int OVERHEAD_BYTES_PER_STATE = 32;
 
     /** Maps an octet to its column of the transition table. Column 0 stands for the octets that no key has. */
-    private final int[] columns = new int[256];
+    private final int[] columns = new int[OCTET_COUNT];
 
     private final int columnCount;
 
@@ -43,7 +46,7 @@ final class SubstringSearch {
     SubstringSearch(List<List<ByteRange>> keysByTest, Collation collation) {
         List<ByteRange> keys = keysByTest.stream().flatMap(List::stream).toList();
         allTests = -1L >>> (MAX_TEST_COUNT - keysByTest.size());
-        columnCount = assignColumns(keys, collation);
+        columnCount = assignColumns(columns, keys, collation);
         int maxStateCount = 1 + keys.stream().mapToInt(ByteRange::getLength).sum();
         transitions = new int[maxStateCount * columnCount];
         matchedTests = new long[maxStateCount];
@@ -62,6 +65,16 @@ final class SubstringSearch {
                 gramHashes[hashGram(padded, offset)] = true;
             }
         }
+    }
+
+    /** Returns an upper bound of the heap that the constructor needs for these keys. */
+    static long estimateSizeBytes(List<List<ByteRange>> keysByTest, Collation collation) {
+        List<ByteRange> keys = keysByTest.stream().flatMap(List::stream).toList();
+        long stateCount = 1L + keys.stream().mapToInt(ByteRange::getLength).sum();
+        long rowBytes = (long) Integer.BYTES * assignColumns(new int[OCTET_COUNT], keys, collation);
+        return OVERHEAD_BYTES
+                + stateCount * (rowBytes + OVERHEAD_BYTES_PER_STATE)
+                + Math.min((stateCount + keys.size()) * TABLE_ENTRIES_PER_GRAM, 1 << MAX_HASH_BITS);
     }
 
     /** A false hit costs the automaton {@code stride} steps, so a stride above 4 needs grams of 6 bytes instead of 4. */
@@ -120,7 +133,7 @@ final class SubstringSearch {
         return (int) ((gram * HASH_MULTIPLIER) >>> (Long.SIZE - MAX_HASH_BITS)) & (gramHashes.length - 1);
     }
 
-    private int assignColumns(List<ByteRange> keys, Collation collation) {
+    private static int assignColumns(int[] columns, List<ByteRange> keys, Collation collation) {
         int count = 1;
         for (ByteRange key : keys) {
             for (byte octet : key.toByteArray()) {

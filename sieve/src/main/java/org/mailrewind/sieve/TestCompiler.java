@@ -4,8 +4,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.mailrewind.mime.ByteRange;
+import org.mailrewind.mime.HeaderField;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.proto.FlagSet;
@@ -114,13 +118,11 @@ final class TestCompiler {
             return compileComparison(
                     readsText
                             ? evaluation -> evaluation.decodeFields(names.apply(evaluation))
-                            : evaluation -> List.of(ValueSource.extractParts(
+                            : evaluation -> ValueSource.extractParts(
                                     options.getAddressPart(),
                                     evaluation
                                             .streamFields(names.apply(evaluation))
-                                            .flatMap(field -> field.parseAddresses().stream())
-                                            .flatMap(address -> address.getMailboxes().stream())
-                                            .toList())),
+                                            .flatMap(HeaderField::parseMailboxes)),
                     options);
         }
         List<ValueSource> sources = new ArrayList<>();
@@ -169,11 +171,17 @@ final class TestCompiler {
             flagSets.add(Evaluation::getFlags);
         }
         return compareValues(
-                evaluation -> flagSets.stream()
-                        .flatMap(flags -> Flags.toNames(flags.apply(evaluation)).stream())
-                        .map(ByteRange::of)
-                        .toList(),
-                reader.bindParser(keys, texts -> KeyMatcher.create(options, FlagLists.splitFlags(texts), true)));
+                evaluation -> {
+                    // A variable with invalid flags is a runtime error even if an earlier one matches.
+                    flagSets.forEach(flags -> Objects.requireNonNull(flags.apply(evaluation)));
+                    return flagSets.stream()
+                            .flatMap(flags -> Flags.toNames(flags.apply(evaluation)).stream())
+                            .map(ByteRange::of);
+                },
+                keys,
+                FlagLists::splitFlags,
+                options,
+                true);
     }
 
     private Condition compileString(Token name) throws SieveSyntaxException {
@@ -183,11 +191,12 @@ final class TestCompiler {
         boolean counts = options.getMatchType() == MatchType.COUNT;
         return compileComparison(
                 reader.bindParser(
-                        reader.readStringList("a string in quotes"),
-                        texts -> texts.stream()
-                                .filter(text -> !counts || !text.isEmpty())
-                                .map(ByteRange::of)
-                                .toList()),
+                                reader.readStringList("a string in quotes"),
+                                texts -> texts.stream()
+                                        .filter(text -> !counts || !text.isEmpty())
+                                        .map(ByteRange::of)
+                                        .toList())
+                        .andThen(List::stream),
                 options);
     }
 
@@ -200,7 +209,7 @@ final class TestCompiler {
         return compileComparison(
                 evaluation -> {
                     List<ByteRange> result = SpamScore.readResult(evaluation, options.isPercent());
-                    return result.isEmpty() ? unscanned : result;
+                    return (result.isEmpty() ? unscanned : result).stream();
                 },
                 options);
     }
@@ -227,10 +236,11 @@ final class TestCompiler {
         if (captures || reader.hasVariables(keys) || options.getMatchType() == MatchType.REGEX) {
             List<Integer> sourceIds = sources.stream().map(plan::addSource).toList();
             return compareValues(
-                    evaluation -> sourceIds.stream()
-                            .flatMap(id -> Arrays.stream(evaluation.getValues(id)))
-                            .toList(),
-                    reader.bindParser(keys, texts -> KeyMatcher.create(options, texts, captures)));
+                    evaluation -> sourceIds.stream().flatMap(id -> Arrays.stream(evaluation.getValues(id))),
+                    keys,
+                    UnaryOperator.identity(),
+                    options,
+                    captures);
         }
         Condition condition = Conditions.match(
                 plan, sources, options, keys.stream().map(Token::text).toList());
@@ -243,16 +253,37 @@ final class TestCompiler {
     }
 
     /** Reads the keys of a test whose values depend on the evaluation's state, and so are not cached. */
-    private Condition compileComparison(Function<Evaluation, List<ByteRange>> values, MatchOptions options)
+    private Condition compileComparison(Function<Evaluation, Stream<ByteRange>> values, MatchOptions options)
             throws SieveSyntaxException {
-        return compareValues(
-                values,
-                reader.bindParser(
-                        reader.readStringList("a key in quotes"), texts -> KeyMatcher.create(options, texts, true)));
+        return compareValues(values, reader.readStringList("a key in quotes"), UnaryOperator.identity(), options, true);
     }
 
-    private static Condition compareValues(
-            Function<Evaluation, List<ByteRange>> values, Function<Evaluation, KeyMatcher> matcher) {
-        return evaluation -> matcher.apply(evaluation).matchValues(values.apply(evaluation), evaluation);
+    /** The values are a stream, because a script can name one large source thousands of times. */
+    private Condition compareValues(
+            Function<Evaluation, Stream<ByteRange>> values,
+            List<Token> keys,
+            UnaryOperator<List<String>> keySplitter,
+            MatchOptions options,
+            boolean captures)
+            throws SieveSyntaxException {
+        if (!reader.hasVariables(keys)) {
+            Function<Evaluation, KeyMatcher> matcher = reader.bindParser(
+                    keys, texts -> KeyMatcher.create(options, keySplitter.apply(texts), captures, plan::addMemory));
+            return evaluation -> matcher.apply(evaluation).matchValues(values.apply(evaluation), evaluation);
+        }
+        Function<Evaluation, List<String>> texts = reader.bindParser(keys, keySplitter);
+        return evaluation -> {
+            long startBytes = evaluation.getMemoryBytes();
+            KeyMatcher matcher;
+            try {
+                matcher = KeyMatcher.create(options, texts.apply(evaluation), captures, evaluation::addMemory);
+            } catch (IllegalArgumentException e) {
+                throw new SieveRuntimeException(e);
+            }
+            long matcherBytes = evaluation.getMemoryBytes() - startBytes;
+            boolean matches = matcher.matchValues(values.apply(evaluation), evaluation);
+            evaluation.addMemory(-matcherBytes);
+            return matches;
+        };
     }
 }

@@ -1,7 +1,9 @@
 package org.mailrewind.sieve;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.Address;
 import org.mailrewind.mime.ByteRange;
@@ -25,7 +27,12 @@ interface ValueSource {
         public ByteRange[] extractValues(Evaluation evaluation) {
             ByteRange address = evaluation.getHeaders().findPlainAddress(slot);
             if (address == null) {
-                return extractParts(part, evaluation.getMailboxes(slot));
+                List<ByteRange> values = new ArrayList<>();
+                extractParts(part, evaluation.getHeaders().parseMailboxes(slot)).forEach(value -> {
+                    evaluation.addMemory(Evaluation.VALUE_OVERHEAD_BYTES + value.getArray().length);
+                    values.add(value);
+                });
+                return values.toArray(ByteRange[]::new);
             }
             int separatorIndex = Bytes.find(address.getArray(), address.getStart(), address.getEnd(), '@');
             return toArray(part.extract(address, separatorIndex));
@@ -50,17 +57,10 @@ interface ValueSource {
         }
     }
 
-    static ByteRange[] extractParts(AddressPart part, List<Address.Mailbox> mailboxes) {
-        ByteRange[] values = new ByteRange[mailboxes.size()];
-        int valueCount = 0;
-        for (int index = 0; index < values.length; index++) {
-            Address.Mailbox mailbox = mailboxes.get(index);
-            ByteRange value = extractPart(part, mailbox.localPart(), mailbox.domain());
-            if (value != null) {
-                values[valueCount++] = value;
-            }
-        }
-        return valueCount == values.length ? values : Arrays.copyOf(values, valueCount);
+    static Stream<ByteRange> extractParts(AddressPart part, Stream<Address.Mailbox> mailboxes) {
+        return mailboxes
+                .map(mailbox -> extractPart(part, mailbox.localPart(), mailbox.domain()))
+                .filter(Objects::nonNull);
     }
 
     private static @Nullable ByteRange extractPart(AddressPart part, String localPart, String domain) {

@@ -35,7 +35,7 @@ final class Variables {
         captures = values.stream().map(Variables::truncateValue).toList();
     }
 
-    private static String truncateValue(String value) {
+    static String truncateValue(String value) {
         return value.codePointCount(0, value.length()) <= SieveScript.MAX_VARIABLE_CHARACTERS
                 ? value
                 : value.substring(0, value.offsetByCodePoints(0, SieveScript.MAX_VARIABLE_CHARACTERS));

@@ -44,6 +44,11 @@ final class WildcardPattern {
         segments = parsed.toArray(int[][]::new);
     }
 
+    /** A character is up to three octets of four bytes, or starts a segment. */
+    static long estimateSizeBytes(String key) {
+        return 128 + 24L * key.length();
+    }
+
     boolean matches(ByteRange value) {
         byte[] bytes = value.getArray();
         int[] prefix = segments[0];

@@ -6,8 +6,10 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.mailrewind.mime.AbridgedEmail;
 import org.mailrewind.mime.EmailSource;
+import org.mailrewind.mime.MimePart;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.store.kv.Cursor;
 
@@ -53,8 +55,8 @@ public final class EmailReader {
             }
 
             @Override
-            public AbridgedEmail readAbridged() {
-                return new AbridgedEmail(abridged.refill(reader), abridged.gapIndexes);
+            public AbridgedEmail readAbridged(Function<ByteBuffer, MimePart> parser) {
+                return new AbridgedEmail(parser.apply(abridged.refill(reader)), abridged.gapIndexes);
             }
         };
     }

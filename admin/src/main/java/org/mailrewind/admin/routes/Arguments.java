@@ -11,6 +11,8 @@ import org.mailrewind.admin.Durations;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.sieve.SieveSyntaxException;
 
@@ -80,9 +82,10 @@ final class Arguments {
         return source;
     }
 
+    /** The caller must not keep the result, whose memory is no longer reserved. */
     static SieveScript compileFilter(String source) {
-        try {
-            return SieveScript.compile(source);
+        try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(Arguments.class)) {
+            return SieveScript.compileNew(source, new MemoryMeter(memory));
         } catch (SieveSyntaxException e) {
             throw ApiException.invalid(String.valueOf(e.getMessage()))
                     .with("line", e.getLine())
@@ -95,8 +98,8 @@ final class Arguments {
         if (source.length() > MAX_CONDITION_LENGTH) {
             throw ApiException.invalid("rescan_if must not exceed " + MAX_CONDITION_LENGTH + " characters");
         }
-        try {
-            SieveScript.compileTest(source);
+        try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(Arguments.class)) {
+            SieveScript.compileNewTest(source, new MemoryMeter(memory));
             return source;
         } catch (SieveSyntaxException e) {
             throw ApiException.invalid(

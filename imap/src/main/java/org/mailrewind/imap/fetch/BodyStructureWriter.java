@@ -1,8 +1,8 @@
 package org.mailrewind.imap.fetch;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.imap.syntax.ResponseWriter;
@@ -13,6 +13,8 @@ import org.mailrewind.mime.ParameterizedValue.Parameter;
 
 /** Writes BODY, or BODYSTRUCTURE with its extension data (RFC 9051 section 7.5.2). */
 final class BodyStructureWriter {
+    private static final Pattern COMMA = Pattern.compile(",");
+
     private final ResponseWriter writer;
     private final boolean extended;
 
@@ -84,9 +86,7 @@ final class BodyStructureWriter {
     }
 
     private void writeParameters(List<Parameter> parameters) {
-        writeStrings(parameters.stream()
-                .flatMap(parameter -> Stream.of(parameter.name(), parameter.value()))
-                .toList());
+        writeStrings(parameters.stream().flatMap(parameter -> Stream.of(parameter.name(), parameter.value())));
     }
 
     private void writeDisposition(@Nullable HeaderField field) {
@@ -102,16 +102,15 @@ final class BodyStructureWriter {
 
     private void writeLanguages(@Nullable HeaderField field) {
         String languages = field == null ? "" : field.parseParameterizedValue().value();
-        writeStrings(Arrays.stream(languages.split(","))
-                .map(String::strip)
-                .filter(tag -> !tag.isEmpty())
-                .toList());
+        writeStrings(COMMA.splitAsStream(languages).map(String::strip).filter(tag -> !tag.isEmpty()));
     }
 
-    private void writeStrings(List<String> strings) {
-        for (int i = 0; i < strings.size(); i++) {
-            writer.write(i == 0 ? " (" : " ").writeRawString(strings.get(i));
-        }
-        writer.write(strings.isEmpty() ? " NIL" : ")");
+    private void writeStrings(Stream<String> strings) {
+        boolean[] hasString = {false};
+        strings.forEach(string -> {
+            writer.write(hasString[0] ? " " : " (").writeRawString(string);
+            hasString[0] = true;
+        });
+        writer.write(hasString[0] ? ")" : " NIL");
     }
 }

@@ -17,14 +17,12 @@ final class EnvelopeWriter {
 
     static void write(ResponseWriter writer, HeaderBlock headers) {
         writer.write("(").writeString(findValue(headers, "Date")).write(" ").writeString(findValue(headers, "Subject"));
-        List<Address> from = headers.parseRawAddresses("From");
-        writeAddresses(writer, from);
-        for (String name : List.of("Sender", "Reply-To")) {
-            List<Address> addresses = headers.parseRawAddresses(name);
-            writeAddresses(writer, addresses.isEmpty() ? from : addresses);
-        }
-        for (String name : List.of("To", "Cc", "Bcc")) {
-            writeAddresses(writer, headers.parseRawAddresses(name));
+        for (String name : List.of("From", "Sender", "Reply-To", "To", "Cc", "Bcc")) {
+            boolean defaultsToFrom = name.equals("Sender") || name.equals("Reply-To");
+            if (!writeAddresses(writer, headers, name)
+                    && !(defaultsToFrom && writeAddresses(writer, headers, "From"))) {
+                writer.write(" NIL");
+            }
         }
         writer.write(" ").writeString(findValue(headers, "In-Reply-To"));
         writer.write(" ").writeString(findValue(headers, "Message-ID")).write(")");
@@ -35,23 +33,21 @@ final class EnvelopeWriter {
         return field == null ? null : field.getValueBytes();
     }
 
-    private static void writeAddresses(ResponseWriter writer, List<Address> addresses) {
-        if (addresses.isEmpty()) {
-            writer.write(" NIL");
-            return;
-        }
-        writer.write(" (");
-        for (Address address : addresses) {
+    /** Holds one address at a time, because the output may block. Writes nothing and returns false if there is none. */
+    private static boolean writeAddresses(ResponseWriter writer, HeaderBlock headers, String name) {
+        boolean[] hasAddress = {false};
+        headers.parseRawAddresses(name).forEach(address -> {
+            writer.write(hasAddress[0] ? "" : " (");
+            hasAddress[0] = true;
             switch (address) {
                 case Address.Mailbox mailbox -> writeMailbox(writer, mailbox);
-                case Address.Group group -> {
+                case Address.GroupStart group ->
                     writer.write("(NIL NIL ").writeRawString(group.name()).write(" NIL)");
-                    group.members().forEach(member -> writeMailbox(writer, member));
-                    writer.write("(NIL NIL NIL NIL)");
-                }
+                case Address.GroupEnd _ -> writer.write("(NIL NIL NIL NIL)");
             }
-        }
-        writer.write(")");
+        });
+        writer.write(hasAddress[0] ? ")" : "");
+        return hasAddress[0];
     }
 
     /** A missing local part or domain is an empty string, because NIL would mark a group. */

@@ -41,8 +41,7 @@ final class TextMatcher {
     private boolean occursInField(HeaderField field) {
         return occursIn(field.decodeText())
                 || (ADDRESS_FIELDS.stream().anyMatch(field::hasName)
-                        && field.parseAddresses().stream()
-                                .flatMap(address -> address.getMailboxes().stream())
+                        && field.parseMailboxes()
                                 .anyMatch(mailbox -> occursIn(mailbox.localPart() + "@" + mailbox.domain())));
     }
 

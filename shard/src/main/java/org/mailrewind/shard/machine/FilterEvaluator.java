@@ -1,7 +1,10 @@
 package org.mailrewind.shard.machine;
 
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.mailrewind.client.EmailUploader;
@@ -10,6 +13,7 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.mime.EmailSource;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Envelope;
@@ -28,18 +32,41 @@ public final class FilterEvaluator {
 
     private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
 
+    /** The shards of a node share a compiled script. Its entry lasts while the script and its first source are in use. */
+    private static final Map<String, WeakReference<SieveScript>> SCRIPTS_BY_SOURCE = new WeakHashMap<>();
+
     private FilterEvaluator() {}
 
-    /** Compiles a script, or throws {@link RefusedException} with INVALID_ARGUMENT. */
-    public static SieveScript compile(String source) {
+    /** Compiles a script that the admin API has accepted, or throws {@link RefusedException} with INVALID_ARGUMENT. */
+    public static synchronized SieveScript compile(String source) {
+        WeakReference<SieveScript> reference = SCRIPTS_BY_SOURCE.get(source);
+        SieveScript script = reference == null ? null : reference.get();
+        if (script == null) {
+            try {
+                script = SieveScript.compile(source);
+            } catch (SieveSyntaxException e) {
+                throw createRefusal(e);
+            }
+            SCRIPTS_BY_SOURCE.remove(source);
+            SCRIPTS_BY_SOURCE.put(source, new WeakReference<>(script));
+        }
+        return script;
+    }
+
+    /** Like {@link #compile}, for a script that only one request uses, and whose size {@code memory} covers. */
+    public static SieveScript compileNew(String source, MemoryBudget.Reservation memory) {
         try {
-            return SieveScript.compile(source);
+            return SieveScript.compileNew(source, new MemoryMeter(memory));
         } catch (SieveSyntaxException e) {
-            throw new RefusedException(FailureCode.FAILURE_CODE_INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+            throw createRefusal(e);
         }
     }
 
-    /** Reserves what body tests need for an email. At half of the budget it already excludes a second such email. */
+    private static RefusedException createRefusal(SieveSyntaxException cause) {
+        return new RefusedException(FailureCode.FAILURE_CODE_INVALID_ARGUMENT, String.valueOf(cause.getMessage()));
+    }
+
+    /** Reserves what body tests need for nearly every email of this size. At half of the budget it already excludes a second such email. */
     public static CompletableFuture<MemoryBudget.Reservation> reserveMemory(
             Object owner, int sizeBytes, Duration timeout) {
         MemoryBudget budget = MemoryBudget.PROCESS;
@@ -49,7 +76,8 @@ public final class FilterEvaluator {
 
     /**
      * Returns the verdict for one delivery. For a large email it blocks until there is memory, and fails with {@link
-     * OverloadedException} as the cause if there is none within a minute.
+     * OverloadedException} as the cause if there is none within a minute. An evaluation that needs more than that
+     * estimate throws as {@link MemoryMeter#accept} does if it cannot get the rest.
      *
      * @param header the header block as the store keeps it
      * @param email read only if a {@code body} test is reached
@@ -62,17 +90,15 @@ public final class FilterEvaluator {
             EmailSource email,
             Predicate<String> folderExists,
             DuplicateTracker duplicates) {
-        if (sizeBytes <= EmailUploader.CHUNK_SIZE_BYTES || !script.readsBody()) {
-            return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists, duplicates);
-        }
-        MemoryBudget.Reservation memory =
-                reserveMemory(FilterEvaluator.class, sizeBytes, MEMORY_TIMEOUT).join();
-        try (memory) {
-            return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists, duplicates);
+        try (MemoryBudget.Reservation memory = sizeBytes <= EmailUploader.CHUNK_SIZE_BYTES || !script.readsBody()
+                ? MemoryBudget.PROCESS.openReservation(Thread.currentThread())
+                : reserveMemory(FilterEvaluator.class, sizeBytes, MEMORY_TIMEOUT)
+                        .join()) {
+            return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists, duplicates, memory);
         }
     }
 
-    /** Like {@link #evaluate}, for a caller that has used {@link #reserveMemory} if the email needs it. */
+    /** Like {@link #evaluate}, but never waits. {@code memory} is empty or from {@link #reserveMemory}, and may grow. */
     public static Verdict evaluateReserved(
             SieveScript script,
             Envelope envelope,
@@ -80,11 +106,12 @@ public final class FilterEvaluator {
             ByteBuffer header,
             EmailSource email,
             Predicate<String> folderExists,
-            DuplicateTracker duplicates) {
+            DuplicateTracker duplicates,
+            MemoryBudget.Reservation memory) {
         SieveInput input = new SieveInput(
                 envelope.getSender(), envelope.getRecipient(), sizeBytes, header, email, folderExists, duplicates);
         Verdict.Builder verdict = Verdict.newBuilder();
-        for (SieveTarget sieveTarget : script.evaluate(input)) {
+        for (SieveTarget sieveTarget : script.evaluate(input, new MemoryMeter(memory))) {
             Target.Builder target =
                     Target.newBuilder().setFolder(sieveTarget.folder()).setCreate(sieveTarget.create());
             if (!sieveTarget.flags().isEmpty()) {

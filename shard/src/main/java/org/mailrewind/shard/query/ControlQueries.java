@@ -24,6 +24,7 @@ import org.mailrewind.model.DomainNames;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Target;
@@ -141,7 +142,13 @@ public final class ControlQueries {
     }
 
     private static ControlResponse testFilter(ShardReader shard, TestFilter request, ByteString page) {
-        SieveScript script = FilterEvaluator.compile(request.getSource());
+        try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(ControlQueries.class)) {
+            return testFilter(shard, request, page, FilterEvaluator.compileNew(request.getSource(), memory));
+        }
+    }
+
+    private static ControlResponse testFilter(
+            ShardReader shard, TestFilter request, ByteString page, SieveScript script) {
         long since = Math.max(
                 request.hasSince() ? Points.resolve(shard, request.getSince()) : shard.getHorizonPosition(),
                 request.hasRewindPoint() ? Points.resolve(shard, request.getRewindPoint()) : 0);

@@ -86,8 +86,7 @@ final class DeliverySearch {
     }
 
     private boolean matchesFrom(HeaderBlock header) {
-        return header.parseAddresses("From").stream()
-                .flatMap(address -> address.getMailboxes().stream())
+        return header.parseMailboxes("From")
                 .anyMatch(from -> request.getSender().equalsIgnoreCase(from.localPart() + "@" + from.domain()));
     }
 

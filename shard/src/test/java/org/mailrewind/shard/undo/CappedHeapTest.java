@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
@@ -21,6 +20,7 @@ import org.mailrewind.client.proto.TimelineFolder;
 import org.mailrewind.client.proto.UndoMailboxView;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.proto.FlagOperation;
+import org.mailrewind.shard.CappedHeap;
 import org.mailrewind.shard.EmbeddedShard;
 import org.mailrewind.shard.ShardOptions;
 import org.mailrewind.shard.machine.Requests;
@@ -39,19 +39,7 @@ class CappedHeapTest {
     @ParameterizedTest
     @EnumSource
     void processSurvives(Case testCase, @TempDir Path directory) throws IOException, InterruptedException {
-        String java = ProcessHandle.current().info().command().orElseThrow();
-        ProcessBuilder builder = new ProcessBuilder(
-                java,
-                "-Xmx96m",
-                "-XX:+ExitOnOutOfMemoryError",
-                getClass().getName(),
-                testCase.name(),
-                directory.toString());
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        Process process = builder.redirectErrorStream(true).start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-
-        assertThat(process.waitFor()).as(output).isZero();
+        CappedHeap.runMain(getClass(), List.of("-Xmx96m"), testCase.name(), directory.toString());
     }
 
     static void main(String[] arguments) throws IOException {
