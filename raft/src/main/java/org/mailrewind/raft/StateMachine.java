@@ -3,13 +3,15 @@ package org.mailrewind.raft;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one group on one node.
  *
- * <p>All methods are called one at a time, each call happening-before the next (the "apply thread"). An exception
+ * <p>Unless stated otherwise, methods are called one at a time, each call happening-before the next (the "apply thread"). An exception
  * from any method but {@link #writeCheckpoint} takes the replica out of service: see {@link #reset()}. A command that
  * is merely invalid must therefore produce a result, not an exception.
  *
@@ -58,9 +60,29 @@ public interface StateMachine<A, R> {
      * The caller syncs and checksums them. The work may continue on another
      * thread while entries apply, and may then include later whole batches, provided that {@link #getAppliedIndex()}
      * says so after an install. Once the future completes, the log up to the current entry may be deleted. A failure
-     * is logged and the checkpoint is attempted again later.
+     * is logged and the checkpoint is attempted again later; after a {@link CorruptCheckpointException}, the state is
+     * {@linkplain #reset() reset} first.
      */
     CompletableFuture<Void> writeCheckpoint(Path directory) throws IOException;
+
+    /**
+     * Verifies a checkpoint against the checksums that its files contain, and repairs what it can. The caller's own
+     * checksums are computed from the disk, so they would certify earlier damage. Any thread may call this, at any time.
+     *
+     * @param verifiedSizes by file name, the size of the prefix that need not be read
+     * @throws CorruptCheckpointException if damage remains
+     * @throws java.util.concurrent.CancellationException if it stops early, as it may once {@code isCancelled} is true
+     */
+    default void verifyCheckpoint(Path directory, Map<String, Long> verifiedSizes, BooleanSupplier isCancelled)
+            throws IOException {}
+
+    /**
+     * Returns whether a repair may overwrite bytes of a checkpoint's file. Then {@link #verifyCheckpoint} alone decides
+     * whether the file is intact. Any thread may call this.
+     */
+    default boolean isRepairedInPlace(String fileName) {
+        return false;
+    }
 
     /**
      * Replaces the state with a checkpoint, written here or on a peer, whose checksums are verified. The files must

@@ -1,5 +1,6 @@
 package org.mailrewind.shard;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * Reads all data of a node's replicas at a bounded rate, so that corruption which no client would find, on a follower
  * or in old mail, is repaired while the other copies are intact. One thread at a time uses an instance.
  *
- * <p>A replica that has just started goes first, and faster: its files have been through a crash or an outage, and
- * the cluster counts on it as soon as it votes.
+ * <p>A replica that has just started, or whose rows have been replaced, goes first, and faster: its files have been
+ * through a crash, an outage or a rebuild, and the cluster counts on it as soon as it votes.
  */
 final class Scrubber {
     static final Duration SLICE_INTERVAL = Duration.ofMillis(200);
@@ -41,12 +42,14 @@ final class Scrubber {
     }
 
     private static final class Progress {
+        final Path generationDirectory;
         final long startSlice;
         ChecksumScan scan = new ChecksumScan();
         long dueSlice;
         boolean firstPass = true;
 
-        Progress(long startSlice) {
+        Progress(Path generationDirectory, long startSlice) {
+            this.generationDirectory = generationDirectory;
             this.startSlice = startSlice;
             dueSlice = startSlice;
         }
@@ -67,7 +70,13 @@ final class Scrubber {
     void verifyNextSlice() {
         slice++;
         progressByReplica.keySet().retainAll(replicas);
-        replicas.forEach(replica -> progressByReplica.computeIfAbsent(replica, _ -> new Progress(slice)));
+        for (Target replica : replicas) {
+            Path generationDirectory = replica.getDatabase().getGenerationDirectory();
+            Progress progress = progressByReplica.get(replica);
+            if (progress == null || !progress.generationDirectory.equals(generationDirectory)) {
+                progressByReplica.put(replica, new Progress(generationDirectory, slice));
+            }
+        }
         progressByReplica.entrySet().stream()
                 .filter(entry -> entry.getValue().dueSlice <= slice)
                 .min(Map.Entry.comparingByValue(PRIORITY))

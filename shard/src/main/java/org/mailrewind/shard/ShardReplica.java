@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.MailboxResponse;
@@ -173,23 +175,35 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         if (pointer == null) {
             rebuildIfCorrupt(failure);
         } else if (valuesInRepair.add(pointer)) {
-            List<NodeAddress> peers = getGroup().listLastKnownReplicas().stream()
-                    .filter(voter -> !voter.equals(raftNode.getAddress()))
-                    .toList();
-            var _ = new ValueRepairer(this, resources)
-                    .repairValue(pointer, peers)
-                    .whenComplete((_, repairFailure) -> {
-                        if (repairFailure == null) {
-                            LOG.error(
-                                    "Shard {} has repaired the damaged {} from a peer; check the disk", shard, pointer);
-                            resources.corruptions.increment();
-                        } else {
-                            LOG.warn("Shard {} cannot repair {}: {}", shard, pointer, repairFailure.toString());
+            var _ = repairFromPeers(pointer, value -> database.repairSegmentValue(pointer, value))
+                    .thenAccept(repaired -> {
+                        if (!repaired) {
                             rebuildIfCorrupt(failure);
                         }
                         valuesInRepair.remove(pointer);
                     });
         }
+    }
+
+    /** The result says whether a peer has supplied the value and {@code writer} has stored it. */
+    private CompletableFuture<Boolean> repairFromPeers(ValuePointer pointer, Consumer<byte[]> writer) {
+        // The group verifies its checkpoint while it starts, so this must not wait for the start.
+        List<NodeAddress> replicas =
+                group.state() == Future.State.SUCCESS ? getGroup().listLastKnownReplicas() : List.of();
+        List<NodeAddress> peers = replicas.stream()
+                .filter(peer -> !peer.equals(raftNode.getAddress()))
+                .toList();
+        return new ValueRepairer(this, resources)
+                .repairValue(pointer, peers, writer)
+                .handle((_, failure) -> {
+                    if (failure == null) {
+                        LOG.error("Shard {} has repaired the damaged {} from a peer; check the disk", shard, pointer);
+                        resources.corruptions.increment();
+                    } else {
+                        LOG.warn("Shard {} cannot repair {}: {}", shard, pointer, failure.toString());
+                    }
+                    return failure == null;
+                });
     }
 
     /** Takes the replica out of service if {@code failure} was caused by corrupt data. */
@@ -325,6 +339,11 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         public void onStateReplacement() {
             rebuilding = true;
             digests.discardDigest();
+        }
+
+        @Override
+        public boolean repairValue(ValuePointer pointer, Consumer<byte[]> writer) {
+            return repairFromPeers(pointer, writer).join();
         }
 
         @Override

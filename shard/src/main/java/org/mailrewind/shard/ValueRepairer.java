@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcMethod;
 import org.mailrewind.rpc.RpcServer;
@@ -38,8 +39,8 @@ record ValueRepairer(ShardReplica replica, NodeResources resources) {
                         resources.requestPool));
     }
 
-    /** Asks {@code peers} in turn. The result fails if none supplies a value with the pointer's checksum. */
-    CompletableFuture<Void> repairValue(ValuePointer pointer, List<NodeAddress> peers) {
+    /** Asks {@code peers} in turn. The result fails if none supplies a value that {@code writer} accepts. */
+    CompletableFuture<Void> repairValue(ValuePointer pointer, List<NodeAddress> peers, Consumer<byte[]> writer) {
         SegmentValueReference reference = SegmentValueReference.newBuilder()
                 .setShard(replica.getShard())
                 .setSegmentNumber(pointer.segmentNumber())
@@ -53,11 +54,7 @@ record ValueRepairer(ShardReplica replica, NodeResources resources) {
             result = result.exceptionallyCompose(_ -> resources
                     .rpcClient
                     .call(peer, READ_VALUE, reference, TIMEOUT)
-                    .thenAcceptAsync(
-                            value -> replica.getDatabase()
-                                    .repairSegmentValue(
-                                            pointer, value.getValue().toByteArray()),
-                            resources.requestPool));
+                    .thenAcceptAsync(value -> writer.accept(value.getValue().toByteArray()), resources.requestPool));
         }
         return result;
     }

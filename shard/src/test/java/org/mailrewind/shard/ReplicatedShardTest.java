@@ -1,5 +1,6 @@
 package org.mailrewind.shard;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -226,6 +227,58 @@ class ReplicatedShardTest {
         waitUntil(() -> sumCounters("mailrewind.shard.corruptions") > 0);
         assertThat(files.getFirst()).hasSameBinaryContentAs(files.getLast());
         assertThat(sumCounters("mailrewind.raft.failures")).isZero();
+    }
+
+    @Test
+    void checkpointRepairsABodyThatWasDamagedBeforeIt() throws Exception {
+        level = FeatureLevel.RELEASE_0_2;
+        byte[] email = createLargeEmail();
+        deliverEmail(email);
+        for (Node node : nodes) {
+            waitUntilServing(node);
+            waitUntil(() -> node.directory().resolve(BODY_SEGMENT).toFile().length() >= email.length);
+        }
+        Path file = nodes.getFirst().directory().resolve(BODY_SEGMENT);
+        Files.write(file, new byte[4], StandardOpenOption.WRITE);
+
+        getGroup(nodes.getFirst(), 0).writeCheckpoint().join();
+
+        assertThat(file).hasSameBinaryContentAs(nodes.getLast().directory().resolve(BODY_SEGMENT));
+        assertThat(sumCounters("mailrewind.raft.failures")).isZero();
+    }
+
+    @Test
+    void tableFileThatWasDamagedBeforeACheckpointIsReplaced() throws Exception {
+        Node damaged = nodes.getFirst();
+        waitUntilServing(damaged);
+        // Closing the database flushes the row.
+        addStrayRow(damaged, "stray");
+        waitUntilServing(damaged);
+        Path table = findTableFiles(damaged, "stray").getFirst();
+        String content = Files.readString(table, ISO_8859_1).replace("stray", "wrong");
+        Files.writeString(table, content, ISO_8859_1, StandardOpenOption.WRITE);
+
+        // It fails, unless the scrub has had the state rebuilt already.
+        getGroup(damaged, 0).writeCheckpoint().exceptionally(_ -> null).join();
+
+        waitUntil(() -> sumCounters("mailrewind.raft.failures") > 0);
+        waitUntilServing(damaged);
+        getGroup(damaged, 0).writeCheckpoint().join();
+        damaged.host().stopReplica(0);
+        assertThat(findTableFiles(damaged, "wrong")).isEmpty();
+    }
+
+    private static List<Path> findTableFiles(Node node, String content) throws IOException {
+        List<Path> tables = new ArrayList<>();
+        try (Stream<Path> files = Files.walk(node.directory().resolve("shard-0"))) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".sst")).toList()) {
+                if (Files.readString(file, ISO_8859_1).contains(content)) {
+                    tables.add(file);
+                }
+            }
+        }
+        return tables;
     }
 
     @Test

@@ -63,6 +63,19 @@ class ScrubberTest {
         assertThat(running.corrupt).isTrue();
     }
 
+    @Test
+    void installedCheckpointIsVerifiedAtOnce() throws IOException {
+        Replica source = startReplica(2);
+        Replica rebuilt = startReplica(0);
+        verifySlices(10);
+        source.database.writeCheckpoint(root.resolve("checkpoint"));
+        rebuilt.database.install(root.resolve("checkpoint"));
+        rebuilt.damageLastRow();
+
+        verifySlices(2);
+        assertThat(rebuilt.corrupt).isTrue();
+    }
+
     private void verifySlices(long sliceCount) {
         for (long i = 0; i < sliceCount; i++) {
             scrubber.verifyNextSlice();

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +24,21 @@ import org.mailrewind.raft.GrowingFiles;
 import org.mailrewind.raft.proto.CheckpointManifest;
 import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.raft.wal.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A checkpoint directory: the state machine's files under a prefix, and a manifest with their checksums. The library
  * moves these directories into place, and when downloading one it skips the files whose checksums it already has.
  */
 record Checkpoint(Path directory) {
+    private static final Logger LOG = LoggerFactory.getLogger(Checkpoint.class);
+
     static final String MANIFEST = "manifest";
-    private static final String FILE_PREFIX = "state.";
+    static final String FILE_PREFIX = "state.";
+
+    /** An empty file with this prefix keeps the next checkpoint from taking over a file's checksum. */
+    private static final String OUTDATED_CHECKSUM_PREFIX = "outdated-checksum.";
 
     /** The checkpoint differs from what was written. */
     static final class DamagedException extends IOException {
@@ -66,7 +74,8 @@ record Checkpoint(Path directory) {
                 CheckpointManifest.File known = knownFiles.get(name);
                 boolean shared = known != null
                         && known.getSize() <= sizeBytes
-                        && previous.orElseThrow().holdsSameFile(name, target);
+                        && previous.orElseThrow().holdsSameFile(name, target)
+                        && Files.notExists(previous.orElseThrow().resolveOutdatedChecksumMarker(name));
                 FileChecksum checksum = known != null && shared ? FileChecksum.of(known) : FileChecksum.EMPTY;
                 if (!shared || checksum.sizeBytes() < sizeBytes) {
                     DurableFiles.sync(target);
@@ -88,8 +97,32 @@ record Checkpoint(Path directory) {
         return directory.resolve(FILE_PREFIX + name);
     }
 
+    private Path resolveOutdatedChecksumMarker(String name) {
+        return directory.resolve(OUTDATED_CHECKSUM_PREFIX + name);
+    }
+
+    /** Records that the state machine's file {@code name} differs from the manifest without being damaged. */
+    void markChecksumOutdated(String name) {
+        try {
+            Files.write(resolveOutdatedChecksumMarker(name), new byte[0]);
+        } catch (IOException e) {
+            LOG.warn("The next checkpoint keeps the outdated checksum of {}: {}", resolveFile(name), e.toString());
+        }
+    }
+
     private boolean holdsSameFile(String name, Path other) throws IOException {
-        return Files.exists(resolveFile(name)) && Files.isSameFile(resolveFile(name), other);
+        return Files.exists(resolveFile(name)) && Files.exists(other) && Files.isSameFile(resolveFile(name), other);
+    }
+
+    /** Returns, by name, the size in this checkpoint of each file that has a hard link in {@code otherDirectory}. */
+    Map<String, Long> findSharedSizes(Path otherDirectory) throws IOException {
+        Map<String, Long> sizes = new HashMap<>();
+        for (CheckpointManifest.File file : listFilesIfIntact().values()) {
+            if (holdsSameFile(file.getName(), otherDirectory.resolve(file.getName()))) {
+                sizes.put(file.getName(), file.getSize());
+            }
+        }
+        return sizes;
     }
 
     private Map<String, CheckpointManifest.File> listFilesIfIntact() {
@@ -127,28 +160,59 @@ record Checkpoint(Path directory) {
         }
     }
 
-    /** Reads every file, and throws {@link DamagedException} if one differs from the manifest. */
-    void verify() throws IOException {
-        verifyLibraryListing();
+    /** Reads the selected files, and throws {@link DamagedException} if one differs from the manifest. */
+    void verifyChecksums(Predicate<String> isSelected) throws IOException {
         for (CheckpointManifest.File expected : readManifest().getFilesList()) {
-            verifyFile(resolveFile(expected.getName()), FileChecksum.of(expected));
+            if (isSelected.test(expected.getName())) {
+                verifyFile(resolveFile(expected.getName()), FileChecksum.of(expected));
+            }
         }
+    }
+
+    /**
+     * Reads the selected files, whose content is intact, and returns whether the checksum of any is outdated.
+     *
+     * @throws DamagedException if one is missing, truncated or unreadable
+     */
+    boolean markOutdatedChecksums(Predicate<String> isSelected) throws IOException {
+        boolean outdated = false;
+        for (CheckpointManifest.File file : readManifest().getFilesList()) {
+            if (isSelected.test(file.getName())) {
+                FileChecksum actual = computeChecksum(resolveFile(file.getName()), file.getSize());
+                if (actual.sizeBytes() != file.getSize()) {
+                    throw createMismatchError(resolveFile(file.getName()));
+                }
+                if (actual.crc() != file.getCrc32C()) {
+                    markChecksumOutdated(file.getName());
+                    outdated = true;
+                }
+            }
+        }
+        return outdated;
     }
 
     /** Throws {@link DamagedException} if {@code path} is missing, is unreadable or does not start with {@code expected}. */
     static void verifyFile(Path path, FileChecksum expected) throws IOException {
-        boolean intact;
+        if (!computeChecksum(path, expected.sizeBytes()).equals(expected)) {
+            throw createMismatchError(path);
+        }
+    }
+
+    private static FileChecksum computeChecksum(Path path, long sizeBytes) throws IOException {
+        if (!Files.exists(path)) {
+            throw createMismatchError(path);
+        }
         try {
-            intact = Files.exists(path)
-                    && FileChecksum.compute(path, 0, expected.sizeBytes()).equals(expected);
+            return FileChecksum.compute(path, 0, sizeBytes);
         } catch (FileSystemException e) {
             throw e; // A failure to open, as for lack of file descriptors, says nothing about the content.
         } catch (IOException e) {
             throw createReadError(path, e);
         }
-        if (!intact) {
-            throw new DamagedException("checkpoint file " + path + " is missing or fails its checksum", null);
-        }
+    }
+
+    private static DamagedException createMismatchError(Path path) {
+        return new DamagedException("checkpoint file " + path + " is missing or fails its checksum", null);
     }
 
     private static DamagedException createReadError(Path path, IOException cause) {

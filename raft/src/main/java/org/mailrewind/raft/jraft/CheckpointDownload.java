@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
 import java.io.IOException;
@@ -20,11 +21,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.CorruptCheckpointException;
 import org.mailrewind.raft.jraft.RemoteCheckpoint.TransferException;
 import org.mailrewind.raft.wal.DurableFiles;
 import org.slf4j.Logger;
@@ -32,8 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Downloads what the replica lacks of the leader's checkpoint. It stops at the first failure and keeps the completed files for the next attempt.
- * It starts only if the {@link DownloadLimiter} admits it; otherwise the leader repeats its offer. Each file is verified
- * before the checkpoint replaces the local one.
+ * It starts only if the {@link DownloadLimiter} admits it; otherwise the leader repeats its offer. The checksums and the content
+ * of the files are verified before the checkpoint replaces the local one.
  *
  * <p>It replaces the library's copier, which after one failure spends two seconds on each remaining file, and which
  * throws on every later attempt once it has kept a file that the next checkpoint lacks.
@@ -59,13 +63,39 @@ final class CheckpointDownload extends SnapshotCopier {
         private final Path downloadDirectory;
         private final DownloadLimiter limiter;
         private final Listener listener;
+        private final CheckpointVerifier verifier;
         private volatile @Nullable SnapshotReader latestDownload;
+        /** Set once a download has had damage in an unknown file, which may have been a reused one. */
+        private volatile boolean localFilesSuspect;
 
-        Storage(Path directory, RaftOptions options, DownloadLimiter limiter, Listener listener) {
-            super(directory.toString(), null, options);
+        Storage(CheckpointVerifier verifier, RaftOptions options, DownloadLimiter limiter, Listener listener) {
+            super(verifier.directory().getCheckpointRoot().toString(), null, options);
+            this.verifier = verifier;
             this.limiter = limiter;
             this.listener = listener;
-            downloadDirectory = directory.resolve(GroupDirectory.DOWNLOAD_DIRECTORY);
+            downloadDirectory = verifier.directory().getCheckpointRoot().resolve(GroupDirectory.DOWNLOAD_DIRECTORY);
+        }
+
+        private boolean isRepairedInPlace(String name) {
+            return name.startsWith(Checkpoint.FILE_PREFIX)
+                    && verifier.stateMachine().isRepairedInPlace(name.substring(Checkpoint.FILE_PREFIX.length()));
+        }
+
+        /**
+         * Returns a reader that does not keep the latest checkpoint on disk, because the library never closes the reader of
+         * a download. It writes no other checkpoint before it has loaded that one.
+         */
+        private SnapshotReader openWithoutReference(RaftOptions options) throws IOException {
+            Checkpoint latest = verifier.directory().findLatestCheckpoint().orElseThrow();
+            SnapshotReader reader = new LocalSnapshotReader(
+                    this, null, null, options, latest.directory().toString()) {
+                @Override
+                public void close() {}
+            };
+            if (!reader.init(null)) {
+                throw new IOException("cannot open " + latest);
+            }
+            return reader;
         }
 
         private void deleteListingIfDamaged() throws IOException {
@@ -92,6 +122,7 @@ final class CheckpointDownload extends SnapshotCopier {
 
     private final Storage storage;
     private final RemoteCheckpoint source;
+    private final RaftOptions options;
     private final LocalSnapshotMetaTable remoteFiles;
     private final CountDownLatch ended = new CountDownLatch(1);
     private @Nullable SnapshotReader reader;
@@ -99,6 +130,7 @@ final class CheckpointDownload extends SnapshotCopier {
     private CheckpointDownload(Storage storage, RemoteCheckpoint source, RaftOptions options) {
         this.storage = storage;
         this.source = source;
+        this.options = options;
         remoteFiles = new LocalSnapshotMetaTable(options);
     }
 
@@ -111,7 +143,7 @@ final class CheckpointDownload extends SnapshotCopier {
                 } else {
                     downloadCheckpoint(permit);
                 }
-            } catch (TransferException e) {
+            } catch (TransferException | CancellationException e) {
                 // With the code EIO, which may be the leader's, the library would take this replica out of service.
                 setError(RaftError.EINTERNAL, "%s", e.getMessage());
             } catch (Checkpoint.DamagedException e) {
@@ -174,16 +206,43 @@ final class CheckpointDownload extends SnapshotCopier {
                 fetchFile(name, previous, writer);
                 missingBytes -= getRemoteChecksum(name).sizeBytes();
             }
+            syncListing(writer);
+            verifyDownload(previous, writer);
         } catch (TransferException | Checkpoint.DamagedException e) {
             // The next attempt need not read the listed files.
             syncListing(writer);
             throw e;
         }
-        syncListing(writer);
-        new Checkpoint(storage.downloadDirectory).verifyLibraryListing();
         writer.close();
-        reader = storage.open();
+        reader = storage.openWithoutReference(options);
         storage.latestDownload = reader;
+    }
+
+    /** Deletes the files that may be damaged, so that the next attempt fetches them again. */
+    private void verifyDownload(@Nullable SnapshotReader previous, LocalSnapshotWriter writer) throws IOException {
+        Checkpoint download = new Checkpoint(storage.downloadDirectory);
+        download.verifyLibraryListing();
+        try {
+            storage.verifier.verifyContent(
+                    download,
+                    Optional.ofNullable(previous).map(local -> new Checkpoint(Path.of(local.getPath()))),
+                    source::isCancelled);
+        } catch (Checkpoint.DamagedException e) {
+            String damagedName =
+                    e.getCause() instanceof CorruptCheckpointException corruption ? corruption.getFileName() : null;
+            if (damagedName == null) {
+                storage.localFilesSuspect = true;
+            }
+            for (String name : List.copyOf(writer.listFiles())) {
+                if (damagedName == null
+                        ? !storage.isRepairedInPlace(name)
+                        : name.equals(Checkpoint.FILE_PREFIX + damagedName)) {
+                    writer.removeFile(name);
+                    Files.deleteIfExists(Path.of(writer.getPath(), name));
+                }
+            }
+            throw e;
+        }
     }
 
     private FileChecksum getRemoteChecksum(String name) {
@@ -205,7 +264,7 @@ final class CheckpointDownload extends SnapshotCopier {
     private long linkLocalFiles(SnapshotReader previous, LocalSnapshotWriter writer) throws IOException {
         long unsharedBytes = 0;
         for (String name : previous.listFiles()) {
-            if (!holdsRemoteFile(previous, name)) {
+            if (!holdsRemoteFile(previous, name) || (storage.localFilesSuspect && !storage.isRepairedInPlace(name))) {
                 unsharedBytes += FileChecksum.of((LocalFileMeta) previous.getFileMeta(name))
                         .sizeBytes();
             } else if (writer.getFileMeta(name) == null) {
@@ -324,12 +383,18 @@ final class CheckpointDownload extends SnapshotCopier {
                 && local.append(suffix).equals(expected)
                 && tryCopyPrefix(Path.of(previous.getPath(), name), prefixBytes, channel)
                 && startsWith(target, local);
-        if (!copied
-                && !source.copyRange(name, 0, prefixBytes, channel)
-                        .append(suffix)
-                        .equals(expected)) {
+        FileChecksum actual = copied
+                ? expected
+                : source.copyRange(name, 0, prefixBytes, channel).append(suffix);
+        if (actual.equals(expected)) {
+            return;
+        }
+        if (actual.sizeBytes() != expected.sizeBytes() || !storage.isRepairedInPlace(name)) {
             throw new Checkpoint.DamagedException("the leader's checkpoint file " + name + " fails its checksum", null);
         }
+        // Either the file or the leader's checksum is wrong. The content decides, on both nodes.
+        new Checkpoint(storage.downloadDirectory).markChecksumOutdated(name.substring(Checkpoint.FILE_PREFIX.length()));
+        storage.listener.onDamagedDownload();
     }
 
     private static boolean tryCopyPrefix(Path file, long prefixBytes, FileChannel target) {

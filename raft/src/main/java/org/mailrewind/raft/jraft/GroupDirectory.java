@@ -3,11 +3,13 @@ package org.mailrewind.raft.jraft;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.mailrewind.raft.fence.LogPosition;
@@ -19,6 +21,7 @@ final class GroupDirectory {
     /** The library's name for the directory in which a checkpoint is assembled or downloaded. */
     static final String DOWNLOAD_DIRECTORY = "temp";
 
+    private static final String VERIFICATION_DIRECTORY = "verifying";
     private static final String STARTED_EMPTY_MARKER = "started-empty";
     private static final String DIVERGED_MARKER = "diverged";
 
@@ -30,6 +33,19 @@ final class GroupDirectory {
 
     void create() throws IOException {
         DurableFiles.createDirectories(getCheckpointRoot());
+        FileUtils.deleteDirectory(root.resolve(VERIFICATION_DIRECTORY).toFile());
+    }
+
+    /** Returns a unique path that does not exist, for the state machine's view of a checkpoint that it verifies. */
+    Path createVerificationPath() throws IOException {
+        Path parent = root.resolve(VERIFICATION_DIRECTORY);
+        try {
+            // Unlike createDirectories, it does not create the directory of a deleted group again.
+            Files.createDirectory(parent);
+        } catch (FileAlreadyExistsException _) {
+            // An earlier verification has created it.
+        }
+        return parent.resolve(UUID.randomUUID().toString());
     }
 
     Path getCheckpointRoot() {

@@ -102,7 +102,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         this.applyProbe = context.applyMonitor().new Probe();
         this.checkpoints = new CheckpointScheduler(context, node, log, directory);
         this.checkpointStorage = new CheckpointDownload.Storage(
-                directory.getCheckpointRoot(), new RaftOptions(), context.downloadLimiter(), this);
+                new CheckpointVerifier(stateMachine, directory), new RaftOptions(), context.downloadLimiter(), this);
     }
 
     /** Loads the checkpoint and the log; on failure the replica is out of service. Blocks. */

@@ -61,6 +61,10 @@ final class RemoteCheckpoint {
         awaitedChunk.completeExceptionally(new TransferException("cancelled"));
     }
 
+    boolean isCancelled() {
+        return cancelled;
+    }
+
     void checkNotCancelled() throws TransferException {
         if (cancelled) {
             throw new TransferException("cancelled");

@@ -64,8 +64,13 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
     void verifyCheckpoint() throws IOException {
         Optional<Checkpoint> checkpoint = directory.findLatestCheckpoint();
         if (checkpoint.isPresent()) {
-            checkpoint.get().verify();
+            verifyCheckpoint(checkpoint.get());
         }
+    }
+
+    /** See {@link CheckpointVerifier#verifyCheckpoint}. */
+    boolean verifyCheckpoint(Checkpoint checkpoint) throws IOException {
+        return new CheckpointVerifier(stateMachine, directory).verifyCheckpoint(checkpoint);
     }
 
     /** Reads the entries after the checkpoint, and throws {@link DamagedLogException} at the first damaged one. */

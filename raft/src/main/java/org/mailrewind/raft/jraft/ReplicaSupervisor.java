@@ -316,17 +316,18 @@ final class ReplicaSupervisor<A, R> {
         }
         // While it is open, a newer checkpoint does not delete this one.
         try (SnapshotReader checkpoint = running.openCheckpoint()) {
-            if (checkpoint != null) {
-                new Checkpoint(Path.of(checkpoint.getPath())).verify();
-            } else {
+            if (checkpoint == null) {
                 storage.verifyCheckpoint();
+            } else if (!storage.verifyCheckpoint(new Checkpoint(Path.of(checkpoint.getPath())))) {
+                // A peer of release 0.2.0 cannot download a file with an outdated checksum.
+                var _ = running.writeCheckpoint();
             }
             storage.verifyLog();
         } catch (Checkpoint.DamagedException e) {
             running.fail(RecoveryAction.RESET_STATE, e);
         } catch (DamagedLogException e) {
             running.fail(RecoveryAction.REPAIR_LOG, e);
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             LOG.warn("Failed to verify the data of group {}", groupId, e);
             return null;
         }

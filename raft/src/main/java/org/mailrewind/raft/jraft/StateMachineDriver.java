@@ -14,7 +14,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.CorruptCheckpointException;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.proto.CheckpointManifest;
 import org.mailrewind.raft.wal.GroupLog;
@@ -122,17 +124,25 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
 
     private void assembleCheckpoint(Path staging, SnapshotWriter writer, long includedIndex) {
         try {
-            Checkpoint.assemble(
-                    staging, writer, writer.getCurrentMeta(), includedIndex, directory.findLatestCheckpoint());
+            Optional<Checkpoint> previous = directory.findLatestCheckpoint();
+            new CheckpointVerifier(stateMachine, directory)
+                    .verifyFiles(staging, previous, () -> !listener.isInService());
+            Checkpoint.assemble(staging, writer, writer.getCurrentMeta(), includedIndex, previous);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** Any code but EIO leaves the replica in service. */
+    /** Only damage takes the replica out of service. The library would do so for the code EIO. */
     private void finishCheckpoint(Closure done, @Nullable Throwable failure) {
         if (failure != null) {
             LOG.warn("Failed to write a checkpoint in {}", directory.getCheckpointRoot(), failure);
+        }
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof Checkpoint.DamagedException || cause instanceof CorruptCheckpointException) {
+                listener.fail(RecoveryAction.RESET_STATE, cause);
+                break;
+            }
         }
         Status status = failure == null ? Status.OK() : new Status(RaftError.ECANCELED, "%s", failure);
         Workers.runBlocking(() -> done.run(status));
@@ -151,7 +161,7 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
             }
             if (manifest.getCommandIndex() > commandIndex) {
                 if (!listener.isLatestDownload(reader)) {
-                    checkpoint.verify();
+                    new CheckpointVerifier(stateMachine, directory).verifyCheckpoint(checkpoint);
                 }
                 Path staging = directory.clearStagingDirectory();
                 checkpoint.linkFilesInto(staging);

@@ -1,6 +1,7 @@
 package org.mailrewind.raft.jraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
@@ -16,6 +17,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +30,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,7 +38,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.raft.CorruptCheckpointException;
 import org.mailrewind.raft.GrowingFiles;
+import org.mailrewind.raft.StateMachine;
 
 class CheckpointDownloadTest implements CheckpointDownload.Listener {
     private static final long RESERVE_BYTES = 1000;
@@ -55,10 +60,111 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
     @BeforeEach
     void createStorages() {
         LibrarySetup.initialize();
-        leader = new CheckpointDownload.Storage(root.resolve("leader"), new RaftOptions(), limiter, this);
-        follower = new CheckpointDownload.Storage(root.resolve("follower"), new RaftOptions(), limiter, this);
+        leader = createStorage(new GroupDirectory(root.resolve("leader")));
+        follower = createStorage(new GroupDirectory(root.resolve("follower")));
         leader.setServerAddr(new Endpoint("leader", 1));
         assertThat(leader.init(null) && follower.init(null)).isTrue();
+    }
+
+    /** A file whose name starts with "checked" is intact if its content starts with "state.". */
+    private static final class NamedFiles implements StateMachine<Void, Void> {
+        @Override
+        public void verifyCheckpoint(Path directory, Map<String, Long> verifiedSizes, BooleanSupplier isCancelled)
+                throws IOException {
+            for (String name : directory.toFile().list((_, file) -> file.startsWith("checked"))) {
+                if (!Files.readString(directory.resolve(name)).startsWith("state.")) {
+                    throw new CorruptCheckpointException(name, new IOException(name + " is damaged"));
+                }
+            }
+        }
+
+        @Override
+        public boolean isRepairedInPlace(String fileName) {
+            return fileName.equals("checked-repairable");
+        }
+
+        @Override
+        public long getAppliedIndex() {
+            return 0;
+        }
+
+        @Override
+        public Void apply(long index, ByteString command, Void attachment) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<Void> writeCheckpoint(Path directory) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void installCheckpoint(Path directory) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void reset() {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    /** Writes what release 0.2.0 wrote after damage: a manifest with the checksum of the damaged bytes. */
+    private Path writeCheckpointThatCertifiesDamage(String name) throws IOException {
+        Path staging = Files.createDirectory(root.resolve("staging"));
+        Files.writeString(staging.resolve("a"), "state.a");
+        Files.writeString(staging.resolve(name), "XXXXX." + name);
+        assembleCheckpoint(1, staging);
+        return root.resolve("leader/checkpoints/snapshot_1/state." + name);
+    }
+
+    private boolean verifyLeader(long index) throws IOException {
+        return new CheckpointVerifier(new NamedFiles(), new GroupDirectory(root.resolve("leader")))
+                .verifyCheckpoint(new Checkpoint(root.resolve("leader/checkpoints/snapshot_" + index)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"checked-table", "checked-repairable"})
+    void damageWithAMatchingChecksumIsNeitherDownloadedNorAProof(String name) throws Exception {
+        writeCheckpointThatCertifiesDamage(name);
+
+        assertThat(download(Integer.MAX_VALUE).isOk()).isFalse();
+        assertThat(events).containsExactly("damage");
+        assertThat(root.resolve("follower/checkpoints/snapshot_1")).doesNotExist();
+        assertThatThrownBy(() -> verifyLeader(1)).isInstanceOf(Checkpoint.DamagedException.class);
+    }
+
+    @Test
+    void repairedFileIsIntactAndTheNextCheckpointRecomputesItsChecksum() throws Exception {
+        Path file = writeCheckpointThatCertifiesDamage("checked-repairable");
+        assertThat(download(Integer.MAX_VALUE).isOk()).isFalse();
+        Files.writeString(file, "state.checked-repairable");
+
+        assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.checked-repairable");
+        assertThat(requestedFiles).containsExactly("state.checked-repairable");
+        assertThat(verifyLeader(1)).isFalse();
+
+        Path staging = Files.createDirectory(root.resolve("staging"));
+        Files.createLink(staging.resolve("checked-repairable"), file);
+        assembleCheckpoint(2, staging);
+        assertThat(verifyLeader(2)).isTrue();
+    }
+
+    private CheckpointDownload.Storage createStorage(GroupDirectory directory) {
+        return new CheckpointDownload.Storage(
+                new CheckpointVerifier(new NamedFiles(), directory), new RaftOptions(), limiter, this);
+    }
+
+    @Test
+    void downloadIsDeletedByTheNextCheckpointAlthoughItsReaderIsNeverClosed() throws Exception {
+        writeCheckpoint(1, "state.a");
+        assertThat(download(Integer.MAX_VALUE).getReader().load()).isNotNull();
+        assertThat(root.resolve("follower/checkpoints/snapshot_1")).exists();
+
+        writeCheckpoint(2, "state.b");
+        assertHoldsFiles(download(Integer.MAX_VALUE), "state.b");
+        assertThat(root.resolve("follower/checkpoints/snapshot_1")).doesNotExist();
+        assertThat(root.resolve("follower/checkpoints/snapshot_2")).exists();
     }
 
     @Test
@@ -66,7 +172,7 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
         writeCheckpoint(1, "state.a", "state.b", "state.c", "state.d");
         assertThat(download(2).isOk()).isFalse();
         assertThat(requestedFiles).hasSize(3);
-        assertThat(root.resolve("follower/temp").resolve(requestedFiles.getLast()))
+        assertThat(root.resolve("follower/checkpoints/temp").resolve(requestedFiles.getLast()))
                 .doesNotExist();
 
         assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.b", "state.c", "state.d");
@@ -110,7 +216,7 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
         writeGrowingCheckpoint(1, 1000);
         download(Integer.MAX_VALUE).getReader().close();
         if (damaged) {
-            Files.write(root.resolve("follower/snapshot_1/state.growing"), new byte[1000]);
+            Files.write(root.resolve("follower/checkpoints/snapshot_1/state.growing"), new byte[1000]);
         }
 
         byte[] content = writeGrowingFile(damaged ? 1 : 2, 3000);
@@ -122,14 +228,14 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
     @Test
     void reusesTheIntactFilesOfADiscardedCheckpoint() throws Exception {
         GroupDirectory directory = new GroupDirectory(root.resolve("group"));
-        follower = new CheckpointDownload.Storage(directory.getCheckpointRoot(), new RaftOptions(), limiter, this);
+        follower = createStorage(directory);
         writeCheckpoint(1, "state.a", "state.b", "state.c");
         assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.b", "state.c");
         Files.writeString(directory.getCheckpointRoot().resolve("snapshot_1/state.b"), "damaged");
 
         directory.recycleCheckpoints();
         assertThat(directory.findLatestCheckpoint()).isEmpty();
-        follower = new CheckpointDownload.Storage(directory.getCheckpointRoot(), new RaftOptions(), limiter, this);
+        follower = createStorage(directory);
         writeCheckpoint(2, "state.a", "state.b");
         assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.b");
         assertThat(requestedFiles).containsExactly("state.b");
@@ -140,7 +246,10 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
         byte[] content = writeGrowingFile(1, 3000);
         writeGrowingCheckpoint(1, 1000);
         Path otherLink = Files.write(root.resolve("live"), content);
-        Files.createLink(Files.createDirectories(root.resolve("follower/temp")).resolve("state.growing"), otherLink);
+        Files.createLink(
+                Files.createDirectories(root.resolve("follower/checkpoints/temp"))
+                        .resolve("state.growing"),
+                otherLink);
 
         assertHoldsPrefix(download(Integer.MAX_VALUE), content, 1000);
         assertThat(requestedFiles).isEmpty();
@@ -165,7 +274,7 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
     @Test
     void truncatedFileOfTheLeaderIsDamage() throws Exception {
         writeCheckpoint(1, "state.a");
-        Files.writeString(root.resolve("leader/snapshot_1/state.a"), "state");
+        Files.writeString(root.resolve("leader/checkpoints/snapshot_1/state.a"), "state");
 
         assertThat(download(Integer.MAX_VALUE).isOk()).isFalse();
         assertThat(events).containsExactly("damage");
@@ -227,7 +336,7 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
         freeBytes = RESERVE_BYTES + FILE_BYTES;
 
         assertThat(download(Integer.MAX_VALUE).isOk()).isFalse();
-        assertThat(root.resolve("follower/temp")).doesNotExist();
+        assertThat(root.resolve("follower/checkpoints/temp")).doesNotExist();
         assertThat(events).containsExactly("shortage of " + FILE_BYTES);
     }
 
@@ -236,11 +345,11 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
         writeCheckpoint(1, "state.a");
         assertHoldsFiles(download(Integer.MAX_VALUE), "state.a");
         writeCheckpoint(2, "state.b");
-        Files.writeString(root.resolve("leader/snapshot_2/state.b"), "damaged");
+        Files.writeString(root.resolve("leader/checkpoints/snapshot_2/state.b"), "damaged");
 
         assertThat(download(Integer.MAX_VALUE).isOk()).isFalse();
         assertThat(events).containsExactly("damage");
-        assertThat(root.resolve("follower/snapshot_1/state.a")).exists();
+        assertThat(root.resolve("follower/checkpoints/snapshot_1/state.a")).exists();
     }
 
     @Override
@@ -262,7 +371,7 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
     }
 
     private void assembleCheckpoint(long index, Path staging) throws IOException {
-        Checkpoint previous = new Checkpoint(root.resolve("leader/snapshot_" + (index - 1)));
+        Checkpoint previous = new Checkpoint(root.resolve("leader/checkpoints/snapshot_" + (index - 1)));
         try (SnapshotWriter writer = leader.create()) {
             SnapshotMeta metadata = SnapshotMeta.newBuilder()
                     .setLastIncludedIndex(index)

@@ -2,13 +2,18 @@ package org.mailrewind.shard.machine;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.raft.CorruptCheckpointException;
 import org.mailrewind.raft.GrowingFiles;
 import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.StateMachine;
@@ -20,8 +25,10 @@ import org.mailrewind.store.ChangeListener;
 import org.mailrewind.store.LostContent;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.kv.CheckpointScan;
 import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.StorageException;
+import org.mailrewind.store.kv.ValuePointer;
 import org.mailrewind.store.segment.ReplaySegments;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +62,11 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
         /** The rows are about to be replaced by a checkpoint's or by none. It never happens during a leadership. */
         default void onStateReplacement() {}
+
+        /** See {@link CheckpointScan.Repairer}. Any thread may call this. */
+        default boolean repairValue(ValuePointer pointer, Consumer<byte[]> writer) {
+            return false;
+        }
     }
 
     /** Applies an encoded undo command, deterministically. An exception rolls the command back. */
@@ -148,7 +160,36 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     @Override
     public CompletableFuture<Void> writeCheckpoint(Path directory) {
         return CompletableFuture.runAsync(
-                () -> GrowingFiles.writeSizes(directory, database.writeCheckpoint(directory)), checkpointExecutor);
+                () -> {
+                    try {
+                        GrowingFiles.writeSizes(directory, database.writeCheckpoint(directory));
+                    } catch (StorageException e) {
+                        throw new UncheckedIOException(toCheckpointFailure(null, e));
+                    }
+                },
+                checkpointExecutor);
+    }
+
+    @Override
+    public void verifyCheckpoint(Path directory, Map<String, Long> verifiedSizes, BooleanSupplier isCancelled)
+            throws IOException {
+        CheckpointScan scan = new CheckpointScan(directory, verifiedSizes, listener::repairValue, isCancelled);
+        try {
+            database.verifyCheckpoint(scan);
+        } catch (StorageException e) {
+            throw toCheckpointFailure(scan.getFailedFileName(), e);
+        }
+    }
+
+    private static IOException toCheckpointFailure(@Nullable String fileName, StorageException cause) {
+        return cause.getKind() == StorageException.Kind.CORRUPT
+                ? new CorruptCheckpointException(fileName, cause)
+                : new IOException(cause.getMessage(), cause);
+    }
+
+    @Override
+    public boolean isRepairedInPlace(String fileName) {
+        return CheckpointScan.isRepairedInPlace(fileName);
     }
 
     @Override

@@ -70,6 +70,11 @@ public final class BodySegmentTable {
                     in.readRemaining());
         }
 
+        /** Returns false if the row, which now holds {@code pointer}, has been overwritten. */
+        boolean matchesPointer(long segmentNumber, ValuePointer pointer) {
+            return pointer.segmentNumber() == segmentNumber && pointer.offset() == offset;
+        }
+
         byte[] encode() {
             return new Encoder()
                     .putBoolean(family == Family.ATTACHMENTS)
@@ -120,13 +125,18 @@ public final class BodySegmentTable {
         return segments;
     }
 
+    /** Scans the {@link Owner} rows of the values of {@code segment} from {@code startOffset} on. */
+    static Cursor scanOwners(RowReader rows, BodySegment segment, int startOffset) {
+        return rows.scan(
+                Family.META,
+                getOwnerKey(segment.number(), startOffset),
+                getOwnerKey(segment.number(), segment.sizeBytes()));
+    }
+
     /** Returns the rows whose values the next compaction step of {@code segment} moves. */
     public static List<Owner> listNextCompactedRows(RowReader rows, BodySegment segment) {
         List<Owner> owners = new ArrayList<>();
-        try (Cursor cursor = rows.scan(
-                Family.META,
-                getOwnerKey(segment.number(), segment.compactedOffset()),
-                getOwnerKey(segment.number(), segment.sizeBytes()))) {
+        try (Cursor cursor = scanOwners(rows, segment, segment.compactedOffset())) {
             int stepBytes = 0;
             while (stepBytes < MAX_STEP_BYTES && owners.size() < MAX_STEP_VALUE_COUNT && cursor.next()) {
                 owners.add(Owner.decode(cursor.getKey(), cursor.getValue()));

@@ -51,8 +51,7 @@ public final class BodySegmentWriter {
         int endOffset = segment.compactedOffset();
         for (Owner owner : BodySegmentTable.listNextCompactedRows(rows, segment)) {
             ValuePointer pointer = findPointer(owner.family(), owner.key());
-            // The row may have been overwritten.
-            if (pointer != null && pointer.segmentNumber() == number && pointer.offset() == owner.offset()) {
+            if (pointer != null && owner.matchesPointer(number, pointer)) {
                 rows.putRow(
                         owner.family(),
                         owner.key(),

@@ -8,7 +8,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -26,6 +29,10 @@ public final class Database implements AutoCloseable {
 
     private final StorageEngine engine;
     private final Path directory;
+    /** Each verification of a checkpoint holds the read lock, because the engine is closed after the database. */
+    private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+
+    private volatile boolean closing;
     private long generationNumber;
     private volatile Generation generation;
 
@@ -83,6 +90,26 @@ public final class Database implements AutoCloseable {
      */
     public Map<String, Long> writeCheckpoint(Path target) {
         return generation.writeCheckpoint(target);
+    }
+
+    /**
+     * Runs {@code scan}, which reads none of this database's rows. Any thread may call this.
+     *
+     * @throws StorageException if a file is damaged and not repaired
+     * @throws java.util.concurrent.CancellationException if the scan is cancelled or the database is closed
+     */
+    public void verifyCheckpoint(CheckpointScan scan) throws IOException {
+        closeLock.readLock().lock();
+        try {
+            scan.verifyFiles(engine, () -> closing);
+        } finally {
+            closeLock.readLock().unlock();
+        }
+    }
+
+    /** Returns the directory of the rows, which changes whenever they are replaced. */
+    public Path getGenerationDirectory() {
+        return generation.directory;
     }
 
     /**
@@ -144,13 +171,18 @@ public final class Database implements AutoCloseable {
         sync(temporary);
         generationNumber++;
         Path next = Files.move(temporary, directory.resolve(Long.toString(generationNumber)));
-        sync(directory);
         Generation previous = generation;
         try {
+            sync(directory);
             generation = new Generation(engine, next);
-        } finally {
-            previous.retire(true);
+        } catch (IOException | RuntimeException e) {
+            // The previous generation stays current. The rename keeps a crash from leaving a part of the new one.
+            Files.move(next, temporary);
+            sync(directory);
+            deleteRecursively(temporary);
+            throw e;
         }
+        previous.retire(true);
     }
 
     /** Reads a value for a peer whose copy is damaged. */
@@ -171,9 +203,15 @@ public final class Database implements AutoCloseable {
     /** Flushes and closes the files once every snapshot and the write buffer are closed. */
     @Override
     public void close() {
-        generation
-                .retire(false)
-                .orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        closing = true;
+        CompletableFuture<Void> closed;
+        closeLock.writeLock().lock();
+        try {
+            closed = generation.retire(false);
+        } finally {
+            closeLock.writeLock().unlock();
+        }
+        closed.orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .exceptionally(_ -> {
                     LOG.warn("A snapshot of {} is still open {} s after close", directory, CLOSE_TIMEOUT_SECONDS);
                     return null;

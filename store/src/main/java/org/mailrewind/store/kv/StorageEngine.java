@@ -24,6 +24,7 @@ import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.WriteBufferManager;
 import org.slf4j.Logger;
@@ -53,6 +54,7 @@ public final class StorageEngine implements AutoCloseable {
     private final long maxOpenFileCount;
     private final Cache blockCache;
     private final DBOptions databaseOptions;
+    private final BloomFilter tableReaderFilter;
     private int deferredThreadCount;
 
     /**
@@ -68,6 +70,7 @@ public final class StorageEngine implements AutoCloseable {
         // RocksDB would give flushes a quarter of the jobs: one thread for all databases, which limits large mail.
         Env.getDefault().setBackgroundThreads(backgroundThreadCount, Priority.HIGH);
         blockCache = registerNativeObject(new LRUCache(memoryBytes, 4, false, 0.3));
+        tableReaderFilter = registerNativeObject(new BloomFilter());
         long writeBufferBytes = memoryBytes / 2;
         databaseOptions = registerNativeObject(new DBOptions())
                 .setCreateIfMissing(true)
@@ -197,6 +200,13 @@ public final class StorageEngine implements AutoCloseable {
     /** The caller closes the result. */
     DBOptions createDatabaseOptions(int openFileLimit) {
         return new DBOptions(databaseOptions).setMaxOpenFiles(openFileLimit);
+    }
+
+    /** Returns options with which opening a table file reads all its filter and index blocks. The caller closes them. */
+    Options createTableReaderOptions() {
+        return new Options()
+                .setAdviseRandomOnOpen(false)
+                .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(tableReaderFilter));
     }
 
     /** Returns the families in declaration order. */

@@ -1,0 +1,12 @@
+# A failed install left a directory of hard links (H12)
+
+**Found by** the fault campaign (journal/fault-campaign.md, bug 10).
+
+**How it showed.** A replica that failed every start gained one database directory per attempt, until its process restarted.
+
+**Cause.** `Database.replaceWith` moved the new generation into place and deleted the previous one, even if the new one
+did not open. Nothing deleted the new one.
+
+**Fix.** A generation that does not open is deleted, and the previous one stays current. No cost.
+
+**Test.** `CheckpointScanTest.failedInstallKeepsTheRowsAndLeavesNoDirectory`, which failed without the fix. The bug has no script.
