@@ -11,6 +11,7 @@ import org.mailrewind.rpc.NodeAddress;
  * @param awaitedVoters the voters whose answer the fence still needs; if one is lost for good and the group has no
  *     leader, only {@link RaftGroup#forceRecover()} helps
  * @param learners replicas without a vote: new ones that are catching up, and voters demoted for silence
+ * @param lastLogIndex with {@code lastLogTerm}, the last entry that the log or the state holds
  * @param followers the progress of every other replica; empty except on the leader
  */
 public record GroupStatus(

@@ -130,6 +130,11 @@ public interface RaftGroup<A, R> {
     /** Takes this replica out of service until the process restarts, and erases nothing. */
     void halt(String reason);
 
+    /** Returns whether this replica is out of service, or has lost log entries and not yet regained them. */
+    default boolean isDamaged() {
+        return false;
+    }
+
     /** Returns why this replica is out of service or cannot make progress, in words for an operator. */
     Optional<String> findFailure();
 }

@@ -28,6 +28,12 @@ public interface RaftNode extends AutoCloseable {
             throws IOException;
 
     /**
+     * Names the nodes that may run a replica of a group, from which the recovery fence learns the configuration when the
+     * voters cannot know it. Call it before {@link #startGroup}, and whenever the placement changes. Does not block.
+     */
+    default void setHosts(String groupId, List<NodeAddress> hosts) {}
+
+    /**
      * Stops a replica, after handing over leadership if it leads. On return the state machine receives no more calls.
      * Does nothing if the group is not running.
      */

@@ -134,6 +134,11 @@ final class StorageNode {
         }
 
         @Override
+        public void setHosts(int shard, List<NodeAddress> hosts) {
+            host.setHosts(shard, hosts);
+        }
+
+        @Override
         public void delete(int shard) throws IOException {
             host.deleteReplica(shard);
         }

@@ -190,6 +190,11 @@ public final class ShardHost implements AutoCloseable {
         }
     }
 
+    /** See {@link RaftNode#setHosts}. */
+    public void setHosts(int shard, List<NodeAddress> hosts) {
+        raftNode.setHosts(ShardReplica.getGroupId(shard), hosts);
+    }
+
     /** Stops a replica, and deletes its log and its data. After a crash in between, the shard is still listed. */
     public synchronized void deleteReplica(int shard) throws IOException {
         stopReplica(shard);

@@ -81,9 +81,10 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
         if (!seeds.contains(added.getRpcAddress())) {
             throw new ApiException(
                     ApiException.Code.CONFLICT,
-                    name + " is the only storage node, and would create a second cluster if it lost its disk. Append "
+                    name + " is the only storage node, and would create a second cluster if it lost its disk. Start "
+                            + added.getName() + ", append "
                             + added.getName() + " at " + added.getRpcAddress() + " to cluster.storage_nodes on " + name
-                            + ", restart it, and add the node again.");
+                            + ", restart " + name + ", and add the node again.");
         }
     }
 

@@ -38,6 +38,10 @@ final class ClusterSurvey {
         String getNodeName() {
             return node.getDescription().getName();
         }
+
+        boolean isDamaged() {
+            return report.getDamaged() || report.getOutOfService();
+        }
     }
 
     private record Probe(Optional<StatusResponse> response, long answeredMs) {}

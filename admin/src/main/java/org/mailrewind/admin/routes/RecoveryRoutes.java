@@ -152,7 +152,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                                                 "group",
                                                 formatGroup(survivor.report().getGroup()))
                                         .put("survivor", survivor.getNodeName())
-                                        .put("damaged", survivor.report().getOutOfService())
+                                        .put("damaged", survivor.isDamaged())
                                         .set(
                                                 "unreachable",
                                                 Json.toArray(survey.listMissingNodes(
@@ -189,7 +189,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                 .max(Comparator.comparingLong((ClusterSurvey.Replica replica) ->
                                 replica.report().getLastLogTerm())
                         .thenComparingLong(replica -> replica.report().getLastLogIndex())
-                        .thenComparing(replica -> !replica.report().getOutOfService()))
+                        .thenComparing(replica -> !replica.isDamaged()))
                 .orElseThrow(() -> new ApiException(
                         ApiException.Code.CONFLICT,
                         nodeName.isPresent()

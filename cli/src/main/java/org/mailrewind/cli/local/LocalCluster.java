@@ -143,19 +143,19 @@ public final class LocalCluster {
 
     /**
      * Configures and starts a storage node, which is not yet a member of the cluster. A node that was created alone is
-     * restarted with the new one as a seed, so that it never creates the cluster again.
+     * restarted with the new one as a seed, so that it never creates the cluster again. It then waits for that seed.
      */
     public NodeConfiguration createStorageNode(@Nullable String name) throws IOException, InterruptedException {
         NodeConfiguration node =
                 name != null && nodes.containsKey(name) ? getNode(name) : directory.addStorageNode(name);
         nodes.put(node.name(), node);
+        startNode(node.name(), List.of());
         NodeConfiguration first = nodes.values().iterator().next();
         List<StorageNodeEntry> seeds = first.cluster().storageNodes();
         if (seeds.size() == 1 && seeds.getFirst().name().equals(first.name()) && !first.equals(node)) {
             directory.addSeed(first.name(), node);
             restartNode(first.name());
         }
-        startNode(node.name(), List.of());
         return node;
     }
 

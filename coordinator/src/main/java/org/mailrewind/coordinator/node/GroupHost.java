@@ -47,6 +47,15 @@ final class GroupHost implements ShardReplicas {
     }
 
     @Override
+    public void setHosts(int group, List<NodeAddress> hosts) {
+        if (group == Topologies.COORDINATOR_GROUP) {
+            raft.setHosts(COORDINATOR_GROUP_ID, hosts);
+        } else {
+            shards.setHosts(group, hosts);
+        }
+    }
+
+    @Override
     public void delete(int group) throws IOException {
         if (group == Topologies.COORDINATOR_GROUP) {
             stopCoordinator();

@@ -88,6 +88,7 @@ final class LocalReplica {
                 .setRecovering(isRecovering(status))
                 .setFailure(group.findFailure().orElse(""))
                 .setOutOfService(status.role() == GroupStatus.Role.RECOVERING)
+                .setDamaged(group.isDamaged())
                 .setLastLogTerm(status.lastLogTerm())
                 .setLastLogIndex(status.lastLogIndex())
                 .setMembershipSettled(leader && !changing && listMembers(status).equals(Set.copyOf(required)))

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.Topology;
@@ -50,9 +51,16 @@ final class ReplicaReconciler {
         confirmation = newConfirmation;
     }
 
-    /** Blocks on disk I/O. Call it repeatedly, from one thread. */
-    void reconcile(Topology topology) {
+    /**
+     * Blocks on disk I/O. Call it repeatedly, from one thread.
+     *
+     * @param silentSeeds the seeds that may have a newer topology than {@code topology}
+     */
+    void reconcile(Topology topology, List<NodeAddress> silentSeeds) {
         List<Integer> hostedGroups = listHostedGroups(topology);
+        Stream.concat(hostedGroups.stream(), replicas.keySet().stream())
+                .distinct()
+                .forEach(group -> storage.setHosts(group, listPossibleHosts(topology, group, silentSeeds)));
         hostedGroups.stream()
                 .filter(group -> !replicas.containsKey(group))
                 .forEach(group -> startReplica(topology, group));
@@ -154,6 +162,15 @@ final class ReplicaReconciler {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete a replica that has moved", e);
         }
+    }
+
+    /** A placement on one node may come from a backup of the time before the cluster grew, which only a seed can tell. */
+    private static List<NodeAddress> listPossibleHosts(Topology topology, int group, List<NodeAddress> silentSeeds) {
+        List<NodeAddress> hosts =
+                Topologies.listAddresses(topology, Topologies.listHosts(Topologies.getPlacement(topology, group)));
+        return hosts.size() > 1
+                ? hosts
+                : Stream.concat(hosts.stream(), silentSeeds.stream()).distinct().toList();
     }
 
     private static List<NodeAddress> listRequired(Topology topology, int group) {

@@ -12,6 +12,9 @@ public interface ShardReplicas {
     /** Starts a replica, from its data if it has any. See {@link RaftNode#startGroup} for {@code initialVoters}. */
     RaftGroup<?, ?> start(int shard, int shardCount, List<NodeAddress> initialVoters) throws IOException;
 
+    /** See {@link RaftNode#setHosts}. */
+    default void setHosts(int shard, List<NodeAddress> hosts) {}
+
     /** Stops a replica if it runs, and deletes its data. */
     void delete(int shard) throws IOException;
 

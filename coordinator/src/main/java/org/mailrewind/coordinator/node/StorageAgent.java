@@ -253,7 +253,13 @@ public final class StorageAgent implements AutoCloseable {
         boolean awaitsMajority =
                 clock.isDisputed() && clockThread.getMonotonicMs() - startedMs < CLOCK_DISPUTE_TIMEOUT_MS;
         if (clocksSampled && !awaitsMajority) {
-            reconciler.reconcile(getTopology());
+            // Read first, so that the topology includes the answers of the other seeds.
+            List<NodeAddress> silentSeeds = discovery.listSilentSeeds();
+            Topology topology = getTopology();
+            reconciler.reconcile(topology, silentSeeds);
+            if (Topologies.hasGroupOnOneNode(topology)) {
+                discovery.querySilentSeeds(topologyStore);
+            }
         }
     }
 

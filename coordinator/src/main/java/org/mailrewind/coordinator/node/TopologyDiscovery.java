@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.mailrewind.coordinator.placement.InitialTopology;
@@ -29,6 +30,7 @@ final class TopologyDiscovery {
     private final List<NodeDescription> initialNodes;
     private final int shardCount;
     private final String initialClusterId;
+    private final List<NodeAddress> silentSeeds;
     private int attemptCount;
 
     TopologyDiscovery(RpcClient rpc, StorageAgentOptions options) {
@@ -38,6 +40,7 @@ final class TopologyDiscovery {
         this.initialNodes =
                 options.initialNodes().stream().map(InitialNode::toDescription).toList();
         this.shardCount = options.shardCount();
+        this.silentSeeds = new CopyOnWriteArrayList<>(seeds);
         this.initialClusterId = InitialTopology.computeClusterId(initialNodes, shardCount);
     }
 
@@ -92,6 +95,24 @@ final class TopologyDiscovery {
             LOG.warn("Cannot create the cluster yet: {}", String.join("; ", obstacles));
         }
         return Optional.empty();
+    }
+
+    /** Returns the seeds that have not answered {@link #querySilentSeeds}. Does not block. */
+    List<NodeAddress> listSilentSeeds() {
+        return List.copyOf(silentSeeds);
+    }
+
+    /** Passes each silent seed's topology to {@code store}, before that seed counts as answered. Does not block. */
+    void querySilentSeeds(TopologyStore store) {
+        for (NodeAddress seed : silentSeeds) {
+            request(rpc, seed, store.get().getEpoch())
+                    .thenAcceptAsync(
+                            response -> response.ifPresent(answer -> {
+                                store.adopt(answer.getTopology());
+                                silentSeeds.remove(seed);
+                            }),
+                            Thread::startVirtualThread);
+        }
     }
 
     /** Asks a random storage node or seed for a topology that is newer than {@code known}. */

@@ -92,6 +92,11 @@ public final class Topologies {
                 .toList();
     }
 
+    public static boolean hasGroupOnOneNode(Topology topology) {
+        return Arrays.stream(listGroups(topology))
+                .anyMatch(group -> listHosts(getPlacement(topology, group)).size() == 1);
+    }
+
     public static List<Node> listStorageNodes(Topology topology) {
         return topology.getNodesList().stream()
                 .filter(node -> node.getDescription().getRole() == NodeRole.NODE_ROLE_STORAGE)

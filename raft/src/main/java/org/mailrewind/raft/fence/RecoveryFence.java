@@ -2,9 +2,12 @@ package org.mailrewind.raft.fence;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.rpc.NodeAddress;
@@ -19,7 +22,12 @@ import org.mailrewind.rpc.NodeAddress;
  * replica's own log reaches the floor.
  *
  * <p>The other voter that held a committed entry may have discarded it because of damage. It then reports the position
- * that it discarded, which raises the log floor as its log would have.
+ * that it discarded, which raises the log floor as its log would have. So does a command that any replica has applied.
+ *
+ * <p>The argument needs the newest configuration, to which a chain of reports leads only if at most one replica has
+ * forgotten its log. But a replica that moves away is deleted, and is empty if it moves back. So the report of an
+ * incomplete voter counts only together with those of its {@linkplain ReplicaReport#hosts hosts}. A sole voter has no
+ * chain to follow, and needs the reports of its own hosts.
  *
  * @param reports the latest report of each peer, all made after this replica started
  * @param floors null until every other voter has reported
@@ -31,6 +39,9 @@ public record RecoveryFence(
         @Nullable Floors floors,
         boolean lifted,
         boolean majoritySuffices) {
+
+    /** Of this many hosts, one may have lost data and one may be silent, and another still knows the configuration. */
+    private static final int MIN_HOST_COUNT_WITH_SILENT_HOST = 3;
 
     /** Upper bounds on the term in which the replica may have voted, and on the committed log it may have held. */
     public record Floors(long term, LogPosition lastEntry) {}
@@ -68,29 +79,55 @@ public record RecoveryFence(
     private @Nullable LogPosition findLogFloor(ReplicaReport own) {
         List<NodeAddress> voters = findNewestVoters(own);
         Stream<ReplicaReport> voterReports = voters.stream().map(reports::get).filter(Objects::nonNull);
+        LogPosition committedEntry = findCommittedEntry(own);
         if (majoritySuffices && isInIntactMajority(own)) {
             return voterReports
                     .filter(ReplicaReport::isIntact)
                     .map(ReplicaReport::lastEntry)
-                    .reduce(LogPosition.EMPTY, LogPosition::max);
+                    .reduce(committedEntry, LogPosition::max);
         }
-        if (voters.isEmpty() || !listAwaitedVoters(own).isEmpty()) {
+        if (voters.isEmpty()
+                || !listAwaitedVoters(own).isEmpty()
+                || !listEmptiedQuorum(own).isEmpty()) {
             return null;
         }
         return Stream.concat(
                         voterReports.map(ReplicaReport::lastEntry),
                         reports.values().stream().map(ReplicaReport::discardedEntry))
-                .reduce(own.discardedEntry(), LogPosition::max);
+                .reduce(own.discardedEntry().max(committedEntry), LogPosition::max);
+    }
+
+    private Stream<ReplicaReport> streamReports(ReplicaReport own) {
+        return Stream.concat(Stream.of(own), reports.values().stream());
+    }
+
+    private List<NodeAddress> filterByReport(
+            List<NodeAddress> nodes, ReplicaReport own, Predicate<ReplicaReport> condition) {
+        return nodes.stream()
+                .filter(node -> {
+                    ReplicaReport report = node.equals(self) ? own : reports.get(node);
+                    return report != null && condition.test(report);
+                })
+                .toList();
+    }
+
+    /** Returns the latest entry that some replica has reported as committed. */
+    public LogPosition findCommittedEntry(ReplicaReport own) {
+        return streamReports(own).map(ReplicaReport::committedEntry).reduce(LogPosition.EMPTY, LogPosition::max);
+    }
+
+    /**
+     * Returns the voters that have started empty in a group with commands, if there are two or more. They may have
+     * committed entries that no remaining log holds.
+     */
+    public List<NodeAddress> listEmptiedQuorum(ReplicaReport own) {
+        List<NodeAddress> emptied = filterByReport(findNewestVoters(own), own, ReplicaReport::startedEmpty);
+        return emptied.size() > 1 && findCommittedEntry(own).index() > 0 ? emptied : List.of();
     }
 
     /** Returns the voters of the newest configuration that have reported intact data, this replica included. */
     public List<NodeAddress> listIntactVoters(ReplicaReport own) {
-        return findNewestVoters(own).stream()
-                .filter(voter -> {
-                    ReplicaReport report = voter.equals(self) ? own : reports.get(voter);
-                    return report != null && report.isIntact();
-                })
-                .toList();
+        return filterByReport(findNewestVoters(own), own, ReplicaReport::isIntact);
     }
 
     /** Returns whether the {@linkplain #listIntactVoters intact voters} are a majority that includes this replica. */
@@ -115,15 +152,33 @@ public record RecoveryFence(
         return new RecoveryFence(self, Map.of(), new Floors(0, LogPosition.EMPTY), true, false);
     }
 
-    /** Returns the other voters that have yet to report, according to the most up-to-date log known. */
+    /** Returns the voters of the most up-to-date log known, and the possible voters, that have yet to report. */
     public List<NodeAddress> listAwaitedVoters(ReplicaReport own) {
-        return findNewestVoters(own).stream()
-                .filter(voter -> !lifted && !voter.equals(self) && !reports.containsKey(voter))
+        if (lifted) {
+            return List.of();
+        }
+        List<NodeAddress> voters = findNewestVoters(own);
+        List<NodeAddress> required = voters.equals(List.of(self)) ? own.hosts() : voters;
+        Set<NodeAddress> awaited = new LinkedHashSet<>(listUnreported(required));
+        if (!filterByReport(required, own, ReplicaReport::incomplete).isEmpty()) {
+            streamReports(own).filter(ReplicaReport::incomplete).forEach(report -> {
+                List<NodeAddress> silentHosts = listUnreported(report.hosts());
+                if (silentHosts.size() > 1 || report.hosts().size() < MIN_HOST_COUNT_WITH_SILENT_HOST) {
+                    awaited.addAll(silentHosts);
+                }
+            });
+        }
+        return List.copyOf(awaited);
+    }
+
+    private List<NodeAddress> listUnreported(List<NodeAddress> nodes) {
+        return nodes.stream()
+                .filter(node -> !node.equals(self) && !reports.containsKey(node))
                 .toList();
     }
 
     public List<NodeAddress> findNewestVoters(ReplicaReport own) {
-        return Stream.concat(Stream.of(own), reports.values().stream())
+        return streamReports(own)
                 .filter(report -> !report.voters().isEmpty())
                 .max(Comparator.comparing(ReplicaReport::lastEntry))
                 .map(ReplicaReport::voters)

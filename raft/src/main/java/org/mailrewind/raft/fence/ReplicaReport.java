@@ -10,12 +10,22 @@ import org.mailrewind.rpc.NodeAddress;
  * @param voters those of its latest configuration, both sets during a joint change; empty if it knows none
  * @param incomplete whether it has lost data or started empty, and has not caught up since
  * @param discardedEntry the last entry that it is known to have lost, or {@link LogPosition#EMPTY}
+ * @param committedEntry a lower bound on the last command that it has applied, whether or not its log still holds that
+ * @param startedEmpty whether it is {@code incomplete} and has no record of what it held before
+ * @param hosts the nodes that may run a replica of the group, according to the placement that its node knows
  */
 public record ReplicaReport(
-        long term, LogPosition lastEntry, List<NodeAddress> voters, boolean incomplete, LogPosition discardedEntry) {
+        long term,
+        LogPosition lastEntry,
+        List<NodeAddress> voters,
+        boolean incomplete,
+        LogPosition discardedEntry,
+        LogPosition committedEntry,
+        boolean startedEmpty,
+        List<NodeAddress> hosts) {
     /** Describes a replica that knows of no loss. */
     public ReplicaReport(long term, LogPosition lastEntry, List<NodeAddress> voters) {
-        this(term, lastEntry, voters, false, LogPosition.EMPTY);
+        this(term, lastEntry, voters, false, LogPosition.EMPTY, LogPosition.EMPTY, false, List.of());
     }
 
     /** Returns whether the replica holds all that it has acknowledged, unless its disk was restored from a copy. */

@@ -63,11 +63,14 @@ final class Elector {
     private static final int MAX_CONTACT_COUNT = 16;
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
+    /** The fields of a {@link ReplicaReport} that the library does not know. */
+    record StorageState(
+            boolean incomplete, LogPosition discardedEntry, LogPosition committedEntry, boolean startedEmpty) {}
+
     private final NodeContext context;
     private final PatchedNodeImpl node;
     private final BooleanSupplier storageAllowsCampaign;
-    /** Present while the replica is incomplete, with the last entry that it is known to have lost. */
-    private final Supplier<Optional<LogPosition>> knownLoss;
+    private final Supplier<StorageState> storageState;
     /** Peers that addressed this group; an empty or outdated replica learns the voters from them. */
     private final Set<NodeAddress> contacts = new LinkedHashSet<>();
 
@@ -98,8 +101,8 @@ final class Elector {
             NodeContext context,
             PatchedNodeImpl node,
             BooleanSupplier storageAllowsCampaign,
-            Supplier<Optional<LogPosition>> knownLoss) {
-        this.knownLoss = knownLoss;
+            Supplier<StorageState> storageState) {
+        this.storageState = storageState;
         this.context = context;
         this.node = node;
         this.storageAllowsCampaign = storageAllowsCampaign;
@@ -124,6 +127,28 @@ final class Elector {
 
     List<NodeAddress> listAwaitedVoters() {
         return fence.listAwaitedVoters(createOwnReport());
+    }
+
+    /** Returns why the fence stays although no voter is missing, in words for an operator. */
+    Optional<String> findFenceObstacle() {
+        RecoveryFence current = fence;
+        if (current.lifted()) {
+            return Optional.empty();
+        }
+        ReplicaReport own = createOwnReport();
+        List<NodeAddress> awaited = current.listAwaitedVoters(own);
+        if (!awaited.isEmpty()) {
+            return current.findNewestVoters(own).equals(List.of(context.address()))
+                    ? Optional.of("it was the only voter, and cannot tell whether its disk is current until " + awaited
+                            + " answer; start them, or run `cluster resume` if this disk was not restored from a copy")
+                    : Optional.empty();
+        }
+        List<NodeAddress> emptied = current.listEmptiedQuorum(own);
+        if (!emptied.isEmpty() && current.floors() == null) {
+            return Optional.of("the voters " + emptied + " have all lost their data, and may have held acknowledged"
+                    + " writes that no other replica has; restore one of their disks, or see `cluster force-recover`");
+        }
+        return Optional.empty();
     }
 
     /** Stops campaigning for good, because the replica is about to stop. */
@@ -180,14 +205,22 @@ final class Elector {
 
     /** The loss is read before the log, and the log before the configuration, so that each is at least as recent. */
     private ReplicaReport createOwnReport(LongSupplier term) {
-        Optional<LogPosition> loss = knownLoss.get();
+        StorageState storage = storageState.get();
         LogPosition lastEntry = node.getLastEntry();
+        Membership membership = node.getMembership();
+        Set<NodeAddress> hosts = new LinkedHashSet<>(context.hostsByGroup().getOrDefault(node.getGroupId(), List.of()));
+        if (membership.listAllVoters().equals(List.of(context.address()))) {
+            hosts.addAll(membership.learners());
+        }
         return new ReplicaReport(
                 term.getAsLong(),
                 lastEntry,
-                node.getMembership().listAllVoters(),
-                loss.isPresent(),
-                loss.orElse(LogPosition.EMPTY));
+                membership.listAllVoters(),
+                storage.incomplete(),
+                storage.discardedEntry(),
+                storage.committedEntry(),
+                storage.startedEmpty(),
+                List.copyOf(hosts));
     }
 
     synchronized void onTick() {
@@ -294,6 +327,9 @@ final class Elector {
         peers.addAll(fence.findNewestVoters(own));
         if (!fence.lifted()) {
             peers.addAll(contacts);
+            peers.addAll(own.hosts());
+            peers.addAll(fence.listAwaitedVoters(own));
+            peers.addAll(fence.reports().keySet());
         }
         if (leader != null) {
             peers.add(leader);
@@ -340,7 +376,10 @@ final class Elector {
                     new LogPosition(response.getLastLogTerm(), response.getLastLogIndex()),
                     response.getVotersList().stream().map(NodeAddress::parse).toList(),
                     response.getIncomplete(),
-                    new LogPosition(response.getDiscardedTerm(), response.getDiscardedIndex()));
+                    new LogPosition(response.getDiscardedTerm(), response.getDiscardedIndex()),
+                    new LogPosition(response.getCommittedTerm(), response.getCommittedIndex()),
+                    response.getStartedEmpty(),
+                    response.getHostsList().stream().map(NodeAddress::parse).toList());
             replaceFence(fence.withReport(peer, report, createOwnReport()));
             if (!report.lastEntry().isAtLeast(node.getLastEntry())) {
                 // Typically the deferred follower, which would not get this replica's vote.
@@ -413,6 +452,10 @@ final class Elector {
                 .setIncomplete(own.incomplete())
                 .setDiscardedTerm(own.discardedEntry().term())
                 .setDiscardedIndex(own.discardedEntry().index())
+                .setCommittedTerm(own.committedEntry().term())
+                .setCommittedIndex(own.committedEntry().index())
+                .setStartedEmpty(own.startedEmpty())
+                .addAllHosts(own.hosts().stream().map(NodeAddress::toString).toList())
                 .setLeader(leading)
                 .setWouldVote(!leading
                         && leader == null

@@ -26,9 +26,11 @@ final class GroupDirectory {
     private static final String DIVERGED_MARKER = "diverged";
 
     private final Path root;
+    private final CommitHistory commitHistory;
 
     GroupDirectory(Path root) {
         this.root = root;
+        this.commitHistory = new CommitHistory(root.resolve("committed"));
     }
 
     void create() throws IOException {
@@ -46,6 +48,10 @@ final class GroupDirectory {
             // An earlier verification has created it.
         }
         return parent.resolve(UUID.randomUUID().toString());
+    }
+
+    CommitHistory getCommitHistory() {
+        return commitHistory;
     }
 
     Path getCheckpointRoot() {

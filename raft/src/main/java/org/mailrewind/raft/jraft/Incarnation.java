@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -91,7 +92,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                 context,
                 node,
                 () -> isStorageComplete() && !context.syncMonitor().isHung(),
-                this::findKnownLoss);
+                this::getStorageState);
         this.storedEntries = new StoredEntries(log, this);
         this.executor = new GroupExecutor(groupId);
         this.replicationPacer = new ReplicationPacer(node, executor, context.heartbeats());
@@ -109,8 +110,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     void start(List<NodeAddress> initialVoters) {
         // A replica that is known to have lost data must not found the group again.
         List<NodeAddress> voters = rolledBack ? List.of() : initialVoters;
-        WalLogManager logManager =
-                new WalLogManager(log, storedEntries, context.logWriter(), executor, this, replicationPacer);
+        WalLogManager logManager = new WalLogManager(
+                log, storedEntries, context.logWriter(), executor, this, replicationPacer, node::getCommitIndex);
         try {
             if (node.init(new LibraryOptions(
                     voters,
@@ -172,8 +173,26 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         return Optional.ofNullable(finalCommit);
     }
 
-    private Optional<LogPosition> findKnownLoss() {
-        return incomplete || isStateAheadOfLog() ? Optional.of(discardedEntry) : Optional.empty();
+    private Elector.StorageState getStorageState() {
+        boolean lacksEntries = incomplete || isStateAheadOfLog();
+        return new Elector.StorageState(
+                lacksEntries,
+                lacksEntries ? discardedEntry : LogPosition.EMPTY,
+                directory.getCommitHistory().getLastEntry().max(findStateEntry()),
+                !rolledBack && incomplete);
+    }
+
+    /** Returns a lower bound on the position of the last command that the state machine contains. */
+    private LogPosition findStateEntry() {
+        long index = driver.getCommandIndex();
+        LogPosition lastEntry = node.getLastEntry();
+        long loggedTerm = index > lastEntry.index() ? lastEntry.term() : 0;
+        return new LogPosition(Math.max(loggedTerm, directory.getCommitHistory().findTerm(index)), index);
+    }
+
+    /** See {@link org.mailrewind.raft.RaftGroup#isDamaged}. */
+    boolean isDamaged() {
+        return rolledBack || isStateAheadOfLog();
     }
 
     /** Returns what keeps this running replica from making progress. */
@@ -186,9 +205,14 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
             return Optional.of("it needs " + Math.ceilDiv(shortage.bytes(), 1 << 20)
                     + " MiB more free disk space to download the leader's checkpoint");
         }
-        return rolledBack && findLeader().isEmpty()
+        if (findLeader().isPresent()) {
+            return Optional.empty();
+        }
+        boolean logLacksCommittedEntry = elector.listAwaitedVoters().isEmpty()
+                && !node.getLastEntry().isAtLeast(directory.getCommitHistory().getLastEntry());
+        return isDamaged() || logLacksCommittedEntry
                 ? Optional.of("it has lost log entries, and no leader supplies them")
-                : Optional.empty();
+                : elector.findFenceObstacle();
     }
 
     /** Returns the latest checkpoint, whose files stay until it is closed, or null if there is no readable one. Blocks. */
@@ -277,8 +301,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
             synchronized (directory) {
                 if (inService) {
                     directory.clearLossMarkers();
-                    rolledBack = false;
                     incomplete = false;
+                    rolledBack = false;
                 }
             }
         } catch (IOException | IllegalStateException e) {
@@ -399,6 +423,11 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     void forceElection() {
         LOG.warn("Forcing the recovery of group {} from its entry {}", node.getGroupId(), node.getLastEntry());
         clearLossMarkers();
+        try {
+            directory.getCommitHistory().clearEntries();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         long term = voteStorage.startEpochAfter(Math.max(elector.getHighestTerm(), log.getTerm()));
         node.stepDownTo(term, "forced recovery");
         node.overrideMembership(Membership.of(List.of(context.address()), List.of()));
@@ -413,7 +442,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         // A replica counts as a voter only once the group could do without one of the others.
         Membership membership = leading ? node.getCommittedMembership() : node.getMembership();
         List<NodeAddress> voters = membership.isJoint() ? membership.oldVoters() : membership.voters();
-        LogPosition lastEntry = node.getLastEntry();
+        LogPosition lastEntry = isStateAheadOfLog() ? findStateEntry() : node.getLastEntry();
         return new GroupStatus(
                 node.getGroupId(),
                 leading

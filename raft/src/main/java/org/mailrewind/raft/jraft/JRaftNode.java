@@ -91,6 +91,7 @@ public final class JRaftNode implements RaftNode {
                 new DownloadLimiter(disk),
                 new ApplyMonitor(),
                 new TransferThrottle(settings.transferBytesPerSecond()),
+                new ConcurrentHashMap<>(),
                 registry);
         JRaftNode node = new JRaftNode(context, groupsDirectory, log);
         NodeManager.getInstance()
@@ -192,6 +193,11 @@ public final class JRaftNode implements RaftNode {
         }
         runToCompletion(List.of(supervisor::restart));
         return new Replica<>(context, groupId, supervisor);
+    }
+
+    @Override
+    public void setHosts(String groupId, List<NodeAddress> hosts) {
+        context.hostsByGroup().put(groupId, List.copyOf(hosts));
     }
 
     private GroupDirectory getDirectory(String groupId) {

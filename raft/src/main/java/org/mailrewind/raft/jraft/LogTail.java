@@ -7,7 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last entries of one replica's log, in memory. An entry stays until it is both durable and applied; on the leader
+ * The last entries of one replica's log, in memory. An entry normally stays until it is both durable and applied; on the leader
  * it also stays, up to {@link #RETAINED_BYTES}, until the slower follower has it. Not thread-safe.
  */
 final class LogTail {

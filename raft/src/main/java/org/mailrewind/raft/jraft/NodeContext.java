@@ -2,6 +2,8 @@ package org.mailrewind.raft.jraft;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.mailrewind.raft.RaftSettings;
 import org.mailrewind.raft.wal.LogWriter;
 import org.mailrewind.rpc.NodeAddress;
@@ -19,6 +21,7 @@ record NodeContext(
         DownloadLimiter downloadLimiter,
         ApplyMonitor applyMonitor,
         TransferThrottle transferThrottle,
+        Map<String, List<NodeAddress>> hostsByGroup,
         MeterRegistry registry) {
 
     /**

@@ -184,6 +184,12 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
+    public boolean isDamaged() {
+        Incarnation<A, R> running = supervisor.getRunning();
+        return running == null || running.isDamaged();
+    }
+
+    @Override
     public Optional<String> findFailure() {
         return supervisor.findFailure();
     }

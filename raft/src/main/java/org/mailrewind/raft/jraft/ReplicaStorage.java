@@ -37,7 +37,7 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
         return new LogPosition(index == 0 ? 0 : findTerm(index), index);
     }
 
-    /** Returns the term of entry {@code index} or, if damage has destroyed it, an upper bound. */
+    /** Returns the term of entry {@code index} or, if damage has destroyed every record of it, an upper bound. */
     private long findTerm(long index) throws IOException {
         if (log.getEntryTerm(index) != 0) {
             return log.getEntryTerm(index);
@@ -45,11 +45,15 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
         long upperBound = log.getEntryTerm(index + 1) != 0
                 ? log.getEntryTerm(index + 1)
                 : Math.max(log.getTerm(), directory.readDiscardedEntry().term());
-        return directory
-                .findLatestCheckpoint()
-                .filter(checkpoint -> checkpoint.getIndex() == index)
-                .flatMap(Checkpoint::findTerm)
-                .orElse(upperBound);
+        CommitHistory history = directory.getCommitHistory();
+        long appliedTerm = history.findTerm(index);
+        boolean recorded = appliedTerm > 0 && index <= history.getLastEntry().index();
+        Optional<Checkpoint> latest = directory.findLatestCheckpoint();
+        long checkpointTerm = latest.flatMap(Checkpoint::findTerm).orElse(0L);
+        if (checkpointTerm > 0 && index == getCheckpointIndex()) {
+            return checkpointTerm;
+        }
+        return Math.max(appliedTerm, recorded && index > getCheckpointIndex() ? checkpointTerm : upperBound);
     }
 
     /** Throws {@link Checkpoint.DamagedException} if the checkpoint's metadata is damaged. */

@@ -198,12 +198,13 @@ final class ReplicaSupervisor<A, R> {
         }
     }
 
-    private void stopIncarnation() throws InterruptedException {
+    private void stopIncarnation() throws IOException, InterruptedException {
         Incarnation<A, R> current = incarnation;
         if (current != null) {
             current.stop();
             finalCommit = current.findFinalCommit().orElse(null);
             incarnation = null;
+            directory.getCommitHistory().closeFile();
         }
     }
 
@@ -260,6 +261,7 @@ final class ReplicaSupervisor<A, R> {
                 }
                 case REBUILD_FROM_PEERS -> throw new Checkpoint.DamagedException(failureReason, null);
                 case ADOPT_NEW_HISTORY -> {
+                    directory.getCommitHistory().clearEntries();
                     storage.discardAll(LogPosition.EMPTY);
                     return true;
                 }

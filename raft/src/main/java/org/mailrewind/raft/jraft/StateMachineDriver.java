@@ -78,14 +78,17 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
     private void applyBatch(Iterator entries) throws IOException {
         long lastIndex = commandIndex;
         long batchBytes = 0;
+        CommitHistory history = directory.getCommitHistory();
         for (int count = 0; count < MAX_BATCH_ENTRIES && batchBytes < MAX_BATCH_BYTES && entries.hasNext(); count++) {
             batchBytes += entries.getData().remaining();
+            history.recordEntry(entries.getTerm(), entries.getIndex());
             if (entries.getIndex() > lastIndex) {
                 lastIndex = entries.getIndex();
                 applyEntry(entries);
             }
             entries.next();
         }
+        history.writeEntries();
         if (lastIndex > commandIndex) {
             stateMachine.endBatch(lastIndex);
             commandIndex = lastIndex;

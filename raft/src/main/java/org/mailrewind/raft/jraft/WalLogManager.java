@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.raft.wal.LogWriter;
@@ -54,6 +55,7 @@ final class WalLogManager implements LogManager {
     private final GroupExecutor executor;
     private final RecoveryAction.Trigger trigger;
     private final Listener listener;
+    private final LongSupplier commitIndex;
     private final LogTail tail = new LogTail();
     private final Map<Long, Waiter> waiters = new HashMap<>();
     private final CompletableFuture<Void> terminated = new CompletableFuture<>();
@@ -76,7 +78,9 @@ final class WalLogManager implements LogManager {
             LogWriter writer,
             GroupExecutor executor,
             RecoveryAction.Trigger trigger,
-            Listener listener) {
+            Listener listener,
+            LongSupplier commitIndex) {
+        this.commitIndex = commitIndex;
         this.log = log;
         this.stored = stored;
         this.writer = writer;
@@ -109,8 +113,25 @@ final class WalLogManager implements LogManager {
         }
     }
 
+    /**
+     * A full tail makes the leader wait for this replica's apply thread. But if that has nothing to apply, the next
+     * commit may need more entries than the tail holds, so the durable ones are left to be read from the disk.
+     */
     @Override
-    public synchronized boolean hasAvailableCapacityToAppendEntries(int entryCount) {
+    public boolean hasAvailableCapacityToAppendEntries(int entryCount) {
+        if (hasTailCapacity()) {
+            return true;
+        }
+        long committedIndex = commitIndex.getAsLong();
+        synchronized (this) {
+            if (appliedIndex >= committedIndex) {
+                tail.evict(lastIndex, lastIndex);
+            }
+        }
+        return hasTailCapacity();
+    }
+
+    private synchronized boolean hasTailCapacity() {
         return !stopped && tail.getSizeBytes() <= LibraryOptions.MAX_UNAPPLIED_BYTES + LogTail.RETAINED_BYTES;
     }
 

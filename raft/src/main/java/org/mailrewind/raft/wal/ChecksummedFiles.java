@@ -12,9 +12,13 @@ public final class ChecksummedFiles {
 
     /** Writes and syncs {@code file}. The caller syncs its directory. */
     public static void writeContent(Path file, byte[] content) throws IOException {
+        DurableFiles.sync(Files.write(file, prependChecksum(content).array()));
+    }
+
+    /** Returns the bytes of a file that holds {@code content}. */
+    public static ByteBuffer prependChecksum(byte[] content) {
         ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + content.length).put(Integer.BYTES, content);
-        bytes.putInt(0, LogRecord.computeChecksum(bytes, 0, bytes.limit()));
-        DurableFiles.sync(Files.write(file, bytes.array()));
+        return bytes.putInt(0, LogRecord.computeChecksum(bytes, 0, bytes.limit()));
     }
 
     /** Returns the content, or nothing if it is empty or fails its checksum. Zeros alone would pass as empty. */

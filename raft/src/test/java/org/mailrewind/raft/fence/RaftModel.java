@@ -171,7 +171,10 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
                 disk.getLastEntry(),
                 rolledBack && disk.log().isEmpty() ? List.of() : disk.listVoters(),
                 rolledBack,
-                disk.discardedEntry());
+                disk.discardedEntry(),
+                LogPosition.EMPTY,
+                false,
+                List.of());
     }
 
     State createInitialState() {
@@ -388,7 +391,10 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
                 rule == Rule.NO_LOG_FLOOR ? LogPosition.EMPTY : reported.lastEntry(),
                 reported.voters(),
                 reported.incomplete(),
-                reported.discardedEntry());
+                reported.discardedEntry(),
+                reported.committedEntry(),
+                reported.startedEmpty(),
+                reported.hosts());
         RecoveryFence fence = replica.fence().withReport(VOTERS.get(peer), report, createReport(replica.disk()));
         if (rule == Rule.ONE_REPORT_SUFFICES) {
             int thirdId = 3 - id - peer;

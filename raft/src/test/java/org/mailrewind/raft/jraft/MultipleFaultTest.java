@@ -43,14 +43,7 @@ class MultipleFaultTest {
         third = cluster.nodes.get(2);
         cluster.append("old");
         cluster.waitForValues("old");
-        waitUntil(
-                "the removal of the markers",
-                () -> cluster.nodes.stream()
-                        .noneMatch(node -> getDirectory(node).hasStartedEmpty()));
-    }
-
-    private static GroupDirectory getDirectory(Node node) {
-        return new GroupDirectory(node.directory.resolve("groups").resolve(TestCluster.GROUP));
+        cluster.waitForMarkerRemoval();
     }
 
     private void appendAfterDemotion() throws IOException {

@@ -89,6 +89,32 @@ final class TestCluster implements AutoCloseable {
         return nodes.stream().filter(node -> !node.equals(excluded)).toList();
     }
 
+    static List<NodeAddress> listAddresses(List<Node> members) {
+        return members.stream().map(node -> node.address).toList();
+    }
+
+    /** Changes the membership to {@code members}, whatever happens to the leader. */
+    void changeReplicas(List<Node> members) {
+        waitUntil(
+                "the membership change",
+                () -> waitForLeader()
+                        .group
+                        .changeReplicas(listAddresses(members))
+                        .handle((_, failure) -> failure == null)
+                        .join());
+    }
+
+    /** Waits until no running replica counts as having started empty. */
+    void waitForMarkerRemoval() {
+        waitUntil(
+                "the removal of the markers",
+                () -> nodes.stream()
+                        .filter(Node::isRunning)
+                        .noneMatch(node -> new GroupDirectory(
+                                        node.directory.resolve("groups").resolve(GROUP))
+                                .hasStartedEmpty()));
+    }
+
     /** Appends each value exactly once, whatever happens to the leader. */
     void append(String... values) {
         for (String value : values) {
@@ -113,6 +139,11 @@ final class TestCluster implements AutoCloseable {
                 waitUntil(
                         "the fence of " + node.address,
                         () -> !node.group.getStatus().fenced());
+                // The library skips a checkpoint until it has counted the batch as applied.
+                long committedIndex = node.group.getStatus().committedIndex();
+                waitUntil(
+                        "the end of the batch on " + node.address,
+                        () -> node.group.getStatus().appliedIndex() >= committedIndex);
             }
         }
     }
@@ -127,6 +158,10 @@ final class TestCluster implements AutoCloseable {
         final Path directory;
         volatile long freeBytes = Long.MAX_VALUE;
         volatile LongSupplier usedBytes = () -> 0;
+        /** The placement that this node knows at its next start. */
+        List<Node> hosts = List.of();
+
+        int logBytes = LOG_BYTES;
         Duration electionTimeout = Duration.ofMillis(500);
         Duration checkpointInterval = Duration.ofHours(1);
         volatile ListStateMachine state = new ListStateMachine();
@@ -154,7 +189,7 @@ final class TestCluster implements AutoCloseable {
                     directory,
                     electionTimeout,
                     demotionTimeout,
-                    LOG_BYTES,
+                    logBytes,
                     DISK_RESERVE_BYTES,
                     100 << 20,
                     checkpointInterval);
@@ -163,6 +198,7 @@ final class TestCluster implements AutoCloseable {
             client = network.newClient(address);
             raft = JRaftNode.open(
                     settings, server, client, new SimpleMeterRegistry(), () -> freeBytes - usedBytes.getAsLong());
+            raft.setHosts(GROUP, listAddresses(hosts));
             group = raft.startGroup(GROUP, initialVoters.contains(address) ? initialVoters : List.of(), state);
         }
 

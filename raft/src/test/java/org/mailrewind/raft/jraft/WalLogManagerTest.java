@@ -43,6 +43,7 @@ class WalLogManagerTest implements WalLogManager.Listener {
     private WriteAheadLog log;
     private LogWriter writer;
     private WalLogManager manager;
+    private volatile long commitIndex;
 
     @BeforeEach
     void openManager() throws IOException {
@@ -51,7 +52,13 @@ class WalLogManagerTest implements WalLogManager.Listener {
         GroupLog group = log.openGroup("group");
         RecoveryAction.Trigger trigger = (repair, _) -> repairs.add(repair);
         manager = new WalLogManager(
-                group, new StoredEntries(group, trigger), writer, new GroupExecutor("group"), trigger, this);
+                group,
+                new StoredEntries(group, trigger),
+                writer,
+                new GroupExecutor("group"),
+                trigger,
+                this,
+                () -> commitIndex);
         LogManagerOptions options = new LogManagerOptions();
         options.setConfigurationManager(new ConfigurationManager());
         manager.init(options);
