@@ -1,15 +1,18 @@
 package org.mailrewind.client;
 
+import com.google.protobuf.Message;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -20,6 +23,7 @@ import org.mailrewind.client.proto.ShardMap;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.ReleasedSchema;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 
@@ -115,6 +119,24 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     @Override
     public CompletableFuture<MailboxResponse> callPaced(
             MailboxRequest request, @Nullable CompletableFuture<?> responseConsumed) {
+        return isWrite(request)
+                ? sendRestricted(request, featureLevel, restricted -> sendRequest(restricted, responseConsumed))
+                : sendRequest(request, responseConsumed);
+    }
+
+    /** A leader of release 0.1.0 would log a later field, and one of release 0.2.0 would refuse the request. */
+    private static <M extends Message, R> CompletableFuture<R> sendRestricted(
+            M request, FeatureLevel level, Function<M, CompletableFuture<R>> sender) {
+        try {
+            return sender.apply(ReleasedSchema.restrictToLevel(request, level));
+        } catch (ReleasedSchema.LevelTooLowException e) {
+            return CompletableFuture.failedFuture(
+                    new UnavailableException(Objects.requireNonNull(e.getMessage()), false));
+        }
+    }
+
+    private CompletableFuture<MailboxResponse> sendRequest(
+            MailboxRequest request, @Nullable CompletableFuture<?> responseConsumed) {
         List<ShardRoute> knownRoutes = routes;
         if (knownRoutes.isEmpty()) {
             return failWithoutShardMap();
@@ -156,7 +178,11 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         ControlRequest routed = request.toBuilder()
                 .setFeatureLevel(Math.max(request.getFeatureLevel(), featureLevel.getFieldValue()))
                 .build();
-        return knownRoutes.get(request.getShard()).startControlCall(routed, CONTROL_SUSPECT_DELAY, timeout);
+        Function<ControlRequest, CompletableFuture<ControlResponse>> sender =
+                sent -> knownRoutes.get(sent.getShard()).startControlCall(sent, CONTROL_SUSPECT_DELAY, timeout);
+        return isLogged(routed)
+                ? sendRestricted(routed, FeatureLevel.fromNumber(routed.getFeatureLevel()), sender)
+                : sender.apply(routed);
     }
 
     /** Stops retries and deadlines. Close it after the sessions that use it. */
@@ -181,6 +207,21 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
 
     private static boolean isWrite(MailboxRequest request) {
         return request.getOperationCase().getNumber() >= MailboxRequest.UPLOAD_CHUNK_FIELD_NUMBER;
+    }
+
+    private static boolean isLogged(ControlRequest request) {
+        return switch (request.getOperationCase()) {
+            case ACTIVATE_FILTER,
+                    CREATE_SNAPSHOT,
+                    RESOLVE_POINT,
+                    DIRECT_UNDO,
+                    CREATE_MAILBOXES,
+                    UPDATE_ACCOUNT,
+                    SET_ALIAS,
+                    DELETE_MAILBOX,
+                    PURGE -> true;
+            default -> false;
+        };
     }
 
     private static <R> CompletableFuture<R> failWithoutShardMap() {

@@ -35,6 +35,12 @@ public enum FeatureLevel {
         };
     }
 
+    /** Returns the message that refuses {@code feature}, such as "undo", while a cluster is below {@link #LATEST}. */
+    public static String describeUpgradeRefusal(String feature) {
+        return "no " + feature + " can start until the cluster's upgrade has finished;"
+                + " `cluster status` names the nodes that it waits for. Upgrade or remove them, then try again";
+    }
+
     public int getNumber() {
         return number;
     }

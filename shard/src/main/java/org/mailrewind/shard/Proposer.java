@@ -1,5 +1,6 @@
 package org.mailrewind.shard;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,11 +19,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.ReleasedSchema;
 import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
+import org.mailrewind.shard.proto.UndoCommand;
 
 /**
  * Packs commands into log entries. A command is proposed at once while few entries are in flight; otherwise it waits
@@ -92,11 +96,16 @@ final class Proposer {
      *
      * @param mailbox the mailbox whose hold the command obeys
      */
-    CompletableFuture<Object> submit(Command command, Priority priority, @Nullable MailboxId mailbox) {
+    CompletableFuture<Object> submit(Command requested, Priority priority, @Nullable MailboxId mailbox) {
+        Command command;
         try {
-            LogRecords.checkRequest(command);
-        } catch (IllegalArgumentException e) {
+            LogRecords.checkRequest(requested);
+            command = restrictToLevel(requested, featureLevel.get());
+        } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
             return CompletableFuture.failedFuture(e);
+        } catch (ReleasedSchema.LevelTooLowException e) {
+            return CompletableFuture.failedFuture(
+                    new RaftException(RaftException.Reason.OVERLOADED, Objects.requireNonNull(e.getMessage())));
         }
         Pending pending = new Pending(command, command.getSerializedSize(), priority, new CompletableFuture<>());
         synchronized (this) {
@@ -122,6 +131,15 @@ final class Proposer {
         }
         drain();
         return pending.result();
+    }
+
+    private static Command restrictToLevel(Command command, FeatureLevel level)
+            throws ReleasedSchema.LevelTooLowException, InvalidProtocolBufferException {
+        if (level == FeatureLevel.LATEST || !command.hasUndo()) {
+            return ReleasedSchema.restrictToLevel(command, level);
+        }
+        UndoCommand undo = ReleasedSchema.restrictToLevel(UndoCommand.parseFrom(command.getUndo()), level);
+        return command.toBuilder().setUndo(undo.toByteString()).build();
     }
 
     /** Holds a mailbox's writes and logged fetches. The future completes when its earlier writes have applied. */

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.client.proto.CompleteDelivery;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
@@ -22,6 +23,7 @@ import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.shard.Proposer.Priority;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
+import org.mailrewind.shard.proto.UndoCommand;
 
 class ProposerTest {
     private static final MailboxId MAILBOX = new MailboxId(1);
@@ -32,8 +34,8 @@ class ProposerTest {
     private final Queue<Proposal> proposals = new ArrayDeque<>();
     private final AtomicLong availableBytes = new AtomicLong(NODE_BUDGET_BYTES);
     private Instant now = Instant.EPOCH;
-    private final Proposer proposer =
-            new Proposer(this::createGroup, () -> now, () -> FeatureLevel.LATEST, availableBytes);
+    private FeatureLevel level = FeatureLevel.LATEST;
+    private final Proposer proposer = new Proposer(this::createGroup, () -> now, () -> level, availableBytes);
     private boolean diskFull;
 
     @Test
@@ -73,6 +75,34 @@ class ProposerTest {
         assertThat(commitAll()).allMatch(entry -> entry.getSerializedSize() <= Proposer.MAX_ENTRY_BYTES);
         assertThat(availableBytes).hasValue(NODE_BUDGET_BYTES);
         assertThat(submit(100_000, Priority.WRITE)).isNotDone();
+    }
+
+    @Test
+    void firstLevelLogsNoFieldThatItsReleaseIgnores() {
+        level = FeatureLevel.RELEASE_0_1;
+        Command.Builder completion = Command.newBuilder();
+        CompleteDelivery.Builder request = completion
+                .getMailboxBuilder()
+                .getRequestBuilder()
+                .getCompleteDeliveryBuilder()
+                .setEmailId(7);
+        Command expectedCompletion = completion.build();
+        request.setIdentifiedFingerprint(ByteString.copyFromUtf8("fingerprint"));
+        UndoCommand.Builder undo = UndoCommand.newBuilder();
+        undo.getDirectiveBuilder().setUndo(1).getRepairBuilder().setFilterSource("keep;");
+        Command expectedUndo =
+                Command.newBuilder().setUndo(undo.build().toByteString()).build();
+        undo.getDirectiveBuilder().getRepairBuilder().setOverridesLaterFilters(true);
+        proposer.submit(completion);
+        proposer.submit(Command.newBuilder().setUndo(undo.build().toByteString()));
+        CompletableFuture<Object> laterKind =
+                proposer.submit(Command.newBuilder().setCompactSegment(1));
+
+        assertThat(commitAll())
+                .flatExtracting(Entry::getCommandsList)
+                .containsExactly(expectedCompletion, expectedUndo);
+        assertThat(RaftException.findIn(laterKind.exceptionNow()).orElseThrow())
+                .hasMessageContaining("compact_segment is not available at feature level 1");
     }
 
     @Test

@@ -15,22 +15,26 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.mailrewind.bench.cluster.CommandLineClient;
 import org.mailrewind.bench.cluster.CommandResult;
 import org.mailrewind.systemtests.fixture.MailClient;
+import org.mailrewind.systemtests.fixture.PreviousRelease;
 import org.mailrewind.systemtests.fixture.TestCluster;
 import org.mailrewind.systemtests.fixture.Transcript;
 
-/** Upgrades clusters that release 0.1.0 has created and filled. */
+/** Upgrades clusters that an earlier release has created and filled. */
 class UpgradeIT {
     private static final String FAULTY_FILTER =
             "require \"fileinto\"; if header :contains \"subject\" \"invoice\" { fileinto \"Junk\"; }";
     private static final String GOOD_FILTER = "keep;";
     private static final String[] SHAPE = {"--frontends", "1", "--shards", "4"};
 
-    @Test
-    void dataOfKilledNodesOpensWholeAndItsHistoryCanBeUndone() throws Exception {
-        try (TestCluster cluster = TestCluster.startPreviousRelease(SHAPE)) {
+    @ParameterizedTest
+    @EnumSource
+    void dataOfKilledNodesOpensWholeAndItsHistoryCanBeUndone(PreviousRelease release) throws Exception {
+        try (TestCluster cluster = TestCluster.startPreviousRelease(release, SHAPE)) {
             String address = cluster.createMailbox();
             String firstIncident = cluster.setFilter(FAULTY_FILTER);
             for (String subject : List.of("invoice 1", "letter", "moved", "deleted")) {
@@ -76,20 +80,21 @@ class UpgradeIT {
         }
     }
 
-    @Test
-    void rollingUpgradeRefusesNoMailAndEndsWithTheLastFrontend() throws Exception {
-        try (TestCluster cluster = TestCluster.startPreviousRelease(SHAPE)) {
+    @ParameterizedTest
+    @EnumSource
+    void rollingUpgradeRefusesNoMailAndEndsWithTheLastFrontend(PreviousRelease release) throws Exception {
+        try (TestCluster cluster = TestCluster.startPreviousRelease(release, SHAPE)) {
             CommandLineClient previousRelease = cluster.getCommandLine();
             List<String> addresses = cluster.createMailboxes(8);
             String incident = cluster.setFilter(FAULTY_FILTER);
             cluster.useCurrentRelease();
 
-            int roundCount = restartStorageNodesUnderTraffic(cluster, addresses);
+            int roundCount = restartStorageNodesUnderTraffic(cluster, addresses, release);
 
             JsonNode status = cluster.run("cluster", "status");
-            assertThat(status.required("feature_level").asInt()).isEqualTo(1);
+            assertThat(status.required("feature_level").asInt()).isEqualTo(release.getFeatureLevel());
             assertThat(status.required("warnings").toString())
-                    .contains("frontend1 (0.1.0)")
+                    .contains("frontend1 (" + release.getVersion() + ")")
                     .doesNotContain("storage1 (");
             CommandResult refusal = cluster.execute("--retry-timeout", "1s", "undo", "rewind", "--to", incident);
             assertThat(refusal.exitStatus()).isEqualTo(1);
@@ -112,7 +117,7 @@ class UpgradeIT {
 
     @Test
     void undoOfThePreviousReleaseCommitsAcrossTheRiseOfTheFeatureLevel() throws Exception {
-        try (TestCluster cluster = TestCluster.startPreviousRelease(SHAPE);
+        try (TestCluster cluster = TestCluster.startPreviousRelease(PreviousRelease.RELEASE_0_1, SHAPE);
                 ExecutorService executor = Executors.newSingleThreadExecutor()) {
             String small = cluster.createMailbox();
             String large = cluster.createMailbox();
@@ -146,14 +151,15 @@ class UpgradeIT {
     }
 
     /** Returns the number of emails that each mailbox has received and flagged. */
-    private static int restartStorageNodesUnderTraffic(TestCluster cluster, List<String> addresses) throws Exception {
+    private static int restartStorageNodesUnderTraffic(
+            TestCluster cluster, List<String> addresses, PreviousRelease release) throws Exception {
         int roundCount = 0;
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
             Future<JsonNode> restart = executor.submit(() -> {
                 assertThat(cluster.run("cluster", "restart", "storage3")
                                 .required("warnings")
                                 .toString())
-                        .contains("storage1 (0.1.0), storage2 (0.1.0), frontend1 (0.1.0)");
+                        .contains("storage1 (%1$s), storage2 (%1$s), frontend1 (%1$s)".formatted(release.getVersion()));
                 return cluster.run("cluster", "restart", "storage1", "storage2");
             });
             for (; !restart.isDone(); roundCount++) {

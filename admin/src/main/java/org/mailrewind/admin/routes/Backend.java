@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Request;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.RefusedException;
@@ -142,6 +143,24 @@ public final class Backend {
         if (!isUpgraded()) {
             throw new UnavailableException(feature + " is available once every node runs release 0.2.0", false);
         }
+    }
+
+    /** Refuses {@code feature} as retryable until the cluster has reached this release's feature level. */
+    void checkUpgradeFinished(String feature) {
+        if (Topologies.getFeatureLevel(getTopology()) != FeatureLevel.LATEST) {
+            throw new UnavailableException(FeatureLevel.describeUpgradeRefusal(feature), false);
+        }
+    }
+
+    /** Refuses a script that a node could not compile, also after it has gone back to its earlier release. */
+    String checkFilterAvailable(String source) {
+        if (!Topologies.getFeatureLevel(getTopology())
+                .isAtLeast(Arguments.compileFilter(source).getRequiredLevel())) {
+            throw new ApiException(
+                    ApiException.Code.CONFLICT,
+                    "regex, variables, spamtest and duplicate need release 0.2.0 on every node; finish the upgrade first");
+        }
+        return source;
     }
 
     /** Returns the id of the request's shard write number {@code sequence}, from 1. It is the same on every node. */

@@ -31,7 +31,6 @@ import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.States;
-import org.mailrewind.model.FeatureLevel;
 
 /** Filter versions, their activation, and trial runs. */
 public record FilterRoutes(Backend backend) {
@@ -81,11 +80,7 @@ public record FilterRoutes(Backend backend) {
 
     private JsonNode setFilter(Request request) throws InterruptedException {
         String source = Arguments.checkFilter(request.readFields("source").getText("source"));
-        if (!backend.isUpgraded() && Arguments.compileFilter(source).getRequiredLevel() != FeatureLevel.RELEASE_0_1) {
-            throw new ApiException(
-                    ApiException.Code.CONFLICT,
-                    "regex, variables, spamtest and duplicate need release 0.2.0 on every node; finish the upgrade first");
-        }
+        backend.checkFilterAvailable(source);
         long version = backend.submit(request, Command.newBuilder().setSetFilter(source));
         Filter filter = backend.query(createFilterQuery().setId(version).setWaitMs(Backend.COMPLETION_WAIT_MS))
                 .getFilters(0);

@@ -25,7 +25,6 @@ import org.mailrewind.admin.http.Router;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
-import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.AppendEmail;
 import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.CreateFolderRequest;
@@ -39,9 +38,7 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.client.proto.SubscribeRequest;
-import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.model.EmailId;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 
@@ -80,10 +77,7 @@ public final class MigrationRoutes {
                 .setName(name)
                 .setImportUidValidity(getUnsigned(fields, "uid_validity"))
                 .setImportUidNext(getUnsigned(fields, "uid_next"));
-        if (!Topologies.getFeatureLevel(backend.getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2)) {
-            throw new UnavailableException(
-                    "imports wait until every node is upgraded; `cluster status` names the old ones", false);
-        }
+        backend.checkUpgradeFinished("import");
         recordOncePerHour(request, "mailbox import", address);
         try {
             backend.callMailbox(
@@ -127,6 +121,7 @@ public final class MigrationRoutes {
         request.findParameter("internal_date")
                 .ifPresent(date ->
                         append.setInternalDateMs(Arguments.parseTimeMs("internal_date", date, backend.getTimeMs())));
+        backend.checkUpgradeFinished("import");
         append.setContent(backend.uploadEmail(address, request.body()));
         List<Integer> uids = backend.callMailbox(
                         address, MailboxRequest.newBuilder().setAppend(append))

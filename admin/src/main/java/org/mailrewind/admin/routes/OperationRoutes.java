@@ -67,11 +67,7 @@ public record OperationRoutes(Backend backend) {
                         .orElse(""))
                 .setReceivedBeforeMs(Long.MAX_VALUE);
         boolean dryRun = fields.getBoolean("dry_run", false);
-        if (!backend.isUpgraded()) {
-            throw new UnavailableException(
-                    "a purge cannot start during an upgrade from release 0.1.0; upgrade the nodes that `cluster status` names",
-                    false);
-        }
+        backend.checkUpgradeFinished("purge");
         if (ageMs > 0) {
             backend.checkClockSynchronized();
             purge.setReceivedBeforeMs(backend.getTimeMs() - ageMs);

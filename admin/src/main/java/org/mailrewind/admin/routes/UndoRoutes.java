@@ -129,6 +129,8 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
     }
 
     private long open(Request request, Fields fields, UndoGoal goal) throws InterruptedException {
+        // A coordinator leader of an earlier release would accept the undo, under that release's rules.
+        backend.checkUpgradeFinished("undo");
         long nowMs = backend.getTimeMs();
         OpenUndo.Builder open = OpenUndo.newBuilder()
                 .setGoal(goal)
@@ -223,7 +225,10 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
                         text -> Arguments.parseId("operation", Names.OPERATION_PREFIX, text)))
                 .addAllCancelledClients(parseList(fields, "cancel_clients", Arguments::parseClientAddress))
                 .addAllRevertedUndos(parseList(fields, "revert_undos", UndoRoutes::parseUndoId));
-        fields.findText("filter").map(Arguments::checkFilter).ifPresent(repair::setFilterSource);
+        fields.findText("filter")
+                .map(Arguments::checkFilter)
+                .map(backend::checkFilterAvailable)
+                .ifPresent(repair::setFilterSource);
         fields.findText("since").ifPresent(text -> repair.setSince(Arguments.parsePoint("since", text, nowMs)));
         fields.findText("until").ifPresent(text -> repair.setUntil(Arguments.parsePoint("until", text, nowMs)));
         Optional<String> condition = fields.findText("rescan_if").map(Arguments::checkRescanCondition);

@@ -25,6 +25,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.security.ClientTls;
 import org.mailrewind.security.SecretFiles;
 import org.mailrewind.server.config.ClientConfiguration;
@@ -88,6 +89,22 @@ public final class AdminClient {
             status = get(Resource.of("cluster"));
         }
         return status;
+    }
+
+    /**
+     * Waits for the retry timeout until the cluster has this release's feature level. Upgraded nodes refuse {@code
+     * feature} before that, and a retry would then reach a node of the earlier release, which accepts it.
+     */
+    public void waitForUpgrade(String feature) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+        while (get(Resource.of("cluster")).path("feature_level").asInt() < FeatureLevel.LATEST.getNumber()) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new ApiException(Json.createObject()
+                        .put("error", FeatureLevel.describeUpgradeRefusal(feature))
+                        .put("code", "unavailable"));
+            }
+            Thread.sleep(PROBE_INTERVAL);
+        }
     }
 
     /** Receives the pages of a listing, in order. */

@@ -217,6 +217,7 @@ final class MailboxCommands extends BaseCommand {
                 .put("folder", folder)
                 .put("older_than", age.toString())
                 .put("mailbox", mailbox);
+        getClient().waitForUpgrade("purge");
         if (dryRun) {
             printResult(
                     getClient().post(Resource.of("purges"), body.put("dry_run", true)),
@@ -253,6 +254,7 @@ final class MailboxCommands extends BaseCommand {
         } else {
             throw createUsageError("give either --maildir DIRECTORY, or --mbox FILE with an optional --folder");
         }
+        getClient().waitForUpgrade("import");
         ObjectNode result;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
             result = new Importer(getClient(), address, progress).importFolders(folders);

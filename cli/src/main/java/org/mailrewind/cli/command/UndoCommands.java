@@ -167,6 +167,7 @@ final class UndoCommands extends BaseCommand {
             throws IOException, InterruptedException {
         ObjectNode body = rewind.toJson().put("commit", confirmed);
         body.setAll(repair.toJson());
+        getClient().waitForUpgrade("undo");
         JsonNode openedUndo = getClient().post(Resource.of("undo", "run"), body);
         JsonNode undo = watchUndo(openedUndo, true);
         if (!confirmed && undo.path("state").asText().equals("replayed")) {
@@ -188,6 +189,7 @@ final class UndoCommands extends BaseCommand {
 
     @Command(name = "rewind", description = "Open an undo at a rewind point. Clients see no change.")
     int rewindStore(@Mixin RewindOptions rewind) throws IOException, InterruptedException {
+        getClient().waitForUpgrade("undo");
         return printOutcome(
                 watchUndo(getClient().post(Resource.of("undo", "rewind"), rewind.toJson()), false), "rewound");
     }

@@ -62,8 +62,7 @@ final class UpgradePlanner {
         }
         return Optional.of(Failure.newBuilder()
                 .setCode(FailureCode.FAILURE_CODE_OVERLOADED)
-                .setMessage("no undo can start until the cluster's upgrade has finished;"
-                        + " `cluster status` names the nodes that it waits for. Upgrade or remove them, then try again")
+                .setMessage(FeatureLevel.describeUpgradeRefusal("undo"))
                 .build());
     }
 }

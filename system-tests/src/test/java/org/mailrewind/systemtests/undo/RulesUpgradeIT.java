@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.systemtests.fixture.PreviousRelease;
 import org.mailrewind.systemtests.fixture.TestCluster;
 
 /** Rule 12, on histories that release 0.1.0 has stored and on which the two versions of the rules disagree. */
@@ -50,7 +51,8 @@ class RulesUpgradeIT {
             "COPY 2 Junk");
 
     @AutoClose
-    private final TestCluster cluster = TestCluster.startPreviousRelease("--frontends", "1", "--shards", "3");
+    private final TestCluster cluster =
+            TestCluster.startPreviousRelease(PreviousRelease.RELEASE_0_1, "--frontends", "1", "--shards", "3");
 
     RulesUpgradeIT() throws Exception {}
 
