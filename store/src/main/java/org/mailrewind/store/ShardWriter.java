@@ -282,7 +282,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
 
     /**
      * Keeps the retention horizon from moving to any position above {@code from} and below {@code to}, replacing the
-     * undo's earlier pin. {@link Long#MAX_VALUE} pins all history after {@code from}.
+     * undo's earlier pin. {@link Long#MAX_VALUE} pins all history after {@code from}, and every time that resolves to {@code from}.
      */
     public void pinHistory(long undo, long from, long to) {
         buffer.put(
@@ -320,7 +320,9 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
                 Decoder pin = new Decoder(cursor.getValue());
                 long from = pin.readVarint();
                 long to = pin.readVarint();
-                if (position > from && position < to) {
+                // At `from` itself the horizon's time could pass the time that an open undo has resolved to `from`.
+                boolean pinsStart = to == Long.MAX_VALUE && getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
+                if ((position > from || (position == from && pinsStart)) && position < to) {
                     return true;
                 }
                 if (to <= counters.horizonPosition) {

@@ -195,9 +195,15 @@ final class UndoCommands extends BaseCommand {
     }
 
     @Command(name = "repair", description = "Set or replace the repair. A replayed undo returns to rewound.")
-    void setRepair(@Mixin RepairOptions repair) throws IOException, InterruptedException {
+    int setRepair(@Mixin RepairOptions repair) throws IOException, InterruptedException {
         ObjectNode body = repair.toJson();
-        printResult(watchUndo(getClient().post(Resource.of("undo", "repair"), body), false), UndoText::formatStatus);
+        JsonNode undo = watchUndo(getClient().post(Resource.of("undo", "repair"), body), false);
+        printResult(undo, UndoText::formatStatus);
+        if (!undo.hasNonNull("error")) {
+            return ExitCode.OK;
+        }
+        getErrorOutput().println("mailrewind: the repair was not accepted: " + formatValue(undo.path("error")));
+        return ExitCode.SOFTWARE;
     }
 
     @Command(name = "replay", description = "Build the new timeline. Clients see no change.")

@@ -36,6 +36,11 @@ public final class CommittedUndos {
                         .anyMatch(address -> isInForce(undo, address));
     }
 
+    /** Returns whether the repair of a committed {@code undo} is in force for the mailboxes that no scope lists. */
+    boolean isInForceOutsideScopes(Undo undo) {
+        return isInForce(undo, "@");
+    }
+
     private boolean isInForce(Undo undo, String address) {
         Set<Long> revertedIds = new HashSet<>();
         for (Undo reverting : revertingUndosLatestFirst) {

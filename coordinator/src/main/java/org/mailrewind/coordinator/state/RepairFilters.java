@@ -1,5 +1,8 @@
 package org.mailrewind.coordinator.state;
 
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.coordinator.proto.UndoState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.mailrewind.client.proto.FilterScript;
@@ -36,8 +39,8 @@ public final class RepairFilters {
     }
 
     /**
-     * Returns the repair's filter if its range is open. Otherwise, if a reverted undo activated the active filter,
-     * returns the latest filter that no reverted undo activated. An undo with a scope activates none.
+     * Returns the repair's filter if its range is open. Otherwise, if the repair's reverts change which filter version
+     * is in force, returns that one. An undo with a scope activates none.
      */
     static Optional<String> findSourceToActivate(CoordinatorStateOrBuilder state, UndoOrBuilder undo) {
         if (!undo.getScope().equals(UndoScope.getDefaultInstance())) {
@@ -47,12 +50,43 @@ public final class RepairFilters {
         if (repair.hasFilterSource() && !repair.hasUntil() && repair.getSupersedingFilterVersion() == 0) {
             return Optional.of(repair.getFilterSource());
         }
+        if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)) {
+            List<Undo> undosAfterCommit = new ArrayList<>(state.getUndosList());
+            undosAfterCommit.add(Undo.newBuilder()
+                    .setId(undo.getId())
+                    .setState(UndoState.UNDO_STATE_COMMITTED)
+                    .setRepair(repair)
+                    .build());
+            FilterScript inForce = findFilterInForce(state, new CommittedUndos(undosAfterCommit));
+            return inForce.equals(findFilterInForce(state, new CommittedUndos(state.getUndosList())))
+                    ? Optional.empty()
+                    : Optional.of(inForce.getSource());
+        }
         FilterScript restored = States.findFirst(
                         state.getFiltersList().reversed(),
                         filter -> !repair.getRevertedUndosList().contains(filter.getUndo()))
                 .map(Filter::getScript)
                 .orElse(FilterScript.getDefaultInstance());
         return restored.equals(States.getActiveFilter(state)) ? Optional.empty() : Optional.of(restored.getSource());
+    }
+
+    /**
+     * Returns the latest version that an operator set, or that is the filter of a repair in force. A version that a
+     * revert added only repeats an earlier one, and does not count.
+     */
+    private static FilterScript findFilterInForce(CoordinatorStateOrBuilder state, CommittedUndos committed) {
+        return States.findFirst(
+                        state.getFiltersList().reversed(),
+                        filter -> States.findUndo(state, filter.getUndo())
+                                .map(undo -> undo.getRepair().hasFilterSource()
+                                        && !undo.getRepair().hasUntil()
+                                        && undo.getRepair()
+                                                .getFilterSource()
+                                                .equals(filter.getScript().getSource())
+                                        && committed.isInForceOutsideScopes(undo))
+                                .orElse(true))
+                .map(Filter::getScript)
+                .orElse(FilterScript.getDefaultInstance());
     }
 
     static Optional<Filter> findLatestWithSource(CoordinatorStateOrBuilder state, String source) {

@@ -70,6 +70,10 @@ public final class States {
         return Topologies.getFeatureLevel(state.getTopology()) == FeatureLevel.RELEASE_0_1;
     }
 
+    static boolean hasFeatureLevel(CoordinatorStateOrBuilder state, FeatureLevel level) {
+        return Topologies.getFeatureLevel(state.getTopology()).isAtLeast(level);
+    }
+
     static long getLastOperationId(CoordinatorStateOrBuilder state) {
         int count = state.getOperationsCount();
         return count == 0 ? 0 : state.getOperations(count - 1).getId();

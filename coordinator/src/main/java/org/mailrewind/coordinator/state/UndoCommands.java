@@ -160,7 +160,8 @@ final class UndoCommands {
             case UNDO_STEP_ABORT, UNRECOGNIZED -> {}
         }
         if (!result.getRefusal().isEmpty()) {
-            failStep(undo, result.getRefusal(), true);
+            // An abort would release the history, which a new undo may no longer reach.
+            failStep(undo, result.getRefusal(), !undo.getRepairRevised());
         } else if (result.getSummary().getBlockedShardsCount() > 0) {
             failStep(undo, describeFailures(undo, result.getSummary()), undo.getGoal() != UndoGoal.UNDO_GOAL_MANUAL);
         } else {
@@ -181,10 +182,16 @@ final class UndoCommands {
             case UNDO_ACTION_REPAIR -> {
                 new RepairValidator(state, undo.getRewindPoint(), undo.getClockSkewMs()).validate(repair);
                 setRepair(undo, repair, undo.getRepairRevision());
+                undo.setRepairRevised(States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3));
                 // Nobody has seen the revised repair's report, so the undo no longer continues by itself.
                 startStep(undo.setGoal(UndoGoal.UNDO_GOAL_MANUAL).clearSummary());
             }
-            case UNDO_ACTION_REPLAY -> startStep(undo.setPaused(false).clearSummary());
+            case UNDO_ACTION_REPLAY -> {
+                startStep(undo.setPaused(false).clearSummary());
+                if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)) {
+                    undo.setReplaySequence(undo.getSequence());
+                }
+            }
             case UNDO_ACTION_COMMIT -> {
                 if (before == UndoState.UNDO_STATE_REPLAYED) {
                     startCommit(undo);

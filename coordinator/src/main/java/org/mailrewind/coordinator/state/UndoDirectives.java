@@ -42,6 +42,9 @@ public final class UndoDirectives {
         if (getStep(undo) == UndoStep.UNDO_STEP_COMMIT && !States.isAtFirstFeatureLevel(state)) {
             directive.setNoticeSettings(NoticeCommands.getSettings(state, undo));
         }
+        if (getStep(undo) == UndoStep.UNDO_STEP_REPLAY) {
+            directive.setReplaySequence(undo.getReplaySequence());
+        }
         return directive
                 .setUndo(undo.getId())
                 .setSequence(undo.getSequence())

@@ -345,6 +345,55 @@ class CommandsTest {
         assertThat(States.getActiveFilter(state).getSource()).isEqualTo("keep;");
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 1, discard;", "1, 2, keep;"})
+    void successiveRevertsRestoreTheOperatorsFilter(long firstId, long secondId, String intermediateSource) {
+        raiseFeatureLevel();
+        submit(Command.newBuilder().setSetFilter("stop;"));
+        runUndo(createOpening(
+                UNDO_GOAL_COMMIT,
+                START,
+                Repair.newBuilder().setFilterSource("discard;").build()));
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+
+        revertUndo(firstId);
+        assertThat(States.getActiveFilter(state).getSource()).isEqualTo(intermediateSource);
+        revertUndo(secondId);
+        assertThat(States.getActiveFilter(state).getSource()).isEqualTo("stop;");
+        revertUndo(4);
+        assertThat(States.getActiveFilter(state).getSource()).isEqualTo(intermediateSource);
+    }
+
+    @Test
+    void refusedRevisionLeavesTheUndoOpen() {
+        raiseFeatureLevel();
+        submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
+        endStep();
+        submit(createChange(UNDO_ACTION_REPAIR));
+
+        submit(Command.newBuilder()
+                .setStepEnded(StepResult.newBuilder()
+                        .setSequence(getUndo().getSequence())
+                        .setRefusal("reclaimed")));
+
+        assertThat(getStateName()).isEqualTo("rewound");
+        assertThat(getUndo().getError()).isEqualTo("reclaimed");
+    }
+
+    @Test
+    void onlyANewReplayRestartsTheShardsReplays() {
+        raiseFeatureLevel();
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
+        endStep();
+        long firstSequence = createDirective().getSequence();
+        submit(createChange(UNDO_ACTION_PAUSE));
+        assertThat(createDirective().getReplaySequence()).isEqualTo(firstSequence);
+
+        submit(createChange(UNDO_ACTION_REPLAY));
+
+        assertThat(createDirective().getReplaySequence()).isEqualTo(getUndo().getSequence());
+    }
+
     @Test
     void revertRestoresTheBuiltInFilter() {
         runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
@@ -579,6 +628,12 @@ class CommandsTest {
                 UNDO_GOAL_COMMIT,
                 START,
                 Repair.newBuilder().addRevertedUndos(id).build()));
+    }
+
+    private void raiseFeatureLevel() {
+        state = state.toBuilder()
+                .setTopology(state.getTopology().toBuilder().setFeatureLevel(FeatureLevel.LATEST.getNumber()))
+                .build();
     }
 
     private void endAllSteps() {

@@ -170,6 +170,18 @@ class RetentionTest extends ShardFixture {
     }
 
     @Test
+    void openPinKeepsItsTimeOnAShardWithoutLaterVerbs() {
+        shard.deliverMany(1, "INBOX");
+        shard.timeMs += 1000;
+        long rewindTimeMs = shard.timeMs;
+        shard.execute(transaction -> transaction.pinHistory(0, 1, Long.MAX_VALUE));
+
+        expireAfter(2 * WINDOW_MS);
+
+        assertThat(resolve(Point.newBuilder().setTimeMs(rewindTimeMs))).isEqualTo(1);
+    }
+
+    @Test
     void wallClockJumpReclaimsNothing() {
         shard.write(deliver("discarded"));
         shard.timeMs += Duration.ofDays(365).toMillis();

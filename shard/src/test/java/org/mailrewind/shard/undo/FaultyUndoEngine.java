@@ -35,7 +35,16 @@ final class FaultyUndoEngine implements ShardUndo.Factory {
     /** Runs after each undo command, before the engine learns its outcome. */
     volatile Consumer<ShardView> observer = _ -> {};
 
+    /** If set, a follower on this service reads the leader's own store. */
+    volatile UndoService followerService;
+
+    final AtomicLong followerTaskCount = new AtomicLong();
+
+    /** The replica without any fault. */
+    volatile ShardContext context;
+
     private final UndoService service;
+    private ShardUndo follower;
 
     FaultyUndoEngine(UndoService service) {
         this.service = service;
@@ -43,7 +52,14 @@ final class FaultyUndoEngine implements ShardUndo.Factory {
 
     @Override
     public ShardUndo create(ShardContext context) {
+        this.context = context;
         return service.create(new Context(context));
+    }
+
+    void closeFollower() {
+        if (follower != null) {
+            follower.close();
+        }
     }
 
     private final class Context implements ShardContext {
@@ -117,12 +133,14 @@ final class FaultyUndoEngine implements ShardUndo.Factory {
 
         @Override
         public List<NodeAddress> listFollowers() {
-            return replica.listFollowers();
+            return followerService == null ? List.of() : List.of(NodeAddress.parse("follower:1"));
         }
 
         @Override
         public CompletableFuture<ByteString> callFollower(NodeAddress address, ByteString request, Duration timeout) {
-            return replica.callFollower(address, request, timeout);
+            follower = follower == null ? followerService.create(replica) : follower;
+            followerTaskCount.incrementAndGet();
+            return follower.handleLeaderCall(request);
         }
 
         @Override

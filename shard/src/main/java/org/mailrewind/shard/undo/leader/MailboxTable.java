@@ -54,6 +54,12 @@ final class MailboxTable {
         }
     }
 
+    /** Returns false for a mailbox that is not part of the step. */
+    boolean isQueued(MailboxId id) {
+        int index = indexesById.get(id.value());
+        return index >= 0 && statuses[index] instanceof MailboxStatus.Queued;
+    }
+
     int countQueued(WorkQueue queue) {
         return getMembers(queue).cardinality();
     }

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.leader;
 
+import org.mailrewind.shard.undo.state.UndoRows;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -53,9 +54,10 @@ final class StepDriver {
     /** Adopts a directive: pauses, resumes, skips mailboxes and retries the failed ones. */
     void adoptDirective(UndoState state) {
         paused = state.getPaused();
-        worker.setSkippedIds(state.getSkippedAddressesList().stream()
-                .map(address -> MailboxId.of(new Address(address)))
-                .collect(Collectors.toUnmodifiableSet()));
+        Set<MailboxId> skippedIds = UndoRows.listSkippedIds(state);
+        worker.setSkippedIds(skippedIds);
+        // No follower takes from this queue. A follower's state may not have the skip yet.
+        skippedIds.stream().filter(table::isQueued).forEach(this::queueWithPriority);
         List.copyOf(table.getFailures().keySet()).forEach(this::queueWithPriority);
     }
 
@@ -115,7 +117,13 @@ final class StepDriver {
         unloggedTotals.add(batch.unloggedResults().getTotals());
         WorkQueue sourceQueue = follower != null && step.isCommit() ? follower : WorkQueue.Local.COMMON;
         for (MailboxId id : ids) {
-            switch (batch.mailboxes().get(id)) {
+            MailboxResult result = batch.mailboxes().get(id);
+            // The skip arrived while the task ran, or the follower did not know it.
+            if (worker.isSkipped(id) && (result == null || (follower != null && result instanceof MailboxResult.Built))) {
+                queueWithPriority(id);
+                continue;
+            }
+            switch (result) {
                 case null -> table.setStatus(id, new MailboxStatus.Queued(sourceQueue));
                 case MailboxResult.Finished finished -> {
                     if (!step.isCommit() && (follower != null || finished.hasLongHistory())) {

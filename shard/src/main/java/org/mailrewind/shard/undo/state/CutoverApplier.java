@@ -1,5 +1,9 @@
 package org.mailrewind.shard.undo.state;
 
+import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.StoredAccount;
+import org.mailrewind.store.ShardReader;
+import org.mailrewind.model.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import org.mailrewind.client.RefusedException;
@@ -39,10 +43,15 @@ public final class CutoverApplier {
 
     public static List<CutoverOutcome> applyParts(CutoverParts command, ShardTransaction transaction) {
         long undo = command.getUndo();
-        requireCommitting(undo, transaction);
+        UndoState state = requireCommitting(undo, transaction);
         List<CutoverOutcome> outcomes = new ArrayList<>(command.getPartsCount());
         List<CutoverPart> effectiveParts = new ArrayList<>(command.getPartsCount());
         for (CutoverPart part : command.getPartsList()) {
+            if (isSkipped(new MailboxId(part.getMailbox()), state, transaction.getReader())) {
+                // The part was built before the skip. The leader's next attempt ends the mailbox.
+                outcomes.add(CutoverOutcome.CONTINUE);
+                continue;
+            }
             if (part.hasReleased()) {
                 // It was built just before the feature level rose.
                 outcomes.addAll(ReleasedCutoverApplier.applyBatch(
@@ -70,6 +79,18 @@ public final class CutoverApplier {
         return outcomes;
     }
 
+    private static boolean isSkipped(MailboxId id, UndoState state, ShardReader reader) {
+        if (state.getSkippedAddressesCount() == 0 || !reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            return false;
+        }
+        StoredAccount account = reader.findAccount(id);
+        if (account == null || !state.getSkippedAddressesList().contains(account.address())) {
+            return false;
+        }
+        StoredMailbox mailbox = reader.findMailbox(id);
+        return mailbox != null && mailbox.getLastUndo() < state.getRepair().getUndo();
+    }
+
     static void addResults(ShardTransaction transaction, int mailboxCount, List<UndoTotals> addedTotals) {
         StepResults results = UndoRows.readResults(transaction.getReader());
         UndoTotalsBuilder totals = new UndoTotalsBuilder().add(results.getTotals());
@@ -82,12 +103,13 @@ public final class CutoverApplier {
                         .build());
     }
 
-    static void requireCommitting(long undo, ShardTransaction transaction) {
+    static UndoState requireCommitting(long undo, ShardTransaction transaction) {
         UndoState state = UndoRows.readState(transaction.getReader());
         if (state.getRepair().getUndo() != undo || state.getStep() != UndoStep.UNDO_STEP_COMMIT || state.getDone()) {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_NOT_PERMITTED, "undo " + Diffs.formatUndoId(undo) + " is not committing");
         }
+        return state;
     }
 
     private static UndoTotals sumTotals(List<CutoverPart> parts) {

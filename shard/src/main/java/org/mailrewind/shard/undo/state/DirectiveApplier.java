@@ -59,7 +59,9 @@ public final class DirectiveApplier {
                 .clearSkippedAddresses()
                 .addAllSkippedAddresses(directive.getSkippedAddressesList());
         boolean repeatsVerification = current.getDone() && directive.getStep() == UndoStep.UNDO_STEP_VERIFY;
-        if (!sameStep || !repair.equals(current.getRepair()) || repeatsVerification) {
+        boolean repeatsReplay =
+                directive.getStep() == UNDO_STEP_REPLAY && directive.getReplaySequence() > current.getStepId();
+        if (!sameStep || !repair.equals(current.getRepair()) || repeatsVerification || repeatsReplay) {
             beginStep(directive, repair, next, transaction);
         }
         UndoRows.writeState(transaction, next.build());

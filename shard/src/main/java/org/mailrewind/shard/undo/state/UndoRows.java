@@ -1,5 +1,9 @@
 package org.mailrewind.shard.undo.state;
 
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.Address;
+import java.util.stream.Collectors;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -28,6 +32,13 @@ public final class UndoRows {
 
     public static void writeState(ShardTransaction transaction, UndoState state) {
         transaction.putRow(STATE_KEY, state.toByteString());
+    }
+
+    /** Returns the mailboxes that stay on their old timeline, unless they are cut over already. */
+    public static Set<MailboxId> listSkippedIds(UndoState state) {
+        return state.getSkippedAddressesList().stream()
+                .map(address -> MailboxId.of(new Address(address)))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     public static StepResults readResults(ShardReader reader) {

@@ -100,6 +100,7 @@ public final class FollowerWorker {
         }
         AtomicBoolean stopped = new AtomicBoolean();
         StepWorker worker = new StepWorker(shard, resources, state, ShardPlan.create(view, state), cache, stopped::get);
+        worker.setSkippedIds(UndoRows.listSkippedIds(state));
         session = new Session(term, state.getStepId(), cache, worker, stopped);
         return session;
     }
