@@ -148,7 +148,13 @@ public final class VerbApplier {
                 0);
         for (NamedMessage named : verb.getMessagesList()) {
             Message source = loadOrReinstate(named);
-            if (source != null) {
+            if (source == null) {
+                continue;
+            }
+            // Earlier releases named a source by its Message-ID alone. A client cannot copy what it has not fetched.
+            if (version.isAtLeast(RulesVersion.V3) && !named.getBodyShown() && protection.isDisplaced(source, named)) {
+                state.putMessage(source);
+            } else {
                 appended = useAsCopySource(source, named, appended);
             }
         }

@@ -16,12 +16,16 @@ final class ActiveRepairs {
     private final List<BoundedRepair> latestFirst = new ArrayList<>();
     private long lastVersion1Position;
     private long lastVersion2Position;
+
+    /** The last undo whose rules version is below 3. Versions never decrease from one undo to the next. */
+    private long lastVersion2Undo;
+
     private long endPosition = Long.MAX_VALUE;
 
     ActiveRepairs(ReplayPlan plan, List<HistoryRecord> layoutIndex) {
         latestFirst.add(new BoundedRepair(plan.getOpenRepair(), Long.MAX_VALUE));
         Set<Long> revertedUndos = new HashSet<>(plan.getOpenRepair().revertedUndos());
-        limitRulesVersion(plan.getRulesVersion(), Long.MAX_VALUE);
+        limitRulesVersion(plan.getRulesVersion(), plan.getOpenRepair().undo(), Long.MAX_VALUE);
         for (HistoryRecord entry : layoutIndex.reversed()) {
             if (!entry.getVerb().hasCutover()) {
                 continue;
@@ -31,7 +35,10 @@ final class ActiveRepairs {
                 endPosition = entry.getPosition();
                 continue;
             }
-            limitRulesVersion(RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()), entry.getPosition());
+            limitRulesVersion(
+                    RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()),
+                    cutover.getUndo(),
+                    entry.getPosition());
             Repair repair = plan.getCommittedRepair(cutover.getUndo());
             if (!revertedUndos.contains(repair.undo())) {
                 latestFirst.add(new BoundedRepair(repair, entry.getPosition()));
@@ -41,7 +48,10 @@ final class ActiveRepairs {
     }
 
     /** Rule 12: no verb up to {@code position} replays under a version above {@code version}. */
-    private void limitRulesVersion(RulesVersion version, long position) {
+    private void limitRulesVersion(RulesVersion version, long undo, long position) {
+        if (!version.isAtLeast(RulesVersion.V3)) {
+            lastVersion2Undo = Math.max(lastVersion2Undo, undo);
+        }
         if (version == RulesVersion.V1) {
             lastVersion1Position = Math.max(lastVersion1Position, position);
         } else if (version == RulesVersion.V2) {
@@ -60,6 +70,15 @@ final class ActiveRepairs {
             return RulesVersion.V1;
         }
         return position <= lastVersion2Position ? RulesVersion.V2 : RulesVersion.V3;
+    }
+
+    /** Returns whether {@code undo} reached the mailbox with rules version 3 or a later one. */
+    boolean hasVersion3(long undo) {
+        return undo > lastVersion2Undo;
+    }
+
+    boolean hasVersion3(@Nullable Repair repair) {
+        return repair != null && hasVersion3(repair.undo());
     }
 
     /** Returns false if {@link #findCancelling} would return null. */
@@ -87,9 +106,21 @@ final class ActiveRepairs {
     /** Rule 1: returns the latest repair whose filter covers the delivery, or null. */
     @Nullable
     Repair findFiltering(long position) {
+        return findFiltering(position, Long.MAX_VALUE);
+    }
+
+    /** Like {@link #findFiltering(long)}, among the repairs whose rules version is below 3. */
+    @Nullable
+    Repair findVersion2Filtering(long position) {
+        return findFiltering(position, lastVersion2Undo);
+    }
+
+    private @Nullable Repair findFiltering(long position, long lastUndo) {
         for (int index = 0; index < latestFirst.size(); index++) {
             BoundedRepair bounded = latestFirst.get(index);
-            if (position < bounded.cutoverPosition() && bounded.repair().filtersDelivery(position)) {
+            if (bounded.repair().undo() <= lastUndo
+                    && position < bounded.cutoverPosition()
+                    && bounded.repair().filtersDelivery(position)) {
                 return bounded.repair();
             }
         }

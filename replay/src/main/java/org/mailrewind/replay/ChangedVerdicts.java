@@ -16,6 +16,7 @@ import org.mailrewind.model.NoChangeReason;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 
@@ -79,8 +80,9 @@ final class ChangedVerdicts {
             if (entry == null) {
                 continue;
             }
-            entry.isAppendSource |=
-                    verb.hasAppend() && !verb.getAppend().getFolder().equals(FolderNames.TRASH);
+            entry.isAppendSource |= verb.hasAppend()
+                    && verb.getMessagesList().stream().anyMatch(NamedMessage::getBodyShown)
+                    && !verb.getAppend().getFolder().equals(FolderNames.TRASH);
             message.noChangeReason = switch (verb.getActionCase()) {
                 case MOVE -> classifyDestination(verb.getMove().getDestination());
                 case COPY ->

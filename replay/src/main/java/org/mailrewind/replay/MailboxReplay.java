@@ -42,6 +42,7 @@ public final class MailboxReplay {
     private final FastPath fastPath;
     private final DiffBuilder diffBuilder;
     private final Predicate<String> folderExists;
+    private final Predicate<String> liveFolderExists;
     private final boolean tracksChangedVerdicts;
     private RescanFilter rescanFilter = RescanFilter.NONE;
     private long reasonStartPosition;
@@ -65,6 +66,7 @@ public final class MailboxReplay {
         this.fastPath = new FastPath(divergence, applier.getMarks());
         this.tracksChangedVerdicts = plan.getRulesVersion() != RulesVersion.V1;
         this.folderExists = name -> layout.repairedFolders.containsKey(FolderNames.normalize(name));
+        this.liveFolderExists = name -> layout.liveFolders.containsKey(FolderNames.normalize(name));
         this.reasonStartPosition = plan.getReasonStartPosition();
         this.lastPosition = plan.getStartPosition();
     }
@@ -192,7 +194,9 @@ public final class MailboxReplay {
         }
 
         Verdict verdict = delivery.getVerdict();
-        Repair filtering = repairs.findFiltering(outline.getPosition());
+        long position = outline.getPosition();
+        Repair filtering = repairs.findFiltering(position);
+        boolean isVersion3 = repairs.getRulesVersion(position).isAtLeast(RulesVersion.V3);
         boolean isFilteredNow = false;
         if (!isRepeat || discards.isRepairedDiscarded(emailId.value())) {
             long filterUndo = filtering == null ? 0 : filtering.undo();
@@ -201,8 +205,19 @@ public final class MailboxReplay {
                 verdict = rescanned.verdict();
             } else if (filtering != null) {
                 verdict = filter.evaluate(filterUndo, delivery, folderExists);
+            } else if (repairs.hasVersion3(repairs.findRescanning(position, Long.MAX_VALUE))) {
+                verdict = filter.evaluateRecorded(delivery, folderExists);
+            } else if (isVersion3 && !layout.isAligned()) {
+                verdict = filter.evaluateIfFoldersDiffer(delivery, folderExists, liveFolderExists);
+            }
+            Repair replaced = isVersion3 ? null : repairs.findVersion2Filtering(position);
+            if (replaced != null
+                    && repairs.hasVersion3(Math.max(filterUndo, rescanned == null ? 0 : rescanned.undo()))) {
+                filter.trackReplacedDelivery(replaced.undo(), delivery, folderExists);
             }
             isFilteredNow = filterUndo == open.undo() || (rescanned != null && rescanned.undo() == open.undo());
+        } else if (!delivery.isDuplicate() && (isVersion3 || repairs.hasVersion3(filtering))) {
+            filter.ignoreRepeat(delivery);
         }
         if (!verdict.equals(delivery.getVerdict()) || !fastPath.matchesLiveOutcome(outline, delivery)) {
             HistoryRecord record = outline.parseRecord();

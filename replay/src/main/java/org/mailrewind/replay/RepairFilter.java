@@ -16,6 +16,29 @@ public interface RepairFilter {
      */
     Verdict evaluate(long undo, DeliveryOutline delivery, Predicate<String> folderExists);
 
+    /** Returns the verdict of the delivery's recorded filter version on the repaired timeline. */
+    default Verdict evaluateRecorded(DeliveryOutline delivery, Predicate<String> folderExists) {
+        return delivery.getVerdict();
+    }
+
+    /**
+     * Like {@link #evaluateRecorded}, for a delivery outside every range. The recorded verdict stands unless the filter
+     * tests a folder that only one timeline has, and then files the email.
+     */
+    default Verdict evaluateIfFoldersDiffer(
+            DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists) {
+        return delivery.getVerdict();
+    }
+
+    /**
+     * Shows a delivery that a later repair decides to the filter of {@code undo}, whose rules version is below 3. That
+     * filter has its own tracked ids, which its remaining deliveries need.
+     */
+    default void trackReplacedDelivery(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {}
+
+    /** Announces that a repeat which had an effect live has none on the repaired timeline, so it tracks no ids. */
+    default void ignoreRepeat(DeliveryOutline delivery) {}
+
     /** Describes the row of the only message that a new email got live. Null makes the cutover read that row. */
     default @Nullable DeliveredMessage describeMessage(DeliveryOutline delivery) {
         return null;

@@ -80,6 +80,7 @@ class RuleDetailsTest extends ReplayScenario {
     @Test
     void treatsAnAppendOfTheSameEmailAsACopy() {
         MessageId id = mailbox.deliver("Junk");
+        mailbox.log(TestVerbs.fetchBody(), id);
         mailbox.log(append("INBOX", "\\Seen"), id);
         deleteMessage(id);
         assertRecords(repairFilter("INBOX"));

@@ -27,6 +27,7 @@ class UnchangedEmailsTest extends ReplayScenario {
         mailbox.log(moveTo("Work"), moved);
         for (var verb : List.of(copyTo("Work"), append("Work"))) {
             MessageId source = mailbox.deliver("Junk");
+            mailbox.log(TestVerbs.fetchBody(), source);
             mailbox.log(verb, source);
             deleteMessage(source);
         }

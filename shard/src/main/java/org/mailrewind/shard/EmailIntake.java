@@ -1,6 +1,8 @@
 package org.mailrewind.shard;
 
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,15 +18,15 @@ import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.raft.RaftException;
+import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.IncomingEmail;
 import org.mailrewind.shard.machine.PackedBodies;
 import org.mailrewind.shard.machine.Retry;
-import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
-import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.TrackedIdTable;
 
 /** Prepares deliveries, appends and chunks on the leader, off the apply thread: it parses the header, runs the filter and packs the body. */
 final class EmailIntake {
@@ -65,7 +67,10 @@ final class EmailIntake {
                     if (attemptNumber == MAX_ATTEMPT_COUNT) {
                         throw new RaftException(
                                 RaftException.Reason.OVERLOADED,
-                                "an identical email is being delivered to this mailbox");
+                                result == Retry.DELIVERY_IN_PROGRESS
+                                        ? "an identical email is being delivered to this mailbox"
+                                        : "the filter's inputs changed during each of " + MAX_ATTEMPT_COUNT
+                                                + " attempts");
                     }
                     return CompletableFuture.completedFuture(attemptNumber + 1)
                             .thenComposeAsync(
@@ -145,7 +150,9 @@ final class EmailIntake {
         command.setEmail(email.summarize());
         if (command.getRequest().hasDeliver()) {
             DeliverEmail deliver = command.getRequest().getDeliver();
-            TrackedIds trackedIds = new TrackedIds();
+            DuplicateTests duplicates =
+                    new DuplicateTests(hash -> new TrackedIdTable(mailbox.get()).findTimeMs(hash), replica.getTimeMs());
+            Map<String, Boolean> existenceByFolder = new LinkedHashMap<>();
             command.setFilterVersion(filter.getVersion())
                     .setVerdict(FilterEvaluator.evaluateReserved(
                             filter.getScript(),
@@ -153,12 +160,21 @@ final class EmailIntake {
                             IncomingEmail.getSizeBytes(content),
                             ByteBuffer.wrap(email.getHeader()),
                             email.openSource(),
-                            name -> mailbox.get().getFolders().find(FolderNames.normalize(name)) != null,
-                            storedMailbox == null
-                                    ? DuplicateTracker.EMPTY
-                                    : trackedIds.startLiveDelivery(storedMailbox, replica.getTimeMs()),
+                            name -> existenceByFolder.computeIfAbsent(
+                                    FolderNames.normalize(name),
+                                    folder -> mailbox.get().getFolders().find(folder) != null),
+                            duplicates,
                             memory))
-                    .addAllTrackedIdHashes(trackedIds.getPendingHashes());
+                    .addAllTrackedIdHashes(duplicates.getTrackedHashes());
+            if (replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+                command.addAllDuplicateTests(duplicates.getTests());
+                existenceByFolder.forEach((folder, exists) -> {
+                    // A sender can choose a name of any length, and a longer one never exists.
+                    if (folder.length() <= FolderNames.MAX_LENGTH_BYTES) {
+                        command.addFolderTestsBuilder().setName(folder).setExists(exists);
+                    }
+                });
+            }
         }
         PackedBodies.packBody(command, email);
     }

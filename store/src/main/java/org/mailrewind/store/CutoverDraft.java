@@ -89,6 +89,7 @@ final class CutoverDraft {
         if (queue.exceedsPart()) {
             return null;
         }
+        source.listTrackedIdCorrections().forEach(new TrackedIdTable(draft)::putRow);
         CutoverSeal seal = writeLayout(draft, layoutDiff);
         queueLayoutRows(rows.takeWrites());
         return queue.exceedsPart() ? null : seal;

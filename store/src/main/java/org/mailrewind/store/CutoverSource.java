@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
@@ -19,6 +20,11 @@ public interface CutoverSource {
 
     /** Returns the diff without its change records. */
     MailboxDiff computeLayoutDiff();
+
+    /** Returns the rows that give live {@code duplicate} tests the ids of the repaired timeline. */
+    default List<TrackedIdTable.TrackedId> listTrackedIdCorrections() {
+        return List.of();
+    }
 
     /** Returns null if the message's row must be read. */
     @Nullable

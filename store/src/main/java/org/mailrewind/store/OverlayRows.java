@@ -86,7 +86,10 @@ final class OverlayRows implements Rows {
 
     private static boolean isOverlaid(Family family, byte[] key) {
         int tag = family == STATE && key.length > Long.BYTES ? key[Long.BYTES] : 0;
-        return (tag >= Keys.FOLDER && tag <= Keys.UID_REDIRECT) || tag == Keys.STAGED_RECORD || tag == Keys.NOTICE;
+        return (tag >= Keys.FOLDER && tag <= Keys.UID_REDIRECT)
+                || tag == Keys.STAGED_RECORD
+                || tag == Keys.NOTICE
+                || tag == Keys.TRACKED_ID;
     }
 
     static byte[] toOverlayKey(byte[] key) {

@@ -3,6 +3,9 @@ package org.mailrewind.store;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
@@ -10,12 +13,22 @@ import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Rows;
 
 /**
- * The ids that the active filter's {@code duplicate} tests have tracked in one mailbox. There is a row per id and
- * position, and no undo changes it, so a replay can ask what was tracked at any retained point.
+ * The ids that {@code duplicate} tests have tracked in one mailbox. There is a row per id and position, and the latest
+ * one counts. A cutover only adds rows, so a replay can ask what was tracked at any retained point.
  */
 public final class TrackedIdTable {
     /** A row outlives the horizon by the longest window of a {@code duplicate} test. */
     static final long LIFETIME_MS = Duration.ofDays(7).toMillis();
+
+    /**
+     * One row.
+     *
+     * @param position the delivery's; for a correction, one after its undo's start and after the id's earlier rows
+     * @param timeMs when the id was tracked, or zero if a correction says that it was not
+     * @param expiryStartMs the time from which the row expires; a correction outlives the rows that it hides
+     * @param isCorrection whether a cutover wrote the row, because the repaired timeline differs
+     */
+    public record TrackedId(long hash, long position, long timeMs, long expiryStartMs, boolean isCorrection) {}
 
     private final Rows rows;
     private final MailboxId mailbox;
@@ -25,16 +38,55 @@ public final class TrackedIdTable {
         this.mailbox = mailbox.id;
     }
 
-    /** Returns the time of the last delivery before {@code position} that tracked {@code idHash}, or zero. */
-    public long findTimeMs(long idHash, long position) {
+    /** Returns when the live timeline last tracked {@code idHash}, or zero. */
+    public long findTimeMs(long idHash) {
+        TrackedId latest = findLatest(idHash, Long.MAX_VALUE, _ -> true);
+        return latest == null ? 0 : latest.timeMs();
+    }
+
+    /** Returns the last row of {@code idHash} before {@code position} that satisfies {@code predicate}. */
+    public @Nullable TrackedId findLatest(long idHash, long position, Predicate<TrackedId> predicate) {
         try (Cursor cursor = rows.scan(STATE, getKey(idHash, position - 1), getKey(idHash, 0))) {
-            return cursor.next() ? new Decoder(cursor.getValue()).readVarint() : 0;
+            while (cursor.next()) {
+                TrackedId row = decodeRow(cursor);
+                if (predicate.test(row)) {
+                    return row;
+                }
+            }
+            return null;
+        }
+    }
+
+    /** Visits all rows. Those of one id are adjacent, and its latest comes first. */
+    public void visitRows(Consumer<TrackedId> visitor) {
+        try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.TRACKED_ID))) {
+            while (cursor.next()) {
+                visitor.accept(decodeRow(cursor));
+            }
         }
     }
 
     public void putId(long idHash, long position, long timeMs) {
-        rows.put(
-                STATE, getKey(idHash, position), new Encoder().putVarint(timeMs).build());
+        putRow(new TrackedId(idHash, position, timeMs, timeMs, false));
+    }
+
+    void putRow(TrackedId row) {
+        Encoder value = new Encoder().putVarint(row.expiryStartMs());
+        if (row.isCorrection()) {
+            value.putVarint(row.timeMs());
+        }
+        rows.put(STATE, getKey(row.hash(), row.position()), value.build());
+    }
+
+    private static TrackedId decodeRow(Cursor cursor) {
+        Decoder key = Keys.decode(cursor.getKey());
+        long hash = key.readOrdered();
+        long position = Long.MAX_VALUE - key.readOrdered();
+        Decoder value = new Decoder(cursor.getValue());
+        long expiryStartMs = value.readVarint();
+        boolean isCorrection = value.hasRemaining();
+        return new TrackedId(
+                hash, position, isCorrection ? value.readVarint() : expiryStartMs, expiryStartMs, isCorrection);
     }
 
     /** Later positions come first. */

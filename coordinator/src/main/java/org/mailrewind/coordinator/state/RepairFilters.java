@@ -1,7 +1,5 @@
 package org.mailrewind.coordinator.state;
 
-import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.coordinator.proto.UndoState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +11,8 @@ import org.mailrewind.coordinator.proto.Filter;
 import org.mailrewind.coordinator.proto.FilterForecast;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoOrBuilder;
+import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.model.FeatureLevel;
 
 /** Relates an undo's repair to the filter versions. */
 public final class RepairFilters {

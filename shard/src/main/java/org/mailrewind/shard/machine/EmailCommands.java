@@ -9,16 +9,23 @@ import org.mailrewind.client.proto.AppendEmail;
 import org.mailrewind.client.proto.CompleteDelivery;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
+import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Placed;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.mime.HeaderField;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Append;
 import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.RepeatHeader;
+import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.shard.proto.DuplicateTest;
 import org.mailrewind.shard.proto.EmailSummary;
+import org.mailrewind.shard.proto.FolderTest;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.DuplicateRecord;
 import org.mailrewind.store.Folder;
@@ -68,13 +75,17 @@ public final class EmailCommands {
         if (command.getFilterVersion() != shard.getFilterVersion()) {
             return Retry.FILTER_SUPERSEDED;
         }
+        if (!haveSameResults(command)) {
+            return Retry.MAILBOX_CHANGED;
+        }
         DuplicateDetector duplicates = new DuplicateDetector(log, request.getFingerprint(), request.getIdentity());
         if (request.getAnonymous() && duplicates.mustWaitForCompletion()) {
             return Retry.DELIVERY_IN_PROGRESS;
         }
         EmailId first = duplicates.findRepeatedEmail();
         EmailId emailId = first == null ? mailbox.getNextEmailId() : first;
-        if (first != null && mailbox.getEmails().find(emailId) != null) {
+        boolean isStored = first != null && mailbox.getEmails().find(emailId) != null;
+        if (isStored) {
             mailbox.retainEmail(emailId);
         } else {
             // Also for a repeat of an email that was reclaimed: replay must be able to filter every delivery.
@@ -87,6 +98,18 @@ public final class EmailCommands {
                 .setVerdict(command.getVerdict())
                 .setFilterVersion(command.getFilterVersion())
                 .setRepeatOf(first == null ? 0 : emailId.value());
+        if (first != null && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            RepeatHeader header = isStored
+                    ? RepeatHeaders.encodeHeader(
+                            IncomingEmail.readHeader(request.getContent(), summary, mailbox.getEmails()),
+                            mailbox.getEmails().readHeader(emailId))
+                    : RepeatHeader.newBuilder()
+                            .setSuffixSizeBytes(summary.getHeaderSizeBytes())
+                            .build();
+            if (header != null) {
+                deliver.setRepeatHeader(header);
+            }
+        }
         Deliver recorded =
                 log.apply(Verb.newBuilder().setDeliver(deliver)).getVerb().getDeliver();
         boolean duplicate = recorded.getDuplicate();
@@ -99,6 +122,22 @@ public final class EmailCommands {
         return MailboxResponse.newBuilder()
                 .setDelivered(Delivered.newBuilder().setEmailId(emailId.value()).setDuplicate(duplicate))
                 .build();
+    }
+
+    /** Repeats the lookups of the filter's {@code mailboxexists} and {@code duplicate} tests. */
+    private boolean haveSameResults(MailboxCommand command) {
+        for (FolderTest test : command.getFolderTestsList()) {
+            if (test.getExists() != (mailbox.getFolders().find(test.getName()) != null)) {
+                return false;
+            }
+        }
+        for (DuplicateTest test : command.getDuplicateTestsList()) {
+            long trackedTimeMs = new TrackedIdTable(mailbox).findTimeMs(test.getIdHash());
+            if (test.getDuplicate() != DuplicateTests.isDuplicate(trackedTimeMs, test.getWindowStartMs())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** A missing target stands for INBOX. The first feature level counts the delivery under the target nevertheless. */
@@ -147,7 +186,7 @@ public final class EmailCommands {
             Refusals.checkQuota(mailbox, IncomingEmail.getSizeBytes(request.getContent(), summary), reservedBytes);
         }
         Refusals.checkLimit(request.getFlags().getKeywordsCount(), Flags.MAX_KEYWORD_COUNT, "keywords of a message");
-        List<Selected> source = findSource(summary.getMessageIdHash());
+        List<Selected> source = findSource(request.getContent(), summary);
         EmailId emailId = mailbox.getNextEmailId();
         long internalDateMs = request.hasInternalDateMs() ? request.getInternalDateMs() : shard.getTimeMs();
         IncomingEmail.store(mailbox, emailId, request.getContent(), summary, internalDateMs);
@@ -167,12 +206,39 @@ public final class EmailCommands {
     }
 
     /** Rule 5: a client without COPY moves a message by appending it. */
-    private List<Selected> findSource(long messageIdHash) {
+    private List<Selected> findSource(EmailContent content, EmailSummary summary) {
+        long messageIdHash = summary.getMessageIdHash();
         MessageId id = messageIdHash == 0 ? null : mailbox.getEmails().findSoleMessage(messageIdHash);
         StoredMessage source = id == null ? null : mailbox.findMessage(id);
         return source == null
+                        || (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
+                                && !isCopyOf(source, content, summary))
                 ? List.of()
                 : List.of(new Selected(source, null, mailbox.toMessage(source).folder()));
+    }
+
+    /**
+     * A client can copy only what it has downloaded, and it may add fields but keeps the trace. The sender's own edition
+     * of an email has the same Message-ID, and not its first Received field.
+     */
+    private boolean isCopyOf(StoredMessage source, EmailContent content, EmailSummary summary) {
+        if (source.shown() != ShownLevel.SHOWN_LEVEL_BODY) {
+            return false;
+        }
+        HeaderBlock appended = HeaderBlock.of(IncomingEmail.readHeader(content, summary, mailbox.getEmails()));
+        HeaderField received =
+                HeaderBlock.of(mailbox.getEmails().readHeader(source.emailId())).findFirst("Received");
+        if (received == null) {
+            return appended.findFirst("Received") == null;
+        }
+        String expectedValue = removeWhitespace(received);
+        return appended.streamFields("Received")
+                .anyMatch(field -> removeWhitespace(field).equals(expectedValue));
+    }
+
+    /** A client may fold a field anew. */
+    private static String removeWhitespace(HeaderField field) {
+        return field.getValue().replaceAll("\\s", "");
     }
 
     private static @Nullable DuplicateRecord findDuplicate(StoredMailbox mailbox, ByteString fingerprint) {

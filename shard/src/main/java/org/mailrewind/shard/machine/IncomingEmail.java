@@ -52,6 +52,22 @@ public final class IncomingEmail {
         header = Arrays.copyOf(prefix, end);
     }
 
+    private IncomingEmail(EmailContent content, EmailTable emails, int headerSizeBytes) {
+        this.content = content;
+        this.emails = () -> emails;
+        this.headerSizeBytes = headerSizeBytes;
+        header = read(0, Math.min(headerSizeBytes, EmailTable.MAX_STORED_HEADER_BYTES))
+                .toByteArray();
+    }
+
+    /** Returns the {@linkplain #getHeader header block} of an email in the log, without searching for its end. */
+    static byte[] readHeader(EmailContent content, EmailSummary summary, EmailTable emails) {
+        if (!isComplete(content, emails)) {
+            throw createIncompleteRefusal();
+        }
+        return new IncomingEmail(content, emails, summary.getHeaderSizeBytes()).header;
+    }
+
     /** Scans a header block that has at least {@code knownBytes} bytes, holding one chunk of it at a time. */
     private int findHeaderEndAfter(int knownBytes, int sizeBytes) {
         for (int offset = knownBytes; offset < sizeBytes; offset += CHUNK_SIZE_BYTES) {

@@ -4,6 +4,8 @@ package org.mailrewind.shard.machine;
 public enum Retry {
     /** Another filter became active after the leader had computed the verdict. */
     FILTER_SUPERSEDED,
+    /** A {@code mailboxexists} or {@code duplicate} test has another result than when the leader computed the verdict. */
+    MAILBOX_CHANGED,
     /** At the first feature level only: an identical anonymous email is in an open transaction. */
     DELIVERY_IN_PROGRESS
 }

@@ -32,6 +32,7 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.Points;
 import org.mailrewind.shard.machine.Refusals;
+import org.mailrewind.shard.machine.RepeatHeaders;
 import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.EmailReader;
@@ -160,7 +161,7 @@ public final class ControlQueries {
             if (position >= until || !UndoScopes.contains(request.getScope(), account.address())) {
                 return PageToken.MAILBOX_END;
             }
-            TrackedIds trackedIds = new TrackedIds();
+            TrackedIds trackedIds = new TrackedIds(true);
             Set<String> createdFolders = new HashSet<>();
             Predicate<String> folderExists = name -> {
                 String folder = FolderNames.normalize(name);
@@ -177,10 +178,10 @@ public final class ControlQueries {
                                 script,
                                 deliver.getEnvelope(),
                                 deliver.getSizeBytes(),
-                                header,
+                                RepeatHeaders.decodeHeader(deliver, header),
                                 bodies.openEmail(id, header),
                                 folderExists,
-                                trackedIds.startStoredDelivery(mailbox, id));
+                                trackedIds.startDelivery(mailbox, record.getPosition(), record.getTimeMs()));
                         scan.charge(10 + (script.readsBody() ? deliver.getSizeBytes() / 512 : 0));
                         VerdictKey key = new VerdictKey(
                                 FilterEvaluator.getFirstFiledFolder(deliver),

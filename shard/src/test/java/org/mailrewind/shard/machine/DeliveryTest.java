@@ -24,6 +24,7 @@ import org.mailrewind.client.proto.UpdateAccount;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
+import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.store.StoredMailbox;
 
@@ -128,10 +129,12 @@ class DeliveryTest extends ShardFixture {
     @Test
     void appendNamesItsSourceOnlyIfExactlyOneMessageHasTheMessageId() {
         shard.write(deliver("a"), "Junk");
+        shard.write(Requests.fetch(TestShard.JUNK, UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY));
         shard.write(append("INBOX", "a"));
         shard.write(append("Sent", "a"));
 
         assertThat(shard.listHistory())
+                .filteredOn(record -> !record.getVerb().hasFetch())
                 .extracting(record -> record.getVerb().getMessagesCount())
                 .containsExactly(0, 1, 0);
     }

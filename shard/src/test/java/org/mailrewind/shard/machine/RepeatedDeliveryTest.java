@@ -13,6 +13,7 @@ import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.shard.proto.Command;
 
 class RepeatedDeliveryTest extends ShardFixture {
     @Test
@@ -91,6 +92,16 @@ class RepeatedDeliveryTest extends ShardFixture {
         assertThat(deliver(createAnonymousRequest()).getDuplicate()).isFalse();
         shard.timeMs += Duration.ofDays(7).toMillis();
         assertThat(deliver(createAttempt("first")).getDuplicate()).isFalse();
+    }
+
+    @Test
+    void verdictThatReadAMissingFolderDoesNotApplyOnceItExists() {
+        Command.Builder command = TestShard.prepare(createRequest(), "Archive");
+        command.getMailboxBuilder().addFolderTestsBuilder().setName("Work").setExists(false);
+        shard.write(Requests.createFolder("Work"));
+
+        assertThat(shard.apply(command)).isEqualTo(Retry.MAILBOX_CHANGED);
+        assertThat(shard.listMessages("Archive")).isEmpty();
     }
 
     private Delivered deliver(MailboxRequest.Builder request) {

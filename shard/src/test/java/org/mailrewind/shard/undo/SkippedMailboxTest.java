@@ -20,8 +20,7 @@ import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.StoredMailbox;
 
 class SkippedMailboxTest extends UndoFixture {
-    private final UndoService followerService =
-            new UndoService(new UndoOptions(1, 1 << 20), new SimpleMeterRegistry());
+    private final UndoService followerService = new UndoService(new UndoOptions(1, 1 << 20), new SimpleMeterRegistry());
 
     @AfterEach
     void closeFollowerService() {
@@ -61,7 +60,8 @@ class SkippedMailboxTest extends UndoFixture {
                         .setSequence(directive.getSequence() + 2)
                         .addSkippedAddresses(ADDRESS))
                 .build();
-        engine.racingWrites.add(() -> engine.context.propose(skip.toByteString()).join());
+        engine.racingWrites.add(
+                () -> engine.context.propose(skip.toByteString()).join());
 
         runStep(UndoStep.UNDO_STEP_COMMIT);
 

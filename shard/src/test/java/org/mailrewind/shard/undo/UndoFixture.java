@@ -133,7 +133,8 @@ abstract class UndoFixture {
         directive.setStep(step).setSequence(directive.getSequence() + 1);
         UndoProgress progress;
         do {
-            progress = call(ControlRequest.newBuilder().setDirectUndo(directive)).getUndoProgress();
+            progress =
+                    call(ControlRequest.newBuilder().setDirectUndo(directive)).getUndoProgress();
             assertThat(progress.getErrorsList()).isEmpty();
         } while (!progress.getDone());
         return progress;
@@ -143,10 +144,13 @@ abstract class UndoFixture {
     List<String> listMessages() {
         return readMailbox(ADDRESS, mailbox -> {
             List<String> messages = new ArrayList<>();
-            mailbox.getFolders().listAll().forEach(folder -> mailbox.listMessages(folder.getName()).stream()
-                    .filter(message -> !message.flags().getKeywordsList().contains(Flags.UNDO_NOTICE_KEYWORD))
-                    .map(message -> HeaderBlock.of(mailbox.getEmails().readHeader(message.emailId())))
-                    .forEach(header -> messages.add(folder.getName() + ": " + header.findText("Subject"))));
+            mailbox.getFolders()
+                    .listAll()
+                    .forEach(folder -> mailbox.listMessages(folder.getName()).stream()
+                            .filter(message ->
+                                    !message.flags().getKeywordsList().contains(Flags.UNDO_NOTICE_KEYWORD))
+                            .map(message -> HeaderBlock.of(mailbox.getEmails().readHeader(message.emailId())))
+                            .forEach(header -> messages.add(folder.getName() + ": " + header.findText("Subject"))));
             return messages.stream().sorted().toList();
         });
     }

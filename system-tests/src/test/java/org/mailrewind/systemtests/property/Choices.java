@@ -53,7 +53,7 @@ final class Choices {
         return withPercent(60) ? Set.of(pickOne(FLAGS)) : pickSubset(FLAGS, 30);
     }
 
-    Filter pickFilter() {
+    Filter pickFilter(boolean mayTestDuplicates) {
         List<Filter.Branch> branches = new ArrayList<>();
         while (branches.size() < CATEGORY_COUNT) {
             List<String> folders = new ArrayList<>(FOLDERS);
@@ -63,7 +63,8 @@ final class Choices {
                     .limit(pickOne(List.of(0, 0, 1, 1, 1, 1, 1, 1, 2, 3)))
                     .map(folder -> new Filter.Target(folder, pickTargetFlags(), withPercent(30)))
                     .toList();
-            branches.add(new Filter.Branch(targets, withPercent(10) ? pickOne(USER_FOLDERS) : null));
+            branches.add(new Filter.Branch(
+                    targets, withPercent(10) ? pickOne(USER_FOLDERS) : null, mayTestDuplicates && withPercent(15)));
         }
         return new Filter(branches);
     }

@@ -39,6 +39,7 @@ import org.mailrewind.systemtests.property.Forwards.Forward;
 import org.mailrewind.systemtests.reference.Change;
 import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.Entry.Named;
+import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.MessageKey;
 import org.mailrewind.systemtests.reference.Placement;
 import org.mailrewind.systemtests.reference.ReferenceMailbox;
@@ -47,7 +48,11 @@ import org.mailrewind.systemtests.reference.Verb;
 /** The front-ends' requests. Each method sends one to the shard, does the same to the model, and compares them. */
 final class MailboxActions {
     /** Emails with equal numbers have the same Message-ID header. */
-    record Email(int number, int category) {}
+    record Email(int number, int category) {
+        int getThread() {
+            return number % 3;
+        }
+    }
 
     /**
      * The UIDs of a write.
@@ -90,18 +95,24 @@ final class MailboxActions {
 
     /** Delivers an email, which is a repeat if it has been delivered before. */
     void deliverEmail(Email email, ActiveFilter active) {
+        deliverEmail(email, email.category(), active);
+    }
+
+    /** @param category replaces that of {@code email}, as a repeat's trace fields differ from the first delivery's */
+    void deliverEmail(Email email, int category, ActiveFilter active) {
         Delivered delivered = mailbox.call(createRequest()
                         .setDeliver(DeliverEmail.newBuilder()
                                 .setEnvelope(Envelope.newBuilder()
                                         .setSender("sender@example.org")
                                         .setRecipient(mailbox.address))
-                                .setContent(createContent(email))
+                                .setContent(createContent(new Email(email.number(), category)))
                                 .setFingerprint(ByteString.copyFromUtf8(email.toString()))))
                 .getDelivered();
         long firstId = deliveredEmailIds.getOrDefault(email, 0L);
         boolean isDuplicate = firstId != 0 && !model.isDiscarded(firstId);
         mailbox.compareAfter(() -> {
-            long emailId = model.deliverEmail(firstId, email.category(), active.version(), active.filter());
+            long emailId = model.deliverEmail(
+                    firstId, new Filter.Header(category, email.getThread()), active.version(), active.filter());
             DELIVERY_HAPPENS_ONCE.checkEqual(delivered.getEmailId(), emailId, "the email id");
             DELIVERY_HAPPENS_ONCE.checkEqual(delivered.getDuplicate(), isDuplicate, "whether it is a duplicate");
             deliveredEmailIds.put(email, emailId);
@@ -128,7 +139,9 @@ final class MailboxActions {
             }
         });
         var verb = new Verb.Append(folder, Placement.normalizeFlags(flags));
-        execute(request, verb, sources.size() == 1 ? sources : List.of());
+        boolean hasSource = sources.size() == 1
+                && (model.getRulesVersion() < 3 || sources.getFirst().bodyShown());
+        execute(request, verb, hasSource ? sources : List.of());
         emailsById.put(model.getHistory().getLast().position(), email);
     }
 
@@ -354,7 +367,8 @@ final class MailboxActions {
 
     private static EmailContent createContent(Email email) {
         ByteString data = ByteString.copyFromUtf8("Message-ID: <" + email.number() + "@example.org>\r\nSubject: Email "
-                + email.number() + "\r\nX-Category: " + email.category() + "\r\n\r\nText\r\n");
+                + email.number() + "\r\nX-Thread: " + email.getThread() + "\r\nX-Category: " + email.category()
+                + "\r\n\r\nText\r\n");
         return EmailContent.newBuilder().setData(data).setSizeBytes(data.size()).build();
     }
 }

@@ -145,7 +145,12 @@ final class Operator {
     }
 
     /** Commits the replayed undo, and checks each mailbox of {@code inScope} as soon as it is cut over. */
-    void commit(UndoPlan plan, Repair repair, List<MailboxUnderTest> inScope, Runnable interference) {
+    void commit(
+            UndoPlan plan,
+            Repair repair,
+            List<MailboxUnderTest> inScope,
+            List<MailboxUnderTest> skipped,
+            Runnable interference) {
         List<MailboxUnderTest> pending = new ArrayList<>(inScope);
         List<MailboxUnderTest> dormant = listDormantMailboxes(plan, inScope);
         dormant.forEach(mailbox -> RECORDS_EQUAL_MODEL.check(
@@ -167,8 +172,15 @@ final class Operator {
                 }
             }
         };
-        UndoTotals totals = runStep(plan.toDirective(undo), UndoStep.UNDO_STEP_COMMIT, checkNewCutovers, interference);
-        RECORDS_EQUAL_MODEL.checkEqual(pending, dormant, "the mailboxes without a cutover");
+        UndoDirective.Builder directive = plan.toDirective(undo);
+        skipped.forEach(mailbox -> directive.addSkippedAddresses(mailbox.address));
+        UndoTotals totals = runStep(directive, UndoStep.UNDO_STEP_COMMIT, checkNewCutovers, interference);
+        RECORDS_EQUAL_MODEL.checkEqual(
+                pending,
+                inScope.stream()
+                        .filter(mailbox -> dormant.contains(mailbox) || skipped.contains(mailbox))
+                        .toList(),
+                "the mailboxes without a cutover");
         spansByUndo.put(undo, new Span(findOwnStart(plan), shard.getPosition()));
         checkTotals(totals, notices);
         committedRepairs.add(repair);

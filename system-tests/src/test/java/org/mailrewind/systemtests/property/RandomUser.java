@@ -52,7 +52,11 @@ final class RandomUser {
             if (readOnly) {
                 actions.fetchMessages(pickSelection(), choices.withPercent(50));
             } else if (choices.withPercent(messageCount < 2 ? 60 : messageCount < 6 ? 20 : 6)) {
-                actions.deliverEmail(pickEmail(20), filter);
+                Email email = pickEmail(20);
+                // Earlier releases do not record a repeat's own header.
+                boolean hasOtherHeader = mailbox.model.getRulesVersion() >= 3 && choices.withPercent(30);
+                actions.deliverEmail(
+                        email, hasOtherHeader ? choices.pickBelow(Choices.CATEGORY_COUNT) : email.category(), filter);
             } else if (choices.withPercent(15)) {
                 runFolderAction();
             } else {

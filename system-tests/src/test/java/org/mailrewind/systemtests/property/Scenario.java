@@ -121,7 +121,7 @@ final class Scenario {
 
     private void runOperatorAction() {
         if (choices.withPercent(55)) {
-            operator.activateFilter(choices.pickFilter());
+            operator.activateFilter(pickFilter());
         } else {
             operator.createSnapshot();
         }
@@ -183,19 +183,22 @@ final class Scenario {
         }
         boolean superseded = choices.withPercent(10);
         if (superseded) {
-            operator.activateFilter(choices.pickFilter());
+            operator.activateFilter(pickFilter());
         }
         runTraffic(2);
         if (!superseded && plan.filter() != null && plan.until() == null && choices.withPercent(70)) {
             operator.assignFilterVersion(plan.filter());
         }
-        operator.commit(plan, repair, listMailboxesInScope(plan), interference);
+        List<MailboxUnderTest> skipped =
+                choices.withPercent(15) ? List.copyOf(choices.pickSubset(listMailboxesInScope(plan), 30)) : List.of();
+        operator.commit(plan, repair, listMailboxesInScope(plan), skipped, interference);
+        statistics.add("skipped mailboxes", skipped.size());
 
         if (choices.withPercent(20)) {
             checkNoChanges(EMPTY_REPAIR_CHANGES_NOTHING, operator.verify(plan, interference));
         }
         // Later verbs would be in the range of the repetition only.
-        if (!hasInterference && !superseded) {
+        if (!hasInterference && !superseded && skipped.isEmpty()) {
             checkNoChanges(REPEATED_UNDO_CHANGES_NOTHING, previewUndo(plan));
             statistics.count("repeated undos");
         }
@@ -208,12 +211,17 @@ final class Scenario {
         return new UndoPlan(
                 rewindPoint,
                 scope,
-                choices.withPercent(75) ? choices.pickFilter() : null,
+                choices.withPercent(75) ? pickFilter() : null,
                 choices.withPercent(20) ? choices.pickOne(operator.points) : null,
                 choices.withPercent(20) ? choices.pickOne(operator.points) : null,
                 operations,
                 choices.pickSubset(Choices.CLIENTS, 12),
                 List.copyOf(choices.pickSubset(operator.committedRepairs, 25)));
+    }
+
+    /** The model has the tracked ids of rules version 3 only. */
+    private Filter pickFilter() {
+        return choices.pickFilter(shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3));
     }
 
     private UndoScope pickScope() {
@@ -290,7 +298,7 @@ final class Scenario {
         RandomUser control = createUser("control@d2");
         repaired.actions.createFolder("Work");
         control.actions.createFolder("Work");
-        operator.activateFilter(choices.pickFilter());
+        operator.activateFilter(pickFilter());
         KnownPoint rewindPoint = operator.points.getLast();
         List<Email> emails = new ArrayList<>();
         while (emails.size() < 8) {
@@ -298,7 +306,7 @@ final class Scenario {
             repaired.actions.deliverEmail(emails.getLast(), operator.getActiveFilter());
         }
 
-        Filter filter = choices.pickFilter();
+        Filter filter = pickFilter();
         UndoScope scope =
                 UndoScope.newBuilder().addAddresses(repaired.mailbox.address).build();
         UndoPlan plan = UndoPlan.ofFilter(rewindPoint, scope, filter);
@@ -306,7 +314,7 @@ final class Scenario {
                 plan.toModel(operator.rewind(plan), operator.getActiveFilter().version());
         operator.replay(plan, () -> {});
         operator.assignFilterVersion(filter);
-        operator.commit(plan, repair, List.of(repaired.mailbox), () -> {});
+        operator.commit(plan, repair, List.of(repaired.mailbox), List.of(), () -> {});
         emails.forEach(email -> control.actions.deliverEmail(email, operator.getActiveFilter()));
         DELIVERIES_EQUAL_REPAIRED_FILTER.checkEqual(
                 describeDeliveredMail(repaired), describeDeliveredMail(control), "the mailbox");

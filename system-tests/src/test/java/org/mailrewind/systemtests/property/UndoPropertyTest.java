@@ -61,6 +61,7 @@ final class UndoPropertyTest {
                             "version 2 undos",
                             "follow-up notices",
                             "leader changes",
+                            "skipped mailboxes",
                             "repeated undos",
                             "earlier rewind points",
                             "flags, filter",

@@ -19,19 +19,41 @@ public record Filter(List<Branch> branches) {
      *
      * @param targets empty for discard
      * @param requiredFolder unless null, the branch keeps the email in INBOX while this folder does not exist
+     * @param discardsDuplicates the branch discards an email whose {@code X-Thread} header it finds tracked
      */
-    public record Branch(List<Target> targets, @Nullable String requiredFolder) {}
+    public record Branch(List<Target> targets, @Nullable String requiredFolder, boolean discardsDuplicates) {}
 
-    public List<Target> evaluate(int category, Set<String> folders) {
-        if (category >= branches.size()) {
-            return KEEP;
+    /** The header fields of one delivery that a filter reads. */
+    public record Header(int category, int thread) {}
+
+    /**
+     * @param tracksThread a {@code duplicate} test did not find the thread, and tracks it
+     * @param testedFolder the argument of the {@code mailboxexists} test that ran, if any
+     */
+    public record Result(
+            List<Target> verdict,
+            boolean tracksThread,
+            @Nullable String testedFolder) {}
+
+    Result evaluate(Header header, Timeline timeline) {
+        if (header.category() >= branches.size()) {
+            return new Result(KEEP, false, null);
         }
-        Branch branch = branches.get(category);
-        return branch.requiredFolder() == null || folders.contains(branch.requiredFolder()) ? branch.targets() : KEEP;
+        Branch branch = branches.get(header.category());
+        String folder = branch.requiredFolder();
+        if (folder != null && !timeline.folders.contains(folder)) {
+            return new Result(KEEP, false, folder);
+        }
+        return branch.discardsDuplicates() && timeline.trackedThreads.contains(header.thread())
+                ? new Result(List.of(), false, folder)
+                : new Result(branch.targets(), branch.discardsDuplicates(), folder);
     }
 
     public String toSieve() {
         StringBuilder script = new StringBuilder("require [\"fileinto\", \"imap4flags\", \"mailbox\"];\n");
+        if (branches.stream().anyMatch(Branch::discardsDuplicates)) {
+            script.append("require \"duplicate\";\n");
+        }
         for (int category = 0; category < branches.size(); category++) {
             Branch branch = branches.get(category);
             String condition =
@@ -39,6 +61,9 @@ public record Filter(List<Branch> branches) {
             String actions = branch.targets().isEmpty()
                     ? "discard;"
                     : branch.targets().stream().map(Filter::formatAction).collect(Collectors.joining(" "));
+            if (branch.discardsDuplicates()) {
+                actions = "if duplicate :header \"X-Thread\" { discard; } else { " + actions + " }";
+            }
             script.append("if allof (header :is \"X-Category\" \"" + category + "\", " + condition + ") { ")
                     .append(actions)
                     .append(" }\n");

@@ -28,7 +28,7 @@ public final class ReferenceMailbox {
     }
 
     /** A repair, and the position at which it ends in this mailbox. */
-    private record AppliedRepair(Repair repair, long cutoverPosition) {}
+    private record AppliedRepair(Repair repair, long cutoverPosition, int rulesVersion) {}
 
     private final Function<Verb, Entry.Stamp> stampSource;
     private final Set<Rule> disabledRules;
@@ -146,11 +146,15 @@ public final class ReferenceMailbox {
     }
 
     /** Logs a delivery, or a repeat if {@code firstEmailId} is nonzero, and returns the email's id. */
-    public long deliverEmail(long firstEmailId, int category, long filterVersion, Filter filter) {
+    public long deliverEmail(long firstEmailId, Filter.Header header, long filterVersion, Filter filter) {
+        Filter.Result result = filter.evaluate(header, live);
+        if (firstEmailId != 0 && !isDiscarded(firstEmailId)) {
+            result = new Filter.Result(result.verdict(), false, result.testedFolder());
+        }
         var verb = new Verb.Deliver(
-                firstEmailId, category, filterVersion, filter.evaluate(category, live.folders), new HashMap<>());
+                firstEmailId, header, filterVersion, filter, result, Set.copyOf(live.folders), new HashMap<>());
         long position = addEntry(null, 0, verb, List.of()).position();
-        verb.liveOrdinals().putAll(applyDelivery(live, position, verb, verb.verdict()));
+        verb.liveOrdinals().putAll(applyDelivery(live, position, verb, result));
         return firstEmailId != 0 ? firstEmailId : position;
     }
 
@@ -202,6 +206,10 @@ public final class ReferenceMailbox {
         if (repaired.deleted && !live.deleted) {
             hiddenMessages = Set.copyOf(live.messages.keySet());
         }
+        if (disabledRules.contains(Rule.RULE_1_CUTOVER_ADOPTS_TRACKED_IDS)) {
+            repaired.trackedThreads.clear();
+            repaired.trackedThreads.addAll(live.trackedThreads);
+        }
         live = repaired;
         var cutover = new Verb.Cutover(
                 repair.undo(),
@@ -213,7 +221,7 @@ public final class ReferenceMailbox {
         if (!disabledRules.contains(Rule.RULE_12_VERSIONS)) {
             lastCutoverPositions.put(rulesVersion, entry.position());
         }
-        committedRepairs.add(new AppliedRepair(repair, entry.position()));
+        committedRepairs.add(new AppliedRepair(repair, entry.position(), rulesVersion));
         return outcome;
     }
 
@@ -236,8 +244,12 @@ public final class ReferenceMailbox {
     }
 
     private Map<String, Integer> applyDelivery(
-            Timeline timeline, long position, Verb.Deliver deliver, List<Filter.Target> verdict) {
+            Timeline timeline, long position, Verb.Deliver deliver, Filter.Result result) {
         long emailId = deliver.firstEmailId() != 0 ? deliver.firstEmailId() : position;
+        List<Filter.Target> verdict = result.verdict();
+        if (result.tracksThread() && (emailId == position || timeline.discardedEmails.contains(emailId))) {
+            timeline.trackedThreads.add(deliver.header().thread());
+        }
         maxTargetCounts.merge(emailId, verdict.size(), Math::max);
         Map<String, Integer> ordinals = timeline.applyDelivery(position, deliver, verdict);
         if (emailId != position) {
@@ -250,7 +262,7 @@ public final class ReferenceMailbox {
 
     private Timeline replayHistory(Repair newRepair) {
         List<AppliedRepair> candidates = new ArrayList<>(committedRepairs);
-        candidates.add(new AppliedRepair(newRepair, Long.MAX_VALUE));
+        candidates.add(new AppliedRepair(newRepair, Long.MAX_VALUE, rulesVersion));
         List<AppliedRepair> repairs = listRepairsInForce(candidates);
         boolean enforcesQuota = overQuota && disabledRules.contains(Rule.RULE_11_LIMITS);
         Timeline timeline = new Timeline(disabledRules, startsSubscribed);
@@ -264,19 +276,41 @@ public final class ReferenceMailbox {
             timeline.rulesVersion =
                     disabledRules.contains(Rule.RULE_12_FORWARDED_VERBS) ? version : entry.getRulesVersion(version);
             if (entry.verb() instanceof Verb.Deliver deliver) {
-                List<Filter.Target> verdict = repairs.stream()
-                        .filter(applied -> entry.position() < applied.cutoverPosition()
-                                && applied.repair().coversDelivery(entry.position(), deliver)
-                                && !disabledRules.contains(Rule.RULE_1_DELIVERIES))
-                        .findFirst()
-                        .map(applied -> applied.repair().filter().evaluate(deliver.category(), timeline.folders))
-                        .orElse(deliver.verdict());
-                applyDelivery(timeline, entry.position(), deliver, verdict);
+                applyDelivery(
+                        timeline,
+                        entry.position(),
+                        deliver,
+                        filterDelivery(timeline, entry.position(), deliver, repairs));
             } else {
                 timeline.applyVerb(entry);
             }
         }
         return timeline;
+    }
+
+    /** Rule 1. */
+    private Filter.Result filterDelivery(
+            Timeline timeline, long position, Verb.Deliver deliver, List<AppliedRepair> repairs) {
+        AppliedRepair covering = repairs.stream()
+                .filter(applied -> position < applied.cutoverPosition()
+                        && applied.repair().coversDelivery(position)
+                        && !disabledRules.contains(Rule.RULE_1_DELIVERIES))
+                .findFirst()
+                .orElse(null);
+        if (covering != null && deliver.filterVersion() <= covering.repair().lastFilterVersion()) {
+            return covering.repair().filter().evaluate(deliver.header(), timeline);
+        }
+        Filter.Result result = deliver.filter().evaluate(deliver.header(), timeline);
+        String folder = result.testedFolder();
+        boolean runsAgain = covering != null
+                ? covering.rulesVersion() >= 3 && !disabledRules.contains(Rule.RULE_1_SUPERSEDING_FILTER_RUNS_AGAIN)
+                : timeline.rulesVersion >= 3
+                        && folder != null
+                        && timeline.folders.contains(folder)
+                                != deliver.liveFolders().contains(folder)
+                        && !result.verdict().isEmpty()
+                        && !disabledRules.contains(Rule.RULE_1_CHANGED_FOLDER_TEST_RUNS_AGAIN);
+        return runsAgain ? result : deliver.liveResult();
     }
 
     /** Returns the latest repair first. */

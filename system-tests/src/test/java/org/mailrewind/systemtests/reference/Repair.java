@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One undo's repair. A point is the position of the last verb before it.
  *
- * @param lastFilterVersion a later activation ends the range of {@code filter}
+ * @param lastFilterVersion a later version supersedes {@code filter}
  */
 public record Repair(
         long undo,
@@ -36,8 +36,8 @@ public record Repair(
         return Math.max(rewindPosition, sincePosition);
     }
 
-    boolean coversDelivery(long position, Verb.Deliver deliver) {
-        return filter != null && isInRange(position) && deliver.filterVersion() <= lastFilterVersion;
+    boolean coversDelivery(long position) {
+        return filter != null && isInRange(position);
     }
 
     boolean cancelsVerb(Entry entry) {

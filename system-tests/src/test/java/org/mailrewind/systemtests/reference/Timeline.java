@@ -29,6 +29,7 @@ final class Timeline {
     final Set<String> folders = new TreeSet<>(Set.of(INBOX, "Junk", "Trash", "Sent", "Drafts", "Archive"));
     final Map<MessageKey, Event> events = new HashMap<>();
     final Set<Long> discardedEmails = new HashSet<>();
+    final Set<Integer> trackedThreads = new HashSet<>();
     final Map<MessageKey, String> returnFolders = new HashMap<>();
     boolean deleted;
 
@@ -127,7 +128,9 @@ final class Timeline {
             case Verb.Append(String folder, Set<String> flags) -> {
                 MessageKey key = new MessageKey(entry.position(), 0);
                 putMessage(key, new Placement(entry.position(), folder, flags));
-                reinstateMissing(entry).forEach(source -> applyToCopySource(entry, source, key));
+                reinstateMissing(entry).stream()
+                        .filter(source -> rulesVersion < 3 || source.bodyShown() || !isDisplaced(source))
+                        .forEach(source -> applyToCopySource(entry, source, key));
             }
             case Verb.Fetch() -> reinstateMissing(entry);
             case Verb.SetFlags setFlags -> reinstateMissing(entry).forEach(m -> setFlags(entry, m, setFlags, skipped));

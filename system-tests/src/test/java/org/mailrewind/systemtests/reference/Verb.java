@@ -1,6 +1,5 @@
 package org.mailrewind.systemtests.reference;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +20,11 @@ public sealed interface Verb {
      */
     record Deliver(
             long firstEmailId,
-            int category,
+            Filter.Header header,
             long filterVersion,
-            List<Filter.Target> verdict,
+            Filter filter,
+            Filter.Result liveResult,
+            Set<String> liveFolders,
             Map<String, Integer> liveOrdinals)
             implements Verb {}
 

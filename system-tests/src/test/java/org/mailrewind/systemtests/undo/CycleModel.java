@@ -88,7 +88,7 @@ final class CycleModel {
                 assertThat(user.deliveredCategories).containsKey(emailId);
                 model.deliverEmail(
                         loggedEmailIds.add(emailId) ? 0 : emailId,
-                        user.deliveredCategories.get(emailId),
+                        new Filter.Header(user.deliveredCategories.get(emailId), 0),
                         version,
                         filtersByVersion.get(version));
             }

@@ -166,7 +166,7 @@ class UndoCyclesIT {
                         .limit(1)
                         .map(folder -> new Filter.Target(folder, Set.of(), false))
                         .toList())
-                .map(targets -> new Filter.Branch(targets, null))
+                .map(targets -> new Filter.Branch(targets, null, false))
                 .toList());
     }
 }

@@ -1,22 +1,20 @@
 package org.mailrewind.shard.undo.leader;
 
-import org.mailrewind.shard.undo.state.UndoRows;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UndoTotalsBuilder;
 import org.mailrewind.client.proto.UndoProgress;
-import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.state.CutoverApplier;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
+import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.shard.undo.worker.BatchResult;
 import org.mailrewind.shard.undo.worker.MailboxListing;
 import org.mailrewind.shard.undo.worker.MailboxResult;
@@ -119,7 +117,8 @@ final class StepDriver {
         for (MailboxId id : ids) {
             MailboxResult result = batch.mailboxes().get(id);
             // The skip arrived while the task ran, or the follower did not know it.
-            if (worker.isSkipped(id) && (result == null || (follower != null && result instanceof MailboxResult.Built))) {
+            if (worker.isSkipped(id)
+                    && (result == null || (follower != null && result instanceof MailboxResult.Built))) {
                 queueWithPriority(id);
                 continue;
             }

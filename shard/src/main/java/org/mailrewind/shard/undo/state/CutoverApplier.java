@@ -1,9 +1,5 @@
 package org.mailrewind.shard.undo.state;
 
-import org.mailrewind.store.StoredMailbox;
-import org.mailrewind.store.StoredAccount;
-import org.mailrewind.store.ShardReader;
-import org.mailrewind.model.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import org.mailrewind.client.RefusedException;
@@ -11,6 +7,7 @@ import org.mailrewind.client.UndoTotalsBuilder;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.shard.machine.ShardTransaction;
@@ -21,6 +18,9 @@ import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.store.PartApplier;
+import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.StoredAccount;
+import org.mailrewind.store.StoredMailbox;
 
 /** Creates and applies the commands that carry parts of cutovers. Applying is deterministic; every replica does it. */
 public final class CutoverApplier {

@@ -33,6 +33,10 @@ public final class ReplayFilter {
         return new Program(script, names == null ? null : new FieldSet(names));
     }
 
+    public String getSource() {
+        return source;
+    }
+
     public Program getProgram() {
         return program;
     }

@@ -24,6 +24,7 @@ import org.mailrewind.store.ShardReader;
 public final class ShardPlan {
     private final ReplayPlan replayPlan;
     private final Map<Long, SieveScript> filtersByVersion = new ConcurrentHashMap<>();
+    private final Map<Long, Boolean> readsMailboxByVersion = new ConcurrentHashMap<>();
     private final Map<Long, ResolvedRepair> repairsByUndo = new HashMap<>();
     private final Map<Long, ReplayFilter> filtersByUndo = new ConcurrentHashMap<>();
 
@@ -92,7 +93,7 @@ public final class ShardPlan {
 
     /** Returns whether evaluating the delivery's recorded filter version again would give its recorded verdict. */
     public boolean trustsRecordedVerdict(DeliveryOutline delivery) {
-        // A repeat was filtered with its own trace headers, and is replayed with those of the first delivery.
+        // A repeat was filtered with its own trace headers, which its record may lack.
         return usesShortcuts && delivery.getPosition() > lastUntrustedPosition && !delivery.isRepeat();
     }
 
@@ -112,6 +113,23 @@ public final class ShardPlan {
     /** Returns a filter version that the shard has activated. */
     public SieveScript getRecordedFilter(ShardReader reader, long version) {
         return filtersByVersion.computeIfAbsent(version, _ -> FilterEvaluator.compile(reader.getFilterSource(version)));
+    }
+
+    /** Returns whether a filter version that the shard has activated has a {@code mailboxexists} or {@code duplicate} test. */
+    public boolean readsMailbox(ShardReader reader, long version) {
+        Boolean readsMailbox = readsMailboxByVersion.get(version);
+        // Only a script that a replay runs stays compiled.
+        return readsMailbox != null
+                ? readsMailbox
+                : readsMailboxByVersion.computeIfAbsent(
+                        version,
+                        _ -> FilterEvaluator.compile(reader.getFilterSource(version))
+                                .readsMailbox());
+    }
+
+    /** Returns whether the repair of {@code undo} has rules version 3 or a later one. Zero stands for no repair. */
+    public boolean hasVersion3(long undo) {
+        return undo != 0 && getRepair(undo).getRulesVersion() >= RulesVersion.V3.getStoredNumber();
     }
 
     public long getRescanId(long undo) {

@@ -1,9 +1,5 @@
 package org.mailrewind.shard.undo.state;
 
-import org.mailrewind.model.MailboxId;
-import org.mailrewind.model.Address;
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -11,7 +7,11 @@ import com.google.protobuf.Parser;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.machine.ShardTransaction;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.StepResults;

@@ -36,6 +36,7 @@ import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.TrackedIdTable.TrackedId;
 
 /**
  * Feeds one mailbox's stored history to its {@link MailboxReplay}, and evaluates the repair filters on its stored emails.
@@ -62,6 +63,8 @@ public final class MailboxReplayer {
     private final Address address;
     private final MailboxReplay replay;
     private final Long2ObjectMap<TrackedIds> trackedIdsByUndo = new Long2ObjectOpenHashMap<>(1);
+    private final RepairedIds repairedIds;
+    private final boolean hasCutoverInWindow;
     private final VerdictTally verdicts = new VerdictTally();
 
     /** Taken while the filter has the header in hand, which saves the notice a random read per change. */
@@ -93,6 +96,9 @@ public final class MailboxReplayer {
         this.id = mailbox.getId();
         this.address = address;
         List<HistoryRecord> layoutEntries = mailbox.getHistory().listLayoutEntries(plan.getStartPosition());
+        this.repairedIds = new RepairedIds(plan.getStartPosition());
+        this.hasCutoverInWindow =
+                layoutEntries.stream().anyMatch(entry -> entry.getVerb().hasCutover());
         this.replay = new MailboxReplay(
                 plan.getReplayPlan(), new EmailAccess(), new LiveMailboxAdapter(mailbox), layoutEntries);
         for (HistoryRecord entry : layoutEntries) {
@@ -134,7 +140,7 @@ public final class MailboxReplayer {
         long previousVerbCount = verbCount;
         RecordOutline outline = new RecordOutline();
         try (ReplayReader reader = new ReplayReader(mailbox, plan.usesShortcuts())) {
-            evaluator = new RepairEvaluator(plan, mailbox, reader, trackedIdsByUndo);
+            evaluator = new RepairEvaluator(plan, mailbox, reader, repairedIds, trackedIdsByUndo);
             replay.setRescanFilter(this::evaluateRescanned);
             checkedBytes = readBytes;
             reader.visitRecords(replay.getLastPosition(), (bytes, start, end) -> {
@@ -166,6 +172,13 @@ public final class MailboxReplayer {
     /** Returns the whole diff. {@code mailbox} must be that of the last {@link #catchUp}. */
     public MailboxDiff computeDiff(StoredMailbox mailbox) {
         return replay.computeDiff(new LiveMailboxAdapter(mailbox));
+    }
+
+    /** See {@link RepairedIds#listCorrections}. An earlier cutover's corrections may belong to a reverted repair. */
+    List<TrackedId> listTrackedIdCorrections(StoredMailbox mailbox) {
+        return plan.hasVersion3(plan.getUndo()) && (hasCutoverInWindow || !repairedIds.isEmpty())
+                ? repairedIds.listCorrections(mailbox)
+                : List.of();
     }
 
     MailboxReplay getReplay() {
@@ -240,7 +253,7 @@ public final class MailboxReplayer {
     }
 
     public long estimateSizeBytes() {
-        long trackedIdBytes = 0;
+        long trackedIdBytes = repairedIds.estimateSizeBytes();
         for (TrackedIds ids : trackedIdsByUndo.values()) {
             trackedIdBytes += ids.estimateSizeBytes();
         }
@@ -270,7 +283,7 @@ public final class MailboxReplayer {
         @Override
         public Verdict evaluate(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
             if (plan.isSuperseded(undo, delivery)) {
-                return delivery.getVerdict();
+                return plan.hasVersion3(undo) ? evaluateRecorded(delivery, folderExists) : delivery.getVerdict();
             }
             Verdict verdict = Objects.requireNonNull(evaluator).evaluateFilter(undo, delivery, folderExists);
             if (undo == plan.getUndo()) {
@@ -281,6 +294,29 @@ public final class MailboxReplayer {
                 }
             }
             return verdict;
+        }
+
+        @Override
+        public Verdict evaluateRecorded(DeliveryOutline delivery, Predicate<String> folderExists) {
+            return Objects.requireNonNull(evaluator).evaluateRecorded(delivery, folderExists);
+        }
+
+        @Override
+        public Verdict evaluateIfFoldersDiffer(
+                DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists) {
+            return Objects.requireNonNull(evaluator).evaluateIfFoldersDiffer(delivery, folderExists, liveFolderExists);
+        }
+
+        @Override
+        public void trackReplacedDelivery(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
+            if (plan.getFilter(undo).getProgram().script().readsMailbox()) {
+                evaluate(undo, delivery, folderExists);
+            }
+        }
+
+        @Override
+        public void ignoreRepeat(DeliveryOutline delivery) {
+            Objects.requireNonNull(evaluator).removeLiveIds(delivery);
         }
 
         @Override

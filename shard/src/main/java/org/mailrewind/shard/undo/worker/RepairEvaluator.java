@@ -2,7 +2,10 @@ package org.mailrewind.shard.undo.worker;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +18,10 @@ import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DeliveryOutline;
+import org.mailrewind.replay.RepairFilter;
+import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.shard.machine.RepeatHeaders;
 import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.undo.state.ReplayFilter;
@@ -41,12 +47,21 @@ final class RepairEvaluator {
     private final ShardPlan plan;
     private final StoredMailbox mailbox;
     private final ReplayReader reader;
+    private final RepairedIds repairedIds;
+
+    /** Each repair of rules version 1 or 2 has its own. */
     private final Long2ObjectMap<TrackedIds> trackedIdsByUndo;
+
     private final LongFunction<String> readFilterSource;
     private long searchedBytes;
 
     RepairEvaluator(
-            ShardPlan plan, StoredMailbox mailbox, ReplayReader reader, Long2ObjectMap<TrackedIds> trackedIdsByUndo) {
+            ShardPlan plan,
+            StoredMailbox mailbox,
+            ReplayReader reader,
+            RepairedIds repairedIds,
+            Long2ObjectMap<TrackedIds> trackedIdsByUndo) {
+        this.repairedIds = repairedIds;
         this.plan = plan;
         this.mailbox = mailbox;
         this.reader = reader;
@@ -60,18 +75,53 @@ final class RepairEvaluator {
         Program detector = plan.trustsRecordedVerdict(delivery)
                 ? filter.findDetector(delivery.getFilterVersion(), readFilterSource)
                 : null;
+        // There is a detector only if neither script reads the mailbox.
         if (detector != null
                 && runProgram(detector, delivery, folderExists, DuplicateTracker.EMPTY)
                                 .getTargetsCount()
                         > 0) {
             return delivery.getVerdict();
         }
-        DuplicateTracker duplicates = filter.getProgram().script().readsMailbox()
-                ? trackedIdsByUndo
-                        .computeIfAbsent(undo, _ -> new TrackedIds())
-                        .startStoredDelivery(mailbox, delivery.getEmailId())
+        Program program = filter.getProgram();
+        if (plan.hasVersion3(undo)) {
+            DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
+            return adoptVerdict(runProgram(program, delivery, folderExists, duplicates), undo, delivery, duplicates);
+        }
+        DuplicateTracker duplicates = program.script().readsMailbox()
+                ? startVersion2Delivery(getVersion2Ids(undo), delivery)
                 : DuplicateTracker.EMPTY;
-        return runProgram(filter.getProgram(), delivery, folderExists, duplicates);
+        return runProgram(program, delivery, folderExists, duplicates);
+    }
+
+    /** Implements {@link RepairFilter#evaluateRecorded}. */
+    Verdict evaluateRecorded(DeliveryOutline delivery, Predicate<String> folderExists) {
+        Program program = findRecordedProgram(delivery);
+        if (program == null) {
+            return delivery.getVerdict();
+        }
+        DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
+        return adoptVerdict(runProgram(program, delivery, folderExists, duplicates), 0, delivery, duplicates);
+    }
+
+    /** Implements {@link RepairFilter#evaluateIfFoldersDiffer}. */
+    Verdict evaluateIfFoldersDiffer(
+            DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists) {
+        Program program = findRecordedProgram(delivery);
+        if (program == null) {
+            return delivery.getVerdict();
+        }
+        Set<String> testedFolders = new HashSet<>();
+        Predicate<String> recordingFolderExists = name -> {
+            testedFolders.add(name);
+            return folderExists.test(name);
+        };
+        DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
+        Verdict verdict = runProgram(program, delivery, recordingFolderExists, duplicates);
+        return verdict.getTargetsCount() > 0
+                        && testedFolders.stream()
+                                .anyMatch(name -> folderExists.test(name) != liveFolderExists.test(name))
+                ? adoptVerdict(verdict, 0, delivery, duplicates)
+                : delivery.getVerdict();
     }
 
     /** Implements {@link RescanFilter}. It takes no shortcut, because the recorded verdict saw other header fields. */
@@ -87,19 +137,70 @@ final class RepairEvaluator {
         SieveScript script = usesRecordedFilter
                 ? plan.getRecordedFilter(mailbox.getShard(), delivery.getFilterVersion())
                 : plan.getFilter(filterUndo).getProgram().script();
-        TrackedIds trackedIds = usesRecordedFilter
-                ? new TrackedIds()
-                : trackedIdsByUndo.computeIfAbsent(filterUndo, _ -> new TrackedIds());
         searchedBytes += script.readsBody() ? delivery.getSizeBytes() : 0;
         ByteBuffer header = reader.readHeader(emailId, delivery.isRepeat());
-        return FilterEvaluator.evaluate(
+        Function<DuplicateTracker, Verdict> runScript = duplicates -> FilterEvaluator.evaluate(
                 script,
                 delivery.parseEnvelope(),
                 delivery.getSizeBytes(),
-                ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(header), answer)),
+                ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(getOwnHeader(delivery, header)), answer)),
                 reader.openEmail(emailId, header),
                 folderExists,
-                trackedIds.startStoredDelivery(mailbox, emailId));
+                duplicates);
+        if (plan.hasVersion3(Math.max(rescanUndo, filterUndo))) {
+            DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
+            return adoptVerdict(runScript.apply(duplicates), usesRecordedFilter ? 0 : filterUndo, delivery, duplicates);
+        }
+        return runScript.apply(startVersion2Delivery(
+                usesRecordedFilter ? new TrackedIds(false) : getVersion2Ids(filterUndo), delivery));
+    }
+
+    /** Returns the delivery's recorded filter version, or null if its verdict cannot depend on the timeline. */
+    private @Nullable Program findRecordedProgram(DeliveryOutline delivery) {
+        return plan.readsMailbox(mailbox.getShard(), delivery.getFilterVersion())
+                ? new Program(plan.getRecordedFilter(mailbox.getShard(), delivery.getFilterVersion()), null)
+                : null;
+    }
+
+    /**
+     * Replaces the delivery's tracked ids with those of a new run, and returns the verdict that follows from that run.
+     *
+     * @param filterUndo the undo whose filter ran, or zero for the recorded version
+     */
+    private Verdict adoptVerdict(
+            Verdict verdict, long filterUndo, DeliveryOutline delivery, DuplicateTests duplicates) {
+        removeLiveIds(delivery);
+        repairedIds.addIds(delivery, duplicates.getTrackedHashes());
+        // A test of the first delivery's fields is no reason to discard a repeat.
+        boolean isUnfoundedDiscard = verdict.getTargetsCount() == 0
+                && delivery.isRepeat()
+                && !delivery.parseDeliver().hasRepeatHeader()
+                && RepeatHeaders.mayTestTransactionFields(
+                        filterUndo == 0
+                                ? reader.readFilterSource(delivery.getFilterVersion())
+                                : plan.getFilter(filterUndo).getSource());
+        return isUnfoundedDiscard ? delivery.getVerdict() : verdict;
+    }
+
+    void removeLiveIds(DeliveryOutline delivery) {
+        if (plan.readsMailbox(mailbox.getShard(), delivery.getFilterVersion())) {
+            repairedIds.removeLiveIds(delivery);
+        }
+    }
+
+    private TrackedIds getVersion2Ids(long undo) {
+        return trackedIdsByUndo.computeIfAbsent(undo, _ -> new TrackedIds(false));
+    }
+
+    /** Up to rules version 2, a repeat has the position and the time of its email's first delivery. */
+    private DuplicateTracker startVersion2Delivery(TrackedIds ids, DeliveryOutline delivery) {
+        EmailId emailId = delivery.getEmailId();
+        long timeMs = delivery.isRepeat() ? mailbox.getEmails().get(emailId).internalDateMs() : delivery.getTimeMs();
+        return ids.startDelivery(mailbox, emailId.value(), timeMs);
+    }
+
+    private static ByteBuffer getOwnHeader(DeliveryOutline delivery, ByteBuffer storedHeader) {
+        return delivery.isRepeat() ? RepeatHeaders.decodeHeader(delivery.parseDeliver(), storedHeader) : storedHeader;
     }
 
     /** Returns the size of the emails that were given to a script with a body test. */
@@ -132,7 +233,7 @@ final class RepairEvaluator {
             Program program, DeliveryOutline delivery, Predicate<String> folderExists, DuplicateTracker duplicates) {
         SieveScript script = program.script();
         FieldSet fields = program.fields();
-        ByteBuffer header = fields == null
+        ByteBuffer header = fields == null || delivery.isRepeat()
                 ? reader.readHeader(delivery.getEmailId(), delivery.isRepeat())
                 : reader.readHeaderFields(delivery.getEmailId(), delivery.isRepeat(), fields);
         searchedBytes += script.readsBody() ? delivery.getSizeBytes() : 0;
@@ -141,7 +242,7 @@ final class RepairEvaluator {
                 script,
                 omitsEnvelope ? Envelope.getDefaultInstance() : delivery.parseEnvelope(),
                 delivery.getSizeBytes(),
-                header,
+                getOwnHeader(delivery, header),
                 script.readsBody() ? reader.openEmail(delivery.getEmailId(), header) : NO_BODY,
                 folderExists,
                 duplicates);

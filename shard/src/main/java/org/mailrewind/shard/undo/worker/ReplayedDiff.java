@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.worker;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.DeliveredMessage;
@@ -9,6 +10,7 @@ import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.CutoverSource;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.TrackedIdTable.TrackedId;
 import org.mailrewind.store.notice.EmailDescriptions;
 
 /** Gives the store the diff of a replayer that has caught up with {@code mailbox}. */
@@ -31,6 +33,11 @@ record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements 
     @Override
     public MailboxDiff computeLayoutDiff() {
         return replayer.getReplay().computeLayoutDiff(new LiveMailboxAdapter(mailbox));
+    }
+
+    @Override
+    public List<TrackedId> listTrackedIdCorrections() {
+        return replayer.listTrackedIdCorrections(mailbox);
     }
 
     @Override

@@ -110,6 +110,20 @@ class RescanTest {
     }
 
     @Test
+    void duplicateTestOfTheRecordedFilterSeesTheNewAnswers() {
+        directive
+                .getActiveFilterBuilder()
+                .setVersion(2)
+                .setSource("require \"duplicate\"; if anyof (header :is \"X-Spam\" \"Yes\", duplicate) { discard; }");
+        runStep(UndoStep.UNDO_STEP_ABORT, UndoProgress::getDone);
+        deliver(ANN, RECEIVED + "Message-ID: <1@example.org>\r\n", "direct copy");
+        deliver(ANN, RECEIVED + "Message-ID: <1@example.org>\r\n", "list copy");
+        setRepair(createRescan(""));
+
+        assertThat(listMoves(commit())).containsExactly("1 from  to INBOX");
+    }
+
+    @Test
     void filterInForceAndLatestAnswerDecide() {
         deliver(ANN, RECEIVED, "first");
         activateFilter("Trash");
