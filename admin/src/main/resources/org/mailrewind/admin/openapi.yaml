@@ -566,6 +566,7 @@ components:
         cluster_id: {type: string}
         time: {type: string, format: date-time, description: The time that a majority of the storage nodes supports}
         feature_level: {type: integer, description: Rises by itself once every node runs a release that supports the next}
+        supported_feature_level: {type: integer, description: The highest level of the node that answered}
         coordinator_leader: {type: [string, "null"]}
         shard_count: {type: integer}
         moving_shards: {type: integer}

@@ -14,6 +14,7 @@ import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.model.FeatureLevel;
 
 /** The JSON form of {@code cluster status}. */
 final class ClusterJson {
@@ -43,6 +44,7 @@ final class ClusterJson {
                 .put("serving", leaderlessShards.isEmpty() && coordinator.isPresent())
                 .put("cluster_id", topology.getClusterId())
                 .put("feature_level", Topologies.getFeatureLevel(topology).getNumber())
+                .put("supported_feature_level", FeatureLevel.LATEST.getNumber())
                 .put(
                         "coordinator_leader",
                         coordinator

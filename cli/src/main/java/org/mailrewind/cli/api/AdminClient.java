@@ -80,10 +80,13 @@ public final class AdminClient {
         return Json.parseObject(download(resource));
     }
 
-    /** Prefers an upgraded node's answer: one of release 0.1.0 does not name the nodes that an upgrade waits for. */
+    /** Prefers an upgraded node's answer: one of an earlier release does not name the nodes that an upgrade waits for. */
     public ObjectNode getClusterStatus() throws IOException, InterruptedException {
         ObjectNode status = get(Resource.of("cluster"));
-        for (int askedCount = 1; askedCount < endpoints.size() && !status.has("feature_level"); askedCount++) {
+        for (int askedCount = 1;
+                askedCount < endpoints.size()
+                        && status.path("supported_feature_level").asInt() < FeatureLevel.LATEST.getNumber();
+                askedCount++) {
             int nextIndex = (endpointIndex + 1) % endpoints.size();
             endpointIndex = nextIndex;
             status = get(Resource.of("cluster"));
