@@ -1,5 +1,6 @@
 package org.mailrewind.imap;
 
+import org.mailrewind.model.proto.ChangeRecord;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.Point;
@@ -25,7 +26,7 @@ final class ManualCutovers implements ShardUndo.Factory {
     private volatile ShardContext context;
     private long undo;
 
-    /** Applies a cutover, without a notice, that moves {@code uids} from {@code source} to {@code destination}. */
+    /** Applies a cutover, without a notice, that moves {@code uids} from {@code source} to {@code destination}, or removes them if that is null. */
     synchronized void moveMessages(MailboxId id, String source, UidSet uids, String destination) {
         undo++;
         logDirective(UndoStep.UNDO_STEP_REPLAY, 2 * undo);
@@ -36,12 +37,14 @@ final class ManualCutovers implements ShardUndo.Factory {
             MailboxDiff.Builder diff = MailboxDiff.newBuilder();
             uids.stream().forEach(uid -> {
                 Message message = mailbox.getMessages().find(folderId, uid).toMessage(source);
-                diff.addChangesBuilder()
-                        .setKind(ChangeKind.CHANGE_KIND_MOVED)
+                ChangeRecord.Builder change = diff.addChangesBuilder()
+                        .setKind(destination == null ? ChangeKind.CHANGE_KIND_REMOVED : ChangeKind.CHANGE_KIND_MOVED)
                         .setMessageId(message.id().value())
                         .setEmailId(message.emailId().value())
-                        .setBefore(message.toImage())
-                        .setAfter(message.withFolder(destination).toImage());
+                        .setBefore(message.toImage());
+                if (destination != null) {
+                    change.setAfter(message.withFolder(destination).toImage());
+                }
             });
             MailboxCutover.Builder cutover = MailboxCutover.newBuilder()
                     .setMailbox(id.value())

@@ -17,7 +17,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.MailboxRequest;
 
-/** INBOX holds the UIDs 1 to 3, which were never fetched, and is selected. {@code CUTOVER} moves UID 2 to Archive. */
+/**
+ * INBOX holds the UIDs 1 to 3, which were never fetched, and is selected. {@code CUTOVER} moves UID 2 to Archive.
+ * A command after {@code OTHER} runs on a second connection.
+ */
 class StaleSessionTest {
     private static final Pattern MESSAGE = Pattern.compile("FLAGS \\((.*?) ?(?:\\\\Recent)?\\).*\"message (\\d)\"");
 
@@ -29,6 +32,9 @@ class StaleSessionTest {
     @AutoClose
     private TestClient client;
 
+    @AutoClose
+    private TestClient other;
+
     @BeforeEach
     void selectInbox() throws IOException {
         for (int index = 0; index < 3; index++) {
@@ -36,6 +42,7 @@ class StaleSessionTest {
         }
         client = SERVER.logIn(address);
         client.run("SELECT INBOX");
+        other = SERVER.logIn(address);
     }
 
     @AfterEach
@@ -87,7 +94,13 @@ class StaleSessionTest {
                 "UID COPY 1:3 Sent; CUTOVER; NOOP; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
                 "UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; CUTOVER; NOOP; UID EXPUNGE 1:3",
                 "SEARCH RETURN (SAVE) ALL; CUTOVER; UID COPY $ Sent; UID STORE $ +FLAGS \\Deleted; UID EXPUNGE $",
-                "CUTOVER; SELECT INBOX; UID COPY 1,2,3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3"
+                "CUTOVER; SELECT INBOX; UID COPY 1,2,3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
+                "CUTOVER; UID COPY 1:2 Sent; UID COPY 3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
+                "CUTOVER; UID COPY 1:3 Sent; UID STORE 1:2 +FLAGS \\Deleted; UID STORE 3 +FLAGS \\Deleted; EXPUNGE",
+                "CUTOVER; UID COPY 1:3 Sent; UID STORE 3 +FLAGS \\Deleted; UID EXPUNGE 3;"
+                        + " UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
+                "CUTOVER; UID COPY 1:3 Sent; UID STORE 3 FLAGS (\\Seen); UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
+                "CUTOVER; OTHER SELECT INBOX; OTHER UID COPY 1,2,3 Sent; UID STORE 1:3 +FLAGS \\Deleted; EXPUNGE"
             })
     void moveThatNamesARetiredUidStaysAMove(String commands) throws IOException {
         assertThat(runAndListMessages(commands)).isEqualTo("Sent 1, Sent 2, Sent 3");
@@ -95,9 +108,98 @@ class StaleSessionTest {
 
     @Test
     void expungeSparesARetiredUidThatAnotherRangeUndeleted() throws IOException {
-        assertThat(runAndListMessages(
-                        "CUTOVER; UID STORE 1:3 +FLAGS \\Deleted; UID STORE 1:* -FLAGS \\Deleted; EXPUNGE"))
-                .isEqualTo("INBOX 1, INBOX 3, Archive 2");
+        assertThat(runAndListMessages("CUTOVER; COPY 2 Sent; UID STORE 1:3 +FLAGS \\Deleted;"
+                        + " UID STORE 1:* -FLAGS \\Deleted; EXPUNGE"))
+                .isEqualTo("INBOX 1, INBOX 3, Archive 2, Sent 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1 +FLAGS \\Deleted; UID STORE 2 +FLAGS \\Deleted;"
+                        + " UID STORE 3 +FLAGS \\Deleted; EXPUNGE",
+                "CUTOVER; NOOP; UID COPY 1:* Sent; UID STORE 1,2,3 +FLAGS \\Deleted; UID EXPUNGE 1,2,3",
+                "CUTOVER; OTHER SELECT INBOX; OTHER UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; EXPUNGE",
+                "CUTOVER; OTHER SELECT INBOX; OTHER MOVE 1:* Sent; STORE 1:3 FLAGS \\Deleted; CLOSE",
+                "CUTOVER; COPY 1,3 Sent; FETCH 1:3 BODY.PEEK[]; STORE 1:3 +FLAGS \\Deleted; EXPUNGE",
+                "COPY 1:3 Sent; OTHER SELECT Sent; OTHER STORE 2 +FLAGS \\Deleted; OTHER EXPUNGE; CUTOVER;"
+                        + " STORE 1:3 +FLAGS \\Deleted; EXPUNGE"
+            })
+    void deletionKeepsAndReportsARetiredUidThatHasNoCopy(String commands) throws IOException {
+        assertThat(runAndListMessages(commands)).isEqualTo("Archive 2, Sent 1, Sent 3");
+        assertThat(readFollowUps()).contains("\"message 2\"", "kept, since it may have been deleted by mistake");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UID COPY 1:* Sent; CUTOVER; SELECT INBOX; UID STORE 1:* +FLAGS \\Deleted; EXPUNGE",
+                "UID COPY 1:* Sent; CUTOVER; NOOP; UID SEARCH ALL; UID STORE 1:* +FLAGS \\Deleted; EXPUNGE",
+                "CUTOVER; UID COPY 1:* Sent; SELECT INBOX; UID FETCH 1:* FLAGS; UID STORE 1:* +FLAGS \\Deleted; EXPUNGE"
+            })
+    void earlierCopyForwardsNoDeletionOnceTheClientKnowsTheFolder(String commands) throws IOException {
+        assertThat(runAndListMessages(commands)).isEqualTo("Archive 2, Sent 1, Sent 2, Sent 3");
+    }
+
+    @Test
+    void rangeOfUncopiedMessagesDoesNotDeleteACopiedOneBetweenThem() throws IOException {
+        assertThat(runAndListMessages("CUTOVER; UID COPY 2 Sent; UID STORE 1:3 +FLAGS \\Deleted; EXPUNGE"))
+                .isEqualTo("Archive 2, Sent 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CLOSE", "EXPUNGE", "UID EXPUNGE 2"})
+    void expungeSparesAMessageThatWasMarkedInItsNewFolder(String command) throws IOException {
+        assertThat(runAndListMessages("STORE 2 +FLAGS \\Deleted; OTHER SELECT INBOX; OTHER STORE 2 -FLAGS \\Deleted;"
+                        + " CUTOVER; OTHER SELECT Archive; OTHER STORE 1 +FLAGS \\Deleted; " + command))
+                .isEqualTo("INBOX 1, INBOX 3, Archive 2 \\Deleted");
+    }
+
+    @Test
+    void expungeRemovesARetiredUidThatAnotherSessionHadMarked() throws IOException {
+        assertThat(runAndListMessages("OTHER SELECT INBOX; OTHER STORE 2 +FLAGS \\Deleted; CUTOVER; EXPUNGE"))
+                .isEqualTo("INBOX 1, INBOX 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT INBOX; UID MOVE 1:3 Sent",
+                "SELECT INBOX; UID COPY 1:3 Sent; UID COPY 1:3 Drafts",
+                "SELECT INBOX; UID STORE 1:3 +FLAGS \\Deleted",
+                "SELECT INBOX; UID STORE 1:3 FLAGS Red",
+                "SELECT INBOX; UID STORE 1:9 +FLAGS Red",
+                "UID COPY 1 Sent; UID COPY 2:3 Sent"
+            })
+    void followUpListsARetiredUidThatARangeMayHaveMeant(String commands) throws IOException {
+        assertThat(runAndListMessages("CUTOVER; " + commands)).containsPattern("Archive 2(,|$)");
+        assertThat(readFollowUps())
+                .containsOnlyOnce("Moved from \"INBOX\" to \"Archive\": left as it is")
+                .contains("repeat the change")
+                .doesNotContain("asked to delete");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT INBOX; UID FETCH 1:* FLAGS; UID MOVE 1:3 Sent",
+                "SELECT INBOX; UID MOVE 1:* Sent",
+                "SELECT INBOX; UID STORE 1:3 +FLAGS Red",
+                "UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3"
+            })
+    void writeThatMissesNoMessageCausesNoFollowUp(String commands) throws IOException {
+        runAndListMessages("CUTOVER; " + commands);
+        assertThat(readFollowUps()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UID MOVE 2 Sent", "UID COPY 1:3 Sent", "MOVE 1:3 Sent", "COPY 2 Sent"})
+    void transferOfAMessageThatTheCutoverRemovedIsRefused(String command) throws IOException {
+        client.run("FETCH 1:3 FLAGS");
+        SERVER.cutOver(address, "INBOX", UidSet.of(2), null);
+
+        assertThat(client.exchange(command).getLast()).startsWith("t NO [EXPUNGEISSUED]");
+        assertThat(runAndListMessages("NOOP; UID MOVE 1:3 Sent")).isEqualTo("Sent 1, Sent 3");
     }
 
     @ParameterizedTest
@@ -105,6 +207,7 @@ class StaleSessionTest {
         "CAPABILITY, true",
         "SELECT INBOX, true",
         "SELECT INBOX; UID FETCH 3 FLAGS, true",
+        "SELECT INBOX; FETCH 1 UID, true",
         "NOOP, false",
         "SELECT INBOX; UID FETCH 1:2 FLAGS, false",
         "SELECT INBOX; FETCH 1:2 UID, false",
@@ -130,6 +233,13 @@ class StaleSessionTest {
                 .isEqualTo("INBOX 1, INBOX 3, Archive 2");
     }
 
+    private String readFollowUps() throws IOException {
+        client.run("EXAMINE INBOX");
+        client.run("SEARCH RETURN (SAVE) HEADER X-Mailrewind-Follow-Up \"\"");
+        List<String> lines = client.run("FETCH $ BODY.PEEK[1]");
+        return String.join("\n", lines.subList(0, lines.size() - 1));
+    }
+
     private void cutOver() {
         SERVER.cutOver(address, "INBOX", UidSet.of(2), "Archive");
     }
@@ -139,6 +249,8 @@ class StaleSessionTest {
         for (String command : commands.split("; ", -1)) {
             if (command.equals("CUTOVER")) {
                 cutOver();
+            } else if (command.startsWith("OTHER ")) {
+                other.run(command.substring("OTHER ".length()));
             } else {
                 client.run(command);
             }

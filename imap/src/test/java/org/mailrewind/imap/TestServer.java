@@ -183,8 +183,10 @@ final class TestServer implements AutoCloseable {
         Files.delete(directory.toFile());
     }
 
-    private synchronized CompletableFuture<MailboxResponse> intercept(MailboxRequest request) {
-        requests.add(request);
+    private CompletableFuture<MailboxResponse> intercept(MailboxRequest request) {
+        synchronized (this) {
+            requests.add(request);
+        }
         Fault current = fault;
         return current.matcher().test(request)
                 ? CompletableFuture.failedFuture(current.failure())

@@ -36,6 +36,11 @@ public final class InteractionFlags {
         return (encoded & UNDO_MASK) == encodeUndo(lastUndo) ? encoded & ~UNDO_MASK : 0;
     }
 
+    /** Returns whether the message was copied while displaced, to a folder other than Junk and Trash, since that cutover. */
+    public static boolean isCopied(Message message, long lastUndo) {
+        return hasAny(message, lastUndo, COPIED);
+    }
+
     static boolean hasAny(Message message, long lastUndo, long flags) {
         return (getUnexpired(message.interactionFlags(), lastUndo) & flags) != 0;
     }

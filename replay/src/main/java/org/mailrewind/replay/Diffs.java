@@ -49,6 +49,19 @@ public final class Diffs {
         return change.build();
     }
 
+    /** Returns a follow-up notice's record for a message that a write in {@code observedFolder} did not reach. */
+    public static ChangeRecord describeUnforwarded(Message message, String observedFolder) {
+        return ChangeRecord.newBuilder()
+                .setMessageId(message.id().value())
+                .setEmailId(message.emailId().value())
+                .setKind(ChangeKind.CHANGE_KIND_MOVED)
+                .setReason(ChangeReason.CHANGE_REASON_NOT_FORWARDED)
+                .setCompensation(true)
+                .setBefore(message.withFolder(observedFolder).toImage())
+                .setAfter(message.toImage())
+                .build();
+    }
+
     /** Returns the id that operators and notices show, such as {@code u7}. */
     public static String formatUndoId(long undo) {
         return "u" + undo;
@@ -71,6 +84,7 @@ public final class Diffs {
             case CHANGE_REASON_KEPT_SEEN -> "kept-seen";
             case CHANGE_REASON_DELETE_OVERRIDDEN -> "delete-overridden";
             case CHANGE_REASON_FOLDER_DELETED -> "folder-deleted";
+            case CHANGE_REASON_NOT_FORWARDED -> "not-forwarded";
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown change reason");
         };
     }

@@ -180,15 +180,18 @@ final class MailboxService {
             case EXPUNGE -> request.getExpunge().getSelection();
             default -> Selection.getDefaultInstance();
         };
-        long truncationUid =
-                Math.min(getFirstExcessUid(selection.getUids()), getFirstExcessUid(selection.getUnlistedRanges()));
+        long truncationUid = Math.min(
+                Math.min(getFirstExcessUid(selection.getUids()), getFirstExcessUid(selection.getUnlistedRanges())),
+                getFirstExcessUid(selection.getSpannedUids()));
         if (truncationUid > UidSet.MAX_UID) {
             return;
         }
-        Selection truncated = selection.toBuilder()
+        Selection.Builder truncated = selection.toBuilder()
                 .setUids(dropExcessRanges(selection.getUids()))
-                .setUnlistedRanges(dropExcessRanges(selection.getUnlistedRanges()))
-                .build();
+                .setUnlistedRanges(dropExcessRanges(selection.getUnlistedRanges()));
+        if (selection.hasSpannedUids()) {
+            truncated.setSpannedUids(dropExcessRanges(selection.getSpannedUids()));
+        }
         MailboxRequest.Builder builder =
                 command.setTruncationUid((int) truncationUid).getRequestBuilder();
         switch (request.getOperationCase()) {

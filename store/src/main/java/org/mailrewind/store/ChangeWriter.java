@@ -38,6 +38,9 @@ final class ChangeWriter extends MessagePlacer {
         StoredMessage before = change.hasBefore() && !keepsRows ? getLiveRow(change) : null;
         StoredMessage after = change.hasAfter() && !keepsRows ? placeMessage(before, change) : null;
         draft.messages.replace(before, after);
+        if (before != null && after == null) {
+            recordRemoval(before);
+        }
         if (before != null
                 && after != null
                 && MessageTable.hasSameUid(before, after)
@@ -159,12 +162,12 @@ final class ChangeWriter extends MessagePlacer {
     }
 
     @Override
-    void forwardUid(StoredMessage message) {
+    void forwardUid(StoredMessage message, UidRedirect.State state) {
         FolderDelta delta = getDelta(message.folderId());
         delta.hasRedirects = true;
         String name = draft.folders.get(message.folderId()).name;
         draft.messages.putRedirect(
                 message.folderId(),
-                new UidRedirect(message.uid(), cutover.timeMs, message.id(), cutover.undo, name, delta.modseq));
+                new UidRedirect(message.uid(), cutover.timeMs, message.id(), cutover.undo, name, delta.modseq, state));
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import org.mailrewind.model.FeatureLevel;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -81,6 +82,9 @@ final class CutoverSeal {
         head.verbCount++;
         if (changesDeletion) {
             head.deletionPosition = position;
+            if (!head.deleted && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+                FollowUpTable.restoreTasks(shard.rows, id);
+            }
         }
         shard.putHead(id, head);
     }

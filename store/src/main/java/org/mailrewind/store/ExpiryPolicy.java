@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import org.mailrewind.model.FeatureLevel;
 import java.time.Duration;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Family;
@@ -54,7 +55,8 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
                         StoredEmail.Usage usage = StoredEmail.decode(value).usage();
                         yield usage.messageCount() == 0 && usage.releasePosition() <= horizon;
                     }
-                    case Keys.UID_REDIRECT, Keys.FOLLOW_UP -> isOlderThan(value, windowMs);
+                    case Keys.UID_REDIRECT -> isRedirectExpired(value);
+                    case Keys.FOLLOW_UP -> isOlderThan(value, windowMs);
                     case Keys.DUPLICATE, Keys.DISCARD_MARK -> isOlderThan(value, DuplicateRecord.WINDOW_MS);
                     case Keys.UPLOAD -> isUploadExpired(value);
                     case Keys.TRACKED_ID ->
@@ -65,6 +67,16 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
                     case Keys.STAGED_RECORD -> new Decoder(value).readVarint() < horizon;
                     default -> false;
                 };
+    }
+
+    /**
+     * A redirect has the time at which its stage began, which can be long before its cutover. The horizon crosses an undo
+     * only whole, so it passes that time only when it has passed the cutover too.
+     */
+    private boolean isRedirectExpired(byte[] value) {
+        return isOlderThan(value, windowMs)
+                && (!shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
+                        || new Decoder(value).readVarint() < shard.getHorizonMs());
     }
 
     private boolean isOlderThan(byte[] value, long ageMs) {

@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import org.mailrewind.model.MessageId;
 import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
 
@@ -57,6 +58,26 @@ public final class FollowUpTable {
         return records;
     }
 
+    public boolean hasRecord(MessageId messageId) {
+        return rows.get(STATE, Keys.of(mailbox, Keys.FOLLOW_UP, undo, messageId.value())) != null;
+    }
+
+    /** Queues the task of each undo whose notice is behind. The tasks of a deleted mailbox are cancelled. */
+    static void restoreTasks(Rows rows, MailboxId mailbox) {
+        for (long undo = findNextUndo(rows, mailbox, 0); undo != 0; undo = findNextUndo(rows, mailbox, undo)) {
+            FollowUpTable table = new FollowUpTable(rows, mailbox, undo);
+            table.updateTask(table.getStatus());
+        }
+    }
+
+    /** Returns the lowest undo above {@code undo} that has a row, or zero. */
+    private static long findNextUndo(Rows rows, MailboxId mailbox, long undo) {
+        try (Cursor cursor =
+                rows.scan(STATE, Keys.of(mailbox, Keys.FOLLOW_UP, undo + 1), Keys.of(mailbox, Keys.FOLLOW_UP, -1))) {
+            return cursor.next() ? Keys.decode(cursor.getKey()).readOrdered() : 0;
+        }
+    }
+
     /** Adds a record, or replaces that of the same message. */
     public void addRecord(ChangeRecord record, long timeMs) {
         byte[] value =
@@ -78,6 +99,10 @@ public final class FollowUpTable {
                 .putVarint(status.noticeMessageId())
                 .build();
         rows.put(STATE, Keys.of(mailbox, Keys.FOLLOW_UP, undo), value);
+        updateTask(status);
+    }
+
+    private void updateTask(Status status) {
         byte[] taskKey = new PendingTask(mailbox, undo).getKey();
         if (status.noticeRevision() < status.revision()) {
             rows.put(META, taskKey, Keys.EMPTY_VALUE);

@@ -224,6 +224,11 @@ public final class MailboxWriter extends StoredMailbox {
         }
     }
 
+    /** Records that a write through {@code redirect}, a UID of the folder {@code folderId}, has added \Deleted. */
+    public void markRedirectDeleted(long folderId, UidRedirect redirect) {
+        messages.putRedirect(folderId, redirect.withState(UidRedirect.State.MARKED_DELETED));
+    }
+
     public void setQuotaBytes(long quotaBytes) {
         head.quotaBytes = quotaBytes;
         flush();
@@ -379,7 +384,7 @@ public final class MailboxWriter extends StoredMailbox {
         }
 
         @Override
-        void forwardUid(StoredMessage message) {
+        void forwardUid(StoredMessage message, UidRedirect.State state) {
             Folder folder = folders.get(message.folderId());
             folder.hasRedirects = true;
             messages.putRedirect(
@@ -390,7 +395,8 @@ public final class MailboxWriter extends StoredMailbox {
                             message.id(),
                             cutoverUndo,
                             folder.name,
-                            getVerbModseq(folder)));
+                            getVerbModseq(folder),
+                            state));
         }
     }
 
@@ -412,6 +418,7 @@ public final class MailboxWriter extends StoredMailbox {
             StoredMessage message = getStoredMessage(messageId.value());
             updateUsage(message.emailId(), EmailTable.removeMessage(messageId, position));
             replaceMessage(message, null);
+            placer.recordRemoval(message);
         }
 
         @Override

@@ -30,7 +30,7 @@ abstract class MessagePlacer {
     abstract boolean isForwarded(StoredMessage message);
 
     /** Records that the message's present UID leads to it from now on. */
-    abstract void forwardUid(StoredMessage message);
+    abstract void forwardUid(StoredMessage message, UidRedirect.State state);
 
     /** Returns the row of {@code message}, whose previous row is {@code before}. */
     final StoredMessage place(@Nullable StoredMessage before, Message message, EmailTable emails) {
@@ -39,10 +39,17 @@ abstract class MessagePlacer {
             return relocate(StoredMessage.create(message, emails.get(message.emailId())), folderId, 0);
         }
         if (before.folderId() != folderId) {
-            return relocate(before.withState(message, 0), folderId, retireUid(before));
+            return relocate(before.withState(message, 0), folderId, retireUid(before, message));
         }
         return before.withState(
                 message, Flags.areEqual(before.flags(), message.flags()) ? before.modseq() : getModseq(folderId));
+    }
+
+    /** Lets the shard refuse to copy or move a message that a cutover removes, if a client can know its UID. */
+    final void recordRemoval(StoredMessage message) {
+        if (getCutoverUndo() != 0 && storesRedirectState() && message.isKnownToClients()) {
+            forwardUid(message, UidRedirect.State.REMOVED);
+        }
     }
 
     final StoredMessage relocate(StoredMessage message, long folderId, long forwardedSinceUndo) {
@@ -62,12 +69,19 @@ abstract class MessagePlacer {
         return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2) || message.isKnownToClients();
     }
 
+    private boolean storesRedirectState() {
+        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
+    }
+
     /** Returns the moved message's {@code forwardedSinceUndo}. */
-    private long retireUid(StoredMessage message) {
+    private long retireUid(StoredMessage message, Message moved) {
         if (getCutoverUndo() == 0 || !needsRedirect(message)) {
             return isForwarded(message) ? message.forwardedSinceUndo() : 0;
         }
-        forwardUid(message);
+        boolean keepsDeleted = storesRedirectState()
+                && Flags.hasAny(message.flags(), Flags.DELETED)
+                && Flags.hasAny(moved.flags(), Flags.DELETED);
+        forwardUid(message, keepsDeleted ? UidRedirect.State.MARKED_DELETED : UidRedirect.State.MOVED);
         return message.forwardedSinceUndo() != 0 ? message.forwardedSinceUndo() : getCutoverUndo();
     }
 }

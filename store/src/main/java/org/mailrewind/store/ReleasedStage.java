@@ -349,13 +349,13 @@ public final class ReleasedStage {
         }
 
         @Override
-        void forwardUid(StoredMessage message) {
+        void forwardUid(StoredMessage message, UidRedirect.State state) {
             StagedFolder folder = getStagedFolder(message.folderId());
             folder.hasRedirects = true;
             stagedMessages.putRedirect(
                     message.folderId(),
                     new UidRedirect(
-                            message.uid(), shard.getTimeMs(), message.id(), header.undo, folder.name, folder.modseq));
+                            message.uid(), shard.getTimeMs(), message.id(), header.undo, folder.name, folder.modseq, state));
         }
     }
 }

@@ -9,13 +9,29 @@ import org.mailrewind.store.kv.Encoder;
  *
  * @param folder the folder's name at the cutover, which may have removed it
  * @param modseq the folder's MODSEQ after the cutover
+ * @param state always {@code MOVED} below the feature level {@code RELEASE_0_3}
  */
-public record UidRedirect(long uid, long timeMs, MessageId messageId, long undo, String folder, long modseq) {
+public record UidRedirect(
+        long uid, long timeMs, MessageId messageId, long undo, String folder, long modseq, State state) {
+    /** Stored by ordinal, and {@code MOVED} as an absent byte. */
+    public enum State {
+        MOVED,
+        /** Moved, and given \Deleted under this UID, before the cutover or through forwarding. */
+        MARKED_DELETED,
+        /** The cutover removed the message. */
+        REMOVED
+    }
+
+    UidRedirect withState(State newState) {
+        return new UidRedirect(uid, timeMs, messageId, undo, folder, modseq, newState);
+    }
+
     /** Forwarding ends when a verb that was not forwarded moves the message. */
     public boolean leadsTo(StoredMessage message) {
         return message.forwardedSinceUndo() != 0 && message.forwardedSinceUndo() <= undo;
     }
 
+    @SuppressWarnings("EnumOrdinal")
     static UidRedirect decode(long uid, byte[] value) {
         Decoder in = new Decoder(value);
         return new UidRedirect(
@@ -24,16 +40,18 @@ public record UidRedirect(long uid, long timeMs, MessageId messageId, long undo,
                 new MessageId(in.readVarint()),
                 in.readVarint(),
                 in.readString(),
-                in.readVarint());
+                in.readVarint(),
+                in.hasRemaining() ? State.values()[in.readByte()] : State.MOVED);
     }
 
+    @SuppressWarnings("EnumOrdinal")
     byte[] encode() {
-        return new Encoder()
+        Encoder out = new Encoder()
                 .putVarint(timeMs)
                 .putVarint(messageId.value())
                 .putVarint(undo)
                 .putString(folder)
-                .putVarint(modseq)
-                .build();
+                .putVarint(modseq);
+        return (state == State.MOVED ? out : out.putByte(state.ordinal())).build();
     }
 }

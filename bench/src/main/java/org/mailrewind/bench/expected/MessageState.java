@@ -149,9 +149,11 @@ public record MessageState(
 
     /** Adds a flag, without opening the message. {@link #decideOpening} must precede {@code \Deleted}. */
     public MessageState addFlag(Folder observed, Flag flag) {
+        // A forwarded deletion takes effect only as part of a move.
+        boolean forwarded = uidRetired || getLive().folder != observed;
         return mapPlacements(before -> {
             Placement placement = before.reinstate();
-            if (flag == Flag.DELETED && skipsDeletion(placement, observed)) {
+            if (flag == Flag.DELETED && (forwarded || skipsDeletion(placement, observed))) {
                 return placement.keepFromDeletion();
             }
             Placement flagged = placement.withFlags(placement.flags | flag.getBit(), placement.marks);

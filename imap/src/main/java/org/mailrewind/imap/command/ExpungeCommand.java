@@ -1,5 +1,6 @@
 package org.mailrewind.imap.command;
 
+import org.mailrewind.model.FeatureLevel;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -40,10 +41,9 @@ record ExpungeCommand(@Nullable MessageSet messages) implements Command {
             expungeFolder(session);
         } else {
             WriteSet writeSet = messages.resolveForWrite(session);
-            Selection selection = writeSet.selectForDeletion();
+            Selection selection = writeSet.selectForExpunge();
             expungeSelection(session, selection);
-            writeSet.endMoves(selection);
-            session.getSelectedFolder().getUidsMarkedDeleted().removeAll(UidSet.fromProto(selection.getUids()));
+            writeSet.endMoves(session.getSelectedFolder().findAbsentUids(UidSet.fromProto(selection.getUids())));
         }
         return "Done";
     }
@@ -74,6 +74,7 @@ record ExpungeCommand(@Nullable MessageSet messages) implements Command {
                         .write(MailboxRequest.newBuilder().setExpunge(request))
                         .getResumeUid());
             }
+            expungeRetiredUids(session);
         } catch (RefusedException e) {
             if (e.getCode() != FailureCode.FAILURE_CODE_NO_SUCH_FOLDER) {
                 throw e;
@@ -82,9 +83,24 @@ record ExpungeCommand(@Nullable MessageSet messages) implements Command {
             session.getMailbox().poll();
         }
         session.getPendingMoves()
-                .removeOverlapping(
+                .removeUids(
                         selection.getFolderId(), folder.getUidsMarkedDeleted().toUidSet());
         folder.getUidsMarkedDeleted().clear();
+    }
+
+    /** The view can hold a retired UID that another session has marked. Only level 3 knows in which folder it did so. */
+    private static void expungeRetiredUids(Session session) {
+        SelectedFolder folder = session.getSelectedFolder();
+        UidSet absentUids = folder.getUnreportedExpunges();
+        UidSet uids = absentUids.subtract(folder.getUidsMarkedDeleted().intersect(absentUids));
+        if (!uids.isEmpty() && session.getServices().client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            expungeSelection(
+                    session,
+                    Selection.newBuilder()
+                            .setFolderId(folder.getView().getFolderId())
+                            .setUids(uids.toProto())
+                            .build());
+        }
     }
 
     private static void expungeSelection(Session session, Selection selection) {

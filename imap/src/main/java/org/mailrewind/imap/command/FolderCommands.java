@@ -24,13 +24,13 @@ final class FolderCommands {
     }
 
     static Command parseDelete(CommandReader reader) {
-        DeleteFolderRequest request =
-                DeleteFolderRequest.newBuilder().setName(readArgument(reader)).build();
+        DeleteFolderRequest.Builder request = DeleteFolderRequest.newBuilder().setName(readArgument(reader));
         return session -> {
             MailboxResponse response;
             do {
                 response =
                         session.getMailbox().write(MailboxRequest.newBuilder().setDeleteFolder(request));
+                request.setFolderId(response.getFolderId());
             } while (response.getResumeUid() != 0);
             return "Done";
         };
@@ -41,9 +41,9 @@ final class FolderCommands {
                 RenameFolderRequest.newBuilder().setSource(readArgument(reader)).setDestination(readArgument(reader));
         return session -> {
             do {
-                request.setResumeUid(session.getMailbox()
-                        .write(MailboxRequest.newBuilder().setRenameFolder(request))
-                        .getResumeUid());
+                MailboxResponse response =
+                        session.getMailbox().write(MailboxRequest.newBuilder().setRenameFolder(request));
+                request.setResumeUid(response.getResumeUid()).setDestinationId(response.getFolderId());
             } while (request.getResumeUid() != 0);
             return "Done";
         };

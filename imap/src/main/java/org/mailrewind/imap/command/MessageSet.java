@@ -27,7 +27,7 @@ record MessageSet(SequenceSet set, boolean byUid) {
             session.getMailbox().readBeforeWrite(session.getMailbox()::poll);
             session.getSelectedFolder().announceNewMessages();
         }
-        return new WriteSet(view, session.getPendingMoves(), this);
+        return new WriteSet(session, this);
     }
 
     String describeCompletion(Session session, UidSet uids) {

@@ -90,7 +90,7 @@ record SearchCommand(
         if (options.contains(ReturnOption.SAVE)) {
             view.saveResult(returned);
         }
-        view.markListed(UidSet.ALL);
+        session.getSelectedFolder().markListed(UidSet.ALL);
         long modseq = usesModseq ? search.getHighestModseq(returned) : 0;
         UidSet numbers = byUid ? matches : view.convertToSequenceNumbers(matches);
         if (options.isEmpty() && !session.isEnabled(Extension.IMAP4REV2)) {

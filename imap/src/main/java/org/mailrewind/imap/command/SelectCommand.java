@@ -110,7 +110,7 @@ record SelectCommand(
                     .intersect(UidSet.ofRange(1, folder.getView().getUidNext() - 1));
             folder.fetchPages(request, uids, (messages, _) -> messages.forEach(folder::writeFlags));
         }
-        folder.getView().markListed(UidSet.ALL);
+        folder.markListed(UidSet.ALL);
     }
 
     private static Resync parseResync(CommandReader reader) {

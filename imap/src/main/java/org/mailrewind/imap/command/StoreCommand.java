@@ -62,7 +62,7 @@ record StoreCommand(MessageSet messages, StoreFlags request, boolean silent) imp
         if (deletes) {
             selection = writeSet.selectForDeletion();
         } else if (undeletes) {
-            selection = writeSet.selectForUndeletion(folder.getUidsMarkedDeleted());
+            selection = writeSet.selectForUndeletion();
         } else {
             selection = writeSet.selectWithUnlistedRanges();
         }
@@ -97,10 +97,8 @@ record StoreCommand(MessageSet messages, StoreFlags request, boolean silent) imp
         folder.announceNamedKeywords(request.getFlags());
         if (deletes) {
             folder.getUidsMarkedDeleted().addAll(uids);
-            writeSet.recordMoveStep(selection);
         } else if (undeletes) {
             folder.getUidsMarkedDeleted().removeAll(uids);
-            writeSet.endMoves(selection);
         }
         if (modifiedUids.isEmpty()) {
             return messages.describeCompletion(session, uids);

@@ -1,5 +1,8 @@
 package org.mailrewind.imap.command;
 
+import org.mailrewind.imap.session.SelectedFolder;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.RefusedException;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,22 +43,26 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
             session.getSelectedFolder().checkWritable();
         }
         WriteSet writeSet = messages.resolveForWrite(session);
-        Selection selection = move ? writeSet.selectNamed() : writeSet.selectForCopy();
+        Selection selection = writeSet.selectForTransfer(move);
         UidSet uids = UidSet.fromProto(selection.getUids());
-        TransferMessages.Builder transfer = TransferMessages.newBuilder().setDestination(destination);
-        if (!move && uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT) {
-            session.getMailbox().readBeforeWrite(() -> addReservation(transfer, session, uids));
+        Placed placed;
+        try {
+            placed = transferPages(session, selection, uids);
+        } catch (RefusedException e) {
+            if (e.getCode() == FailureCode.FAILURE_CODE_NO_SUCH_EMAIL && allowsExpunges()) {
+                // The same ranges succeed once the view has lost the missing messages.
+                session.getMailbox().poll();
+                writeSet.endMoves(session.getSelectedFolder().findAbsentUids(uids));
+                session.getSelectedFolder().reportChanges(true);
+            }
+            throw e;
         }
-        Placed.Builder placed = Placed.newBuilder();
-        session.getMailbox()
-                .writePages(
-                        selection,
-                        page -> createRequest(transfer.setSelection(page)),
-                        response -> placed.mergeFrom(response.getPlaced()));
         if (move) {
-            writeSet.endMoves(selection);
+            writeSet.endMoves(uids);
         } else {
-            writeSet.recordMoveStep(selection);
+            writeSet.recordCopy(UidSet.of(placed.getSourceUidsList().stream()
+                    .mapToLong(Integer::toUnsignedLong)
+                    .toArray()));
         }
         if (placed.getUidsCount() == 0) {
             return "None of the messages exist";
@@ -70,14 +77,38 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         return "Done";
     }
 
-    /** Makes the first page reserve the quota for copies of all {@code uids}, if the mailbox has a quota. */
-    private static void addReservation(TransferMessages.Builder transfer, Session session, UidSet uids) {
-        if (session.getMailbox().readAccount().getQuotaBytes() == 0) {
+    private Placed transferPages(Session session, Selection selection, UidSet uids) {
+        TransferMessages.Builder transfer = TransferMessages.newBuilder().setDestination(destination);
+        if (uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT) {
+            session.getMailbox()
+                    .readBeforeWrite(() -> prepareLaterPages(transfer, session, uids, selection.getRequireAll()));
+        }
+        Placed.Builder placed = Placed.newBuilder();
+        session.getMailbox().writePages(selection, page -> createRequest(transfer.setSelection(page)), response -> {
+            placed.mergeFrom(response.getPlaced());
+            transfer.setDestinationId(response.getFolderId());
+        });
+        return placed.build();
+    }
+
+    /**
+     * Keeps a later page from being refused: it reserves the quota for copies of all {@code uids}, if the mailbox has a
+     * quota, and lets the shard refuse a missing message before anything is written.
+     */
+    private void prepareLaterPages(
+            TransferMessages.Builder transfer, Session session, UidSet uids, boolean requireAll) {
+        SelectedFolder folder = session.getSelectedFolder();
+        if (!move && session.getMailbox().readAccount().getQuotaBytes() != 0) {
+            transfer.getReservationBuilder()
+                    .setId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
+                    .setTotalBytes(folder.measureMessages(uids, requireAll));
             return;
         }
-        transfer.getReservationBuilder()
-                .setId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
-                .setTotalBytes(session.getSelectedFolder().measureMessages(uids));
+        session.getMailbox().poll();
+        UidSet absentUids = folder.findAbsentUids(uids);
+        if (!absentUids.isEmpty()) {
+            folder.measureMessages(absentUids, requireAll);
+        }
     }
 
     private MailboxRequest.Builder createRequest(TransferMessages.Builder transfer) {

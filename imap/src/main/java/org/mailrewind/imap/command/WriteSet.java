@@ -1,5 +1,8 @@
 package org.mailrewind.imap.command;
 
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.SelectedFolder;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.Selection;
@@ -13,85 +16,107 @@ import org.mailrewind.imap.session.UidBitmap;
  * the UIDs that the view holds.
  */
 final class WriteSet {
+    private final SelectedFolder folder;
     private final FolderView view;
     private final PendingMoves moves;
     private final MessageSet messages;
-    /** Every UID that the command's set includes, whether or not it exists. */
+    private final boolean shardGuardsDeletion;
+
+    /** The UIDs of the command's set that it can name although the view lacks them. A sequence number has none. */
     private final UidSet writtenUids;
+
     /** The single UIDs, and the others that the view holds. */
     private final UidSet namedUids;
 
-    WriteSet(FolderView view, PendingMoves moves, MessageSet messages) {
-        this.view = view;
-        this.moves = moves;
+    WriteSet(Session session, MessageSet messages) {
         this.messages = messages;
-        writtenUids = view.resolveAsWritten(messages.set(), messages.byUid());
+        folder = session.getSelectedFolder();
+        view = folder.getView();
+        moves = session.getPendingMoves();
+        shardGuardsDeletion = session.getServices().client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
+        writtenUids = messages.byUid() || messages.set().hasSavedResult()
+                ? view.resolveAsWritten(messages.set(), messages.byUid())
+                : UidSet.EMPTY;
         namedUids = view.resolveForWrite(messages.set(), messages.byUid());
-    }
-
-    /** Returns the selection of a write that does not depend on earlier commands. */
-    Selection selectNamed() {
-        return createSelection(namedUids).build();
     }
 
     /** For a change of flags other than \Deleted, which may also follow a range that the client built offline. */
     Selection selectWithUnlistedRanges() {
-        UidSet ranges =
-                messages.byUid() ? view.findUnlistedRanges(messages.set().ranges()) : UidSet.EMPTY;
-        return createSelection(namedUids).setUnlistedRanges(ranges.toProto()).build();
-    }
-
-    /** For COPY, which also names the UIDs that the view has lost since a pending move of this set named them. */
-    Selection selectForCopy() {
-        UidSet movedUids = findMovedUids();
-        return createSelection(movedUids == null ? namedUids : namedUids.union(movedUids))
+        return createSelection(namedUids)
+                .setUnlistedRanges(view.findUnlistedRanges(getUidRanges()).toProto())
                 .build();
     }
 
-    /** For EXPUNGE and for adding \Deleted. During a move, they name exactly the retired UIDs that it named. */
+    /** A sequence number always stands for a message, so a COPY or MOVE by numbers is all or nothing (RFC 2180 4.4). */
+    Selection selectForTransfer(boolean isMove) {
+        return createSelection(isMove ? namedUids : addMovedUids().union(findMarkedUids()))
+                .setRequireAll(!messages.byUid() && !messages.set().hasSavedResult())
+                .build();
+    }
+
+    /** For adding \Deleted. */
     Selection selectForDeletion() {
-        UidSet movedUids = findMovedUids();
-        if (movedUids == null) {
-            return selectNamed();
+        UidSet uids = addMovedUids();
+        UidSet uncopiedUids = uids.subtract(findCopiedUids(uids));
+        if (!shardGuardsDeletion && !uncopiedUids.equals(uids)) {
+            // A shard below level 3 would delete a retired UID that the move has not copied.
+            uids = uids.subtract(folder.findAbsentUids(uncopiedUids.between(1, view.getUidNext() - 1)));
         }
-        UidSet currentUids = view.intersect(namedUids).union(namedUids.startingAt(view.getUidNext()));
-        return createSelection(currentUids.union(movedUids)).build();
+        long lastCopiedUid = uncopiedUids.isEmpty() ? UidSet.MAX_UID : uncopiedUids.getFirst(0) - 1;
+        return createSelection(uids).setLastCopiedUid((int) lastCopiedUid).build();
     }
 
     /** For removing \Deleted, which also reaches the retired UIDs that this session has marked itself. */
-    Selection selectForUndeletion(UidBitmap uidsMarkedDeleted) {
-        return canNameUidsOutsideView()
-                ? createSelection(namedUids.union(uidsMarkedDeleted.intersect(writtenUids)))
-                        .build()
-                : selectNamed();
+    Selection selectForUndeletion() {
+        return createSelection(namedUids.union(findMarkedUids())).build();
     }
 
-    /** Records that {@code selection} was copied or marked as deleted. */
-    void recordMoveStep(Selection selection) {
-        moves.putNamedUids(createMoveKey(), UidSet.fromProto(selection.getUids()));
+    Selection selectForExpunge() {
+        return createSelection(addMovedUids().union(findMarkedUids()))
+                .clearSpannedUids()
+                .build();
     }
 
-    /** Records that {@code selection} was expunged, undeleted or moved by MOVE. */
-    void endMoves(Selection selection) {
-        moves.removeOverlapping(view.getFolderId(), UidSet.fromProto(selection.getUids()));
+    /** Records that {@code uids} were copied. Call it before their expunges are reported. */
+    void recordCopy(UidSet uids) {
+        moves.addCopy(view.getFolderId(), uids, folder.findAbsentUids(uids));
     }
 
-    /** A sequence number cannot name a message that has left the view. */
-    private boolean canNameUidsOutsideView() {
-        return messages.byUid() || messages.set().hasSavedResult();
+    /** Records that {@code uids} have left the folder, so that no later range names them. */
+    void endMoves(UidSet uids) {
+        moves.removeUids(view.getFolderId(), uids);
+        folder.getUidsMarkedDeleted().removeAll(uids);
     }
 
-    private @Nullable UidSet findMovedUids() {
-        UidSet uids = canNameUidsOutsideView() ? moves.findNamedUids(createMoveKey()) : null;
-        // The intersection drops the message that was `*` for the earlier command.
-        return uids == null ? null : uids.intersect(writtenUids);
+    /**
+     * Returns the named UIDs and, if the command continues a move, the copied ones that the view has lost. It does not
+     * continue one if it names a message between or before those that the session has copied.
+     */
+    private UidSet addMovedUids() {
+        UidSet copiedUids = findCopiedUids(writtenUids);
+        if (copiedUids.isEmpty()) {
+            return namedUids;
+        }
+        UidSet heldUids = view.intersect(namedUids.between(1, copiedUids.getLast(copiedUids.getRangeCount() - 1)));
+        return heldUids.subtract(copiedUids).isEmpty() ? namedUids.union(copiedUids) : namedUids;
     }
 
-    private PendingMoves.Key createMoveKey() {
-        return PendingMoves.Key.of(view.getFolderId(), writtenUids);
+    private UidSet findCopiedUids(UidSet candidates) {
+        return moves.findCopiedUids(view.getFolderId(), candidates);
+    }
+
+    private UidSet findMarkedUids() {
+        return folder.getUidsMarkedDeleted().intersect(writtenUids);
+    }
+
+    private UidSet getUidRanges() {
+        return messages.byUid() ? messages.set().ranges() : UidSet.EMPTY;
     }
 
     private Selection.Builder createSelection(UidSet uids) {
-        return Selection.newBuilder().setFolderId(view.getFolderId()).setUids(uids.toProto());
+        Selection.Builder selection =
+                Selection.newBuilder().setFolderId(view.getFolderId()).setUids(uids.toProto());
+        UidSet spannedUids = view.findSpannedUids(getUidRanges()).subtract(uids);
+        return spannedUids.isEmpty() ? selection : selection.setSpannedUids(spannedUids.toProto());
     }
 }

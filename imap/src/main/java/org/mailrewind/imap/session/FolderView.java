@@ -81,7 +81,7 @@ public final class FolderView {
     }
 
     /** Records that a response may tell the client which of {@code candidates} exist. */
-    public void markListed(UidSet candidates) {
+    void markListed(UidSet candidates) {
         UidSet listed = listedRange.union(candidates);
         if (!listed.isEmpty()) {
             listedRange = UidSet.ofRange(listed.getFirst(0), listed.getLast(listed.getRangeCount() - 1));
@@ -135,6 +135,23 @@ public final class FolderView {
             }
         }
         return result.build();
+    }
+
+    /** Returns the UIDs of {@code ranges} that the view lacks, less those that it never held and a read has shown absent. */
+    public UidSet findSpannedUids(UidSet ranges) {
+        UidSet absentUids = ranges.subtract(uids.intersect(ranges));
+        return absentUids.subtract(listedRange).union(expungedUids.intersect(absentUids));
+    }
+
+    /** Returns the UIDs whose presence or absence follows from those of the messages with the numbers {@code set}. */
+    public UidSet findRevealedUids(SequenceSet set) {
+        UidSet spannedUids = resolve(set, false);
+        if (spannedUids.isEmpty()) {
+            return spannedUids;
+        }
+        long first = spannedUids.getFirst(0);
+        long last = spannedUids.getLast(spannedUids.getRangeCount() - 1);
+        return UidSet.ofRange(uids.getRank(first) == 1 ? 1 : first, last == uids.getLast() ? UidSet.MAX_UID : last);
     }
 
     void addAll(UidSet added) {

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class MailboxAccess {
     private static final Logger LOG = LoggerFactory.getLogger(MailboxAccess.class);
-    /** Keeps a request far below the size limit of a log entry. */
+    /** Keeps a request far below the size limit of a log entry. A shard handles fewer ranges in one write. */
     private static final int MAX_RANGES_PER_REQUEST = 4096;
 
     private final Session session;
@@ -131,20 +131,29 @@ public final class MailboxAccess {
             Consumer<MailboxResponse> responseConsumer) {
         UidSet uids = UidSet.fromProto(selection.getUids());
         UidSet unlistedRanges = UidSet.fromProto(selection.getUnlistedRanges());
+        UidSet spannedUids = UidSet.fromProto(selection.getSpannedUids());
         boolean resumed = selection.getResumed();
         do {
-            UidSet batch = UidSet.ofRange(1, Math.min(getBatchEnd(uids), getBatchEnd(unlistedRanges)));
-            MailboxResponse response = write(requestFactory.apply(selection.toBuilder()
+            // The shard ends its page before any list ends that was cut here, and it judges an unlisted range whole.
+            Selection.Builder page = selection.toBuilder()
                     .setResumed(resumed)
-                    .setUids(uids.intersect(batch).toProto())
-                    .setUnlistedRanges(unlistedRanges.intersect(batch).toProto())
-                    .build()));
+                    .setUids(takeBatch(uids).toProto())
+                    .setUnlistedRanges(takeBatch(unlistedRanges).toProto())
+                    .clearSpannedUids();
+            if (!spannedUids.isEmpty()) {
+                page.setSpannedUids(takeBatch(spannedUids).toProto());
+            }
+            MailboxResponse response = write(requestFactory.apply(page.build()));
             responseConsumer.accept(response);
             resumed = true;
-            long resumeUid = getResumeUid(response, batch);
+            long resumeUid = getResumeUid(response, UidSet.ALL);
             uids = uids.startingAt(resumeUid);
             unlistedRanges = unlistedRanges.startingAt(resumeUid);
-        } while (!uids.isEmpty() || !unlistedRanges.isEmpty());
+            if (response.getUnlistedRangeRejected()) {
+                unlistedRanges = unlistedRanges.startingAt(unlistedRanges.getLast(0) + 1);
+            }
+            spannedUids = spannedUids.startingAt(resumeUid);
+        } while (!uids.isEmpty() || !unlistedRanges.isEmpty() || !spannedUids.isEmpty());
     }
 
     public void poll() {

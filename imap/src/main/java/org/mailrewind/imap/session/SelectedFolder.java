@@ -102,6 +102,22 @@ public final class SelectedFolder {
         return pending.getCursor().getModseq();
     }
 
+    /** Records that a response may tell the client which of {@code candidates} exist. */
+    public void markListed(UidSet candidates) {
+        view.markListed(candidates);
+        session.getPendingMoves().recordListing(view, candidates);
+    }
+
+    /** Returns those of {@code uids} that are not in the folder, as far as its changes have been received. */
+    public UidSet findAbsentUids(UidSet uids) {
+        return uids.subtract(removeExpunged(view.intersect(uids)));
+    }
+
+    /** Returns the UIDs that have left the folder and are still in the view. */
+    public UidSet getUnreportedExpunges() {
+        return pending.findExpunged(UidSet.ALL);
+    }
+
     /** Records that a FETCH has returned the body of {@code uid}, and whether it had returned no other before. */
     public void recordBodyFetch(long uid, boolean firstOfCommand) {
         lastBodyFetch = firstOfCommand ? new BodyFetch(uid, System.nanoTime()) : null;
@@ -311,11 +327,14 @@ public final class SelectedFolder {
                 });
     }
 
-    /** Returns the total size of the messages that a write to {@code uids} names, forwarded ones included. */
-    public long measureMessages(UidSet uids) {
+    /**
+     * Returns the total size of the messages that a write to {@code uids} names, forwarded ones included. The shard
+     * refuses if it would refuse to copy them for a missing message.
+     */
+    public long measureMessages(UidSet uids, boolean requireAll) {
         LongSummaryStatistics sizes = new LongSummaryStatistics();
         if (session.getServices().client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
-            Selection.Builder selection = Selection.newBuilder().setFolderId(view.getFolderId());
+            Selection.Builder selection = Selection.newBuilder().setFolderId(view.getFolderId()).setRequireAll(requireAll);
             readPages(
                     uids,
                     batch -> MailboxRequest.newBuilder().setMeasureMessages(selection.setUids(batch)),

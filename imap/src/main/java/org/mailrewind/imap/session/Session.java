@@ -102,6 +102,7 @@ public final class Session {
 
     public SelectedFolder selectFolder(OpenedFolder folder, boolean readOnly) {
         selectedFolder = new SelectedFolder(this, folder, readOnly);
+        pendingMoves.recordSelect(selectedFolder.getView());
         selectedFolder.claimRecent(1);
         return selectedFolder;
     }

@@ -56,7 +56,7 @@ final class FolderCommands {
         String source = FolderNames.normalize(request.getSource());
         String destination = FolderNames.validate(request.getDestination());
         if (source.equals(FolderNames.INBOX)) {
-            return renameInbox(destination, Integer.toUnsignedLong(request.getResumeUid()));
+            return renameInbox(destination, request.getDestinationId(), Integer.toUnsignedLong(request.getResumeUid()));
         }
         checkNotPermanent(source, "renamed");
         // A parent that was deleted still appears in LIST, and renaming it renames its children.
@@ -79,7 +79,7 @@ final class FolderCommands {
     }
 
     /** RFC 9051 6.3.6: INBOX and its children stay, and its messages move. */
-    private MailboxResponse renameInbox(String destination, long resumeUid) {
+    private MailboxResponse renameInbox(String destination, long destinationId, long resumeUid) {
         if (resumeUid == 0) {
             createWithAncestors(destination);
         }
@@ -87,20 +87,27 @@ final class FolderCommands {
         Page page =
                 Selector.selectPresent(log.mailbox(), inboxId, UidSet.ALL.startingAt(resumeUid), KeywordLimit.of(log));
         return new MessageCommands(log, 0)
-                .move(page, Refusals.requireDestination(log.mailbox(), destination)).toBuilder()
+                .move(page, Refusals.requireDestination(log.mailbox(), destination, destinationId)).toBuilder()
                         .clearResult()
                         .build();
     }
 
     MailboxResponse delete(DeleteFolderRequest request) {
         Folder folder = Refusals.requireFolder(folders.find(FolderNames.normalize(request.getName())));
+        if (request.getFolderId() != 0 && request.getFolderId() != folder.getId()) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NO_SUCH_FOLDER, "another folder has taken the name during the deletion");
+        }
         checkNotPermanent(folder.getName(), "deleted");
         Page page = Selector.selectPresent(
                 log.mailbox(), folder.getId(), UidSet.ALL.startingAt(findFirstUid(folder)), KeywordLimit.of(log));
         DeleteFolder.Builder delete =
                 DeleteFolder.newBuilder().setName(folder.getName()).setPartial(page.resumeUid() != 0);
         log.apply(Verb.newBuilder().setDeleteFolder(delete), page.messages());
-        return MailboxResponse.newBuilder().setResumeUid((int) page.resumeUid()).build();
+        return MailboxResponse.newBuilder()
+                .setResumeUid((int) page.resumeUid())
+                .setFolderId(log.isAtLevel3() && delete.getPartial() ? folder.getId() : 0)
+                .build();
     }
 
     /** A scan from UID 1 would step over the tombstones of all earlier pages, which makes a deletion quadratic. */

@@ -35,7 +35,7 @@ import org.mailrewind.store.UidRedirect;
 import org.mailrewind.store.notice.NoticeSummary;
 
 /**
- * Tells a user of the messages that rule 6 kept although a forwarded verb deleted them. A short notice is filed with
+ * Tells a user of the messages that a write to their retired UIDs left as they were. A short notice is filed with
  * the verb. A long one would stall the shard, so the verb leaves a pending task and the leader writes it.
  *
  * <p>Every replica renders a short notice, so its bytes are part of the verb's effect and may change only with the
@@ -57,6 +57,25 @@ public final class FollowUps {
                 undos.add(redirect.undo());
             }
         }
+        fileShortNotices(shard, mailbox, undos);
+    }
+
+    /** Lists each message whose retired UID a write has spanned, unless its undo's notice lists it already. */
+    static void reportUnforwarded(ShardWriter shard, MailboxWriter mailbox, List<Selected> spanned) {
+        Set<Long> undos = new TreeSet<>();
+        for (Selected selected : spanned) {
+            UidRedirect redirect = Objects.requireNonNull(selected.redirect());
+            FollowUpTable followUps = mailbox.getFollowUps(redirect.undo());
+            Message message = mailbox.getMessage(redirect.messageId());
+            if (message != null && !selected.isNotice() && !followUps.hasRecord(message.id())) {
+                followUps.addRecord(Diffs.describeUnforwarded(message, selected.observedFolder()), shard.getTimeMs());
+                undos.add(redirect.undo());
+            }
+        }
+        fileShortNotices(shard, mailbox, undos);
+    }
+
+    private static void fileShortNotices(ShardWriter shard, MailboxWriter mailbox, Set<Long> undos) {
         for (long undo : undos) {
             long revision = mailbox.getFollowUps(undo).getStatus().revision();
             if (revision <= MAX_IMMEDIATE_RECORD_COUNT) {

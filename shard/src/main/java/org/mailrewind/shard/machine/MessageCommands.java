@@ -1,5 +1,9 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.store.UidRedirect;
+import org.mailrewind.model.proto.FlagOperation;
+import org.mailrewind.model.InteractionFlags;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -69,6 +73,9 @@ final class MessageCommands {
     MailboxResponse storeFlags(StoreFlags request) {
         Page page = Selector.select(
                 mailbox, request.getSelection(), truncationUid, KeywordLimit.of(log, request.getFlags()));
+        boolean guardsDeletion = log.isAtLevel3()
+                && request.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE
+                && Flags.hasAny(request.getFlags(), Flags.DELETED);
         List<Selected> named = new ArrayList<>();
         UidSet.Builder modified = new UidSet.Builder();
         for (Selected selected : page.messages()) {
@@ -78,7 +85,10 @@ final class MessageCommands {
                 modified.add(selected.getUid());
             } else {
                 checkKeywordCount(selected.message().flags(), request);
-                named.add(selected);
+                named.add(
+                        guardsDeletion && !permitsDeletion(selected, request.getSelection())
+                                ? selected.withSkippedDeletion()
+                                : selected);
             }
         }
         StoredFlags.Builder result = StoredFlags.newBuilder();
@@ -95,12 +105,36 @@ final class MessageCommands {
         }
         for (Selected selected : named) {
             StoredMessage message = findAfterVerb(selected);
-            if (message != null && selected.redirect() == null) {
+            UidRedirect redirect = selected.redirect();
+            if (message != null && redirect == null) {
                 result.addMessages(Responses.toInfo(message)
                         .setPreviousModseq(selected.message().modseq()));
+            } else if (message != null
+                    && redirect != null
+                    && guardsDeletion
+                    && !selected.skipsDeletion()
+                    && Flags.hasAny(message.flags(), Flags.DELETED)) {
+                mailbox.markRedirectDeleted(request.getSelection().getFolderId(), redirect);
             }
         }
-        return startResponse(page).setStoredFlags(result).build();
+        return finishPage(page).setStoredFlags(result).build();
+    }
+
+    /**
+     * A client may delete a retired UID because it believes that it has copied or downloaded the message, when that
+     * command did not reach it. So forwarding adds \Deleted only to complete a move.
+     */
+    private boolean permitsDeletion(Selected selected, Selection selection) {
+        UidRedirect redirect = selected.redirect();
+        StoredMessage message = selected.message();
+        if (redirect == null
+                || (redirect.state() == UidRedirect.State.MARKED_DELETED
+                        && Flags.hasAny(message.flags(), Flags.DELETED))) {
+            return true;
+        }
+        boolean isCopied = redirect.uid() <= Integer.toUnsignedLong(selection.getLastCopiedUid())
+                || InteractionFlags.isCopied(mailbox.toMessage(message), mailbox.getLastUndo());
+        return isCopied && mailbox.getEmails().get(message.emailId()).usage().messageCount() > 1;
     }
 
     /** A write that keeps $UndoNotice logs a separate verb for the messages that have it, which lists the keyword. */
@@ -169,8 +203,8 @@ final class MessageCommands {
     }
 
     MailboxResponse copy(TransferMessages request) {
-        Folder destination = Refusals.requireDestination(mailbox, request.getDestination());
-        Page page = Selector.select(mailbox, request.getSelection(), truncationUid, KeywordLimit.of(log));
+        Folder destination = Refusals.requireDestination(mailbox, request.getDestination(), request.getDestinationId());
+        Page page = selectSources(request);
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) destination.getUidValidity());
         // A later page has no reservation if the mailbox had no quota when its COPY began.
         if (mailbox.getQuotaBytes() != 0
@@ -185,7 +219,22 @@ final class MessageCommands {
                 placed.addUids((int) getMessage(MessageId.of(position, ordinal)).uid());
             }
         }
-        return startResponse(page).setPlaced(placed).build();
+        return finishTransfer(page, destination, placed);
+    }
+
+    private Page selectSources(TransferMessages request) {
+        Page page = Selector.select(mailbox, request.getSelection(), truncationUid, KeywordLimit.of(log));
+        if (log.isAtLevel3()) {
+            page.checkComplete();
+        }
+        return page;
+    }
+
+    private MailboxResponse finishTransfer(Page page, Folder destination, Placed.Builder placed) {
+        return finishPage(page)
+                .setPlaced(placed)
+                .setFolderId(log.isAtLevel3() && page.resumeUid() != 0 ? destination.getId() : 0)
+                .build();
     }
 
     /** A COPY must not stop halfway (RFC 9051 6.4.7), so its first page reserves the quota for the later ones. */
@@ -204,8 +253,8 @@ final class MessageCommands {
     }
 
     MailboxResponse move(TransferMessages request) {
-        Folder destination = Refusals.requireDestination(mailbox, request.getDestination());
-        return move(Selector.select(mailbox, request.getSelection(), truncationUid, KeywordLimit.of(log)), destination);
+        Folder destination = Refusals.requireDestination(mailbox, request.getDestination(), request.getDestinationId());
+        return move(selectSources(request), destination);
     }
 
     MailboxResponse move(Page page, Folder destination) {
@@ -221,16 +270,12 @@ final class MessageCommands {
                 placed.addSourceUids((int) selected.getUid()).addUids((int) moved.uid());
             }
         }
-        return startResponse(page).setPlaced(placed).build();
+        return finishTransfer(page, destination, placed);
     }
 
     MailboxResponse expunge(ExpungeMessages request) {
         Page page = Selector.selectDeleted(
-                mailbox,
-                request.getSelection(),
-                Integer.toUnsignedLong(request.getFirstUid()),
-                truncationUid,
-                KeywordLimit.of(log));
+                log, request.getSelection(), Integer.toUnsignedLong(request.getFirstUid()), truncationUid);
         if (!page.messages().isEmpty()) {
             log.apply(Verb.newBuilder().setExpunge(Expunge.getDefaultInstance()), page.messages());
         }
@@ -254,6 +299,15 @@ final class MessageCommands {
 
     private StoredMessage getMessage(MessageId id) {
         return Objects.requireNonNull(mailbox.findMessage(id));
+    }
+
+    /** Reports the messages that the page's write did not reach. It may replace a follow-up notice, so it comes last. */
+    private MailboxResponse.Builder finishPage(Page page) {
+        if (!log.isAtLevel3()) {
+            return startResponse(page);
+        }
+        FollowUps.reportUnforwarded(log.shard(), mailbox, page.unforwarded());
+        return startResponse(page).setUnlistedRangeRejected(page.rejectsResumedRange());
     }
 
     private static MailboxResponse.Builder startResponse(Page page) {

@@ -47,7 +47,14 @@ public final class Refusals {
     }
 
     static Folder requireDestination(StoredMailbox mailbox, String name) {
-        Folder folder = mailbox.getFolders().find(FolderNames.normalize(name));
+        return requireDestination(mailbox, name, 0);
+    }
+
+    /** @param folderId if nonzero, the folder that {@code name} had when the command began */
+    static Folder requireDestination(StoredMailbox mailbox, String name, long folderId) {
+        Folder folder = folderId != 0
+                ? mailbox.getFolders().find(folderId)
+                : mailbox.getFolders().find(FolderNames.normalize(name));
         if (folder == null) {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_NO_SUCH_DESTINATION,

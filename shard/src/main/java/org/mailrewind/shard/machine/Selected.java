@@ -10,8 +10,17 @@ import org.mailrewind.store.UidRedirect;
  *
  * @param redirect the retired UID through which it is named, or null if it is named by its own
  * @param observedFolder the present name of the folder in which the client used the UID
+ * @param skipsDeletion whether the verb must keep the message even if rule 6 does not protect it
  */
-record Selected(StoredMessage message, @Nullable UidRedirect redirect, String observedFolder) {
+record Selected(StoredMessage message, @Nullable UidRedirect redirect, String observedFolder, boolean skipsDeletion) {
+    Selected(StoredMessage message, @Nullable UidRedirect redirect, String observedFolder) {
+        this(message, redirect, observedFolder, false);
+    }
+
+    Selected withSkippedDeletion() {
+        return new Selected(message, redirect, observedFolder, true);
+    }
+
     /** Returns the UID that the client used. */
     long getUid() {
         return redirect != null ? redirect.uid() : message.uid();

@@ -1,5 +1,8 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.RefusedException;
+import java.util.function.BiPredicate;
 import static org.mailrewind.client.MailboxClient.PAGE_MESSAGE_COUNT;
 
 import java.util.ArrayList;
@@ -31,8 +34,25 @@ public final class Selector {
     /** Bounds the search for a gap in an unlisted range. A longer range without a gap so far is a compressed list. */
     private static final int MAX_CHECKED_REDIRECT_COUNT = 4 * PAGE_MESSAGE_COUNT;
 
-    /** @param resumeUid the first UID that the page does not cover, or zero */
-    record Page(List<Selected> messages, long resumeUid) {
+    /**
+     * @param unforwarded the other messages to which the selection's {@code spanned_uids} lead
+     * @param resumeUid the first UID that the page does not cover, or zero
+     * @param lacksMessage whether a UID names a message that a cutover removed or, with {@code require_all}, no message
+     * @param rejectsResumedRange whether {@code resumeUid} lies in an unlisted range that is no compressed list
+     */
+    record Page(
+            List<Selected> messages,
+            List<Selected> unforwarded,
+            long resumeUid,
+            boolean lacksMessage,
+            boolean rejectsResumedRange) {
+        /** A client relies on the copy of each message that it names, and may delete the email's others next. */
+        void checkComplete() {
+            if (lacksMessage) {
+                throw new RefusedException(FailureCode.FAILURE_CODE_NO_SUCH_EMAIL, "a message no longer exists");
+            }
+        }
+
         long getSizeBytes() {
             return messages.stream()
                     .mapToLong(selected -> selected.message().sizeBytes())
@@ -67,6 +87,13 @@ public final class Selector {
     /** A null value is a retired UID that selects nothing, and counts against the page so that the work is bounded. */
     private final NavigableMap<Long, @Nullable Selected> candidates = new TreeMap<>();
 
+    private UidSet requiredUids = UidSet.EMPTY;
+    private UidSet spannedUids = UidSet.EMPTY;
+    private UidSet rejectedRanges = UidSet.EMPTY;
+
+    /** The first named UID whose message a cutover has, or may have, removed. */
+    private long firstRemovedUid = Long.MAX_VALUE;
+
     private long keywordBytes;
 
     /** The first UID that the keyword limit leaves for the next page. */
@@ -82,6 +109,7 @@ public final class Selector {
     /** Answers {@code measure_messages}. */
     public static void measurePage(StoredMailbox mailbox, Selection selection, MailboxResponse.Builder response) {
         Page page = select(mailbox, selection, 0, new KeywordLimit(KeywordLimit.MAX_PAGE_BYTES, 0));
+        page.checkComplete();
         response.setSizeBytes(page.getSizeBytes()).setResumeUid((int) page.resumeUid());
     }
 
@@ -96,18 +124,26 @@ public final class Selector {
         Selector selector = new Selector(mailbox, selection.getFolderId(), limit);
         UidSet uids = selector.getNamedUids(selection);
         selector.addPresent(uids);
-        selector.addForwarded(uids, 0);
+        selector.addForwarded(uids, (_, _) -> true);
+        selector.requiredUids = selection.getRequireAll() ? uids : UidSet.EMPTY;
+        selector.spannedUids = UidSet.fromProto(selection.getSpannedUids()).subtract(uids);
+        selector.addForwarded(selector.spannedUids, (_, _) -> true);
         selector.checkFolderKnown();
         return selector.createPage(truncationUid);
     }
 
-    /** Selects the messages with \Deleted among the selection and, if {@code firstUid} is nonzero, from it on. */
-    static Page selectDeleted(
-            StoredMailbox mailbox, Selection selection, long firstUid, long truncationUid, KeywordLimit limit) {
-        Selector selector = new Selector(mailbox, selection.getFolderId(), limit);
+    /**
+     * Selects the messages with \Deleted among the selection and, if {@code firstUid} is nonzero, from it on. From level
+     * 3 on, a retired UID does not select a message that got the flag in its new folder.
+     */
+    static Page selectDeleted(VerbLog log, Selection selection, long firstUid, long truncationUid) {
+        Selector selector = new Selector(log.mailbox(), selection.getFolderId(), KeywordLimit.of(log));
         UidSet uids = selector.getNamedUids(selection);
         selector.addDeleted(firstUid == 0 ? uids : uids.union(UidSet.ALL.startingAt(firstUid)));
-        selector.addForwarded(uids, Flags.DELETED);
+        selector.addForwarded(
+                uids,
+                (redirect, message) -> Flags.hasAny(message.flags(), Flags.DELETED)
+                        && (redirect.state() == UidRedirect.State.MARKED_DELETED || !log.isAtLevel3()));
         selector.checkFolderKnown();
         boolean coversTruncatedUids = firstUid != 0 && firstUid <= truncationUid && !selector.mayHaveRedirects();
         return selector.createPage(coversTruncatedUids ? 0 : truncationUid);
@@ -139,6 +175,7 @@ public final class Selector {
                 compressedLists.addRange(first, last);
             }
         }
+        rejectedRanges = UidSet.fromProto(ranges).subtract(compressedLists.build());
         return uids.union(compressedLists.build());
     }
 
@@ -210,7 +247,7 @@ public final class Selector {
         addPresent(deleted.build());
     }
 
-    private void addForwarded(UidSet uids, int requiredFlags) {
+    private void addForwarded(UidSet uids, BiPredicate<UidRedirect, StoredMessage> isSelected) {
         if (!mayHaveRedirects()) {
             return;
         }
@@ -224,15 +261,25 @@ public final class Selector {
             }
             mailbox.getMessages().visitRedirects(folderId, uids.getFirst(i), uids.getLast(i), redirect -> {
                 StoredMessage message = follow(redirect);
+                if (message == null && !spannedUids.contains(redirect.uid()) && mayBeRemovedByCutover(redirect)) {
+                    firstRemovedUid = Math.min(firstRemovedUid, redirect.uid());
+                }
                 String observedFolder = folder != null ? folder.getName() : redirect.folder();
                 candidates.put(
                         redirect.uid(),
-                        message != null && (message.flags().getSystem() & requiredFlags) == requiredFlags
+                        message != null && isSelected.test(redirect, message)
                                 ? new Selected(message, redirect, observedFolder)
                                 : null);
                 return (message == null || countKeywords(redirect.uid(), message)) && hasCapacity.getAsBoolean();
             });
         }
+    }
+
+    /** Nothing records whether a later cutover or a verb removed a message that an earlier cutover had moved. */
+    private boolean mayBeRemovedByCutover(UidRedirect redirect) {
+        return redirect.state() == UidRedirect.State.REMOVED
+                || (redirect.undo() < mailbox.getLastUndo()
+                        && mailbox.getMessages().find(redirect.messageId()) == null);
     }
 
     /** Returns false if the page must end after {@code uid}. */
@@ -254,19 +301,34 @@ public final class Selector {
         long endUid = truncationUid == 0 ? keywordLimitUid : Math.min(truncationUid, keywordLimitUid);
         List<Selected> messages = new ArrayList<>();
         Set<MessageId> ids = new HashSet<>();
+        List<Selected> unforwarded = new ArrayList<>();
         int count = 0;
+        int foundCount = 0;
         for (Map.Entry<Long, @Nullable Selected> candidate : candidates.entrySet()) {
             if (candidate.getKey() >= endUid) {
                 break;
             }
             if (count++ == PAGE_MESSAGE_COUNT) {
-                return new Page(messages, candidate.getKey());
+                endUid = candidate.getKey();
+                break;
             }
             Selected selected = candidate.getValue();
-            if (selected != null && ids.add(selected.message().id())) {
-                messages.add(selected);
+            if (selected != null && spannedUids.contains(candidate.getKey())) {
+                unforwarded.add(selected);
+            } else if (selected != null) {
+                foundCount++;
+                if (ids.add(selected.message().id())) {
+                    messages.add(selected);
+                }
             }
         }
-        return new Page(messages, endUid == Long.MAX_VALUE ? 0 : endUid);
+        unforwarded.removeIf(selected -> ids.contains(selected.message().id()));
+        return new Page(
+                messages,
+                unforwarded,
+                endUid == Long.MAX_VALUE ? 0 : endUid,
+                firstRemovedUid < endUid
+                        || foundCount < requiredUids.between(1, endUid - 1).size(),
+                rejectedRanges.contains(endUid));
     }
 }

@@ -19,6 +19,10 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
         return new VerbLog(shard, mailbox, ByteString.EMPTY, 0);
     }
 
+    boolean isAtLevel3() {
+        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
+    }
+
     HistoryRecord apply(Verb.Builder verb) {
         return mailbox.applyVerb(startRecord(verb), Set.of());
     }
@@ -33,6 +37,7 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                 named = named.toBuilder()
                         .setObservedFolder(selected.observedFolder())
                         .setForwarded(shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2))
+                        .setSkipped(selected.skipsDeletion())
                         .build();
             }
             verb.addMessages(named);

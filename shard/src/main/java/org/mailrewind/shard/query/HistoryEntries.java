@@ -114,6 +114,7 @@ final class HistoryEntries {
             case CHANGE_REASON_KEPT_SEEN -> "the repair would remove it, but a client has seen it";
             case CHANGE_REASON_DELETE_OVERRIDDEN -> "it was deleted while it was misfiled";
             case CHANGE_REASON_FOLDER_DELETED -> "its folder was deleted";
+            case CHANGE_REASON_NOT_FORWARDED -> "a write to its old folder was not forwarded";
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown change reason " + change.getReasonValue());
         };
         return effect + ", because " + cause + " (" + Diffs.getName(change.getReason()) + ")";

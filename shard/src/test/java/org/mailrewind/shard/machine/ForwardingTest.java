@@ -1,5 +1,7 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.client.proto.DeleteMailboxRequest;
+import org.mailrewind.client.proto.ControlRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.addFlags;
 import static org.mailrewind.shard.machine.Requests.expunge;
@@ -104,7 +106,29 @@ class ForwardingTest extends ShardFixture {
     }
 
     @Test
-    void messageThatTheUserOpenedThroughItsRetiredUidCanBeDeleted() {
+    void longFollowUpNoticeOutlastsACancelledMailboxDeletion() {
+        misfileAndRepair(300, "Junk", false);
+        shard.write(addFlags(select(JUNK, UidSet.ofRange(1, 300)), "\\Deleted"));
+        shard.control(ControlRequest.newBuilder()
+                .setDeleteMailbox(DeleteMailboxRequest.newBuilder()
+                        .setAddress(Requests.ADDRESS)
+                        .setOperationId(1)));
+        shard.apply(Command.newBuilder()
+                .setFollowUp(DeliverFollowUp.newBuilder()
+                        .setMailboxId(MAILBOX.value())
+                        .setUndo(1)));
+        assertThat(listPendingTasks()).isEmpty();
+
+        new FixedDiff(MailboxDiff.getDefaultInstance()).cutOver(shard, 2, 4096);
+
+        assertThat(listPendingTasks()).containsExactly(new PendingTask(MAILBOX, 1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"RELEASE_0_2, 0", "RELEASE_0_3, 2"})
+    void openingARetiredUidPermitsOnlyItsMoveToTrashSinceRelease03(FeatureLevel level, int expectedCount)
+            throws IOException {
+        startShardAt(level);
         misfileAndRepair(1, "Junk", false);
         shard.write(fetch(INBOX, UidSet.of(1), ShownLevel.SHOWN_LEVEL_BODY));
         shard.write(addFlags(select(JUNK, UidSet.of(1)), "\\Seen"));
@@ -112,7 +136,10 @@ class ForwardingTest extends ShardFixture {
         shard.write(addFlags(select(JUNK, UidSet.of(1)), "\\Deleted"));
         shard.write(expunge(select(JUNK, UidSet.of(1))));
 
-        assertThat(shard.listMessages("INBOX")).isEmpty();
+        // The message and the follow-up notice.
+        assertThat(shard.listMessages("INBOX")).hasSize(expectedCount);
+        shard.write(move(select(JUNK, UidSet.of(1)), "Trash"));
+        assertThat(shard.listMessages("Trash")).hasSize(expectedCount / 2);
     }
 
     @Test

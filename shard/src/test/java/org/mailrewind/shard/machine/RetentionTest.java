@@ -1,5 +1,7 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.store.PartBuilder;
+import org.mailrewind.model.proto.MailboxDiff;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.addFlags;
@@ -179,6 +181,31 @@ class RetentionTest extends ShardFixture {
         expireAfter(2 * WINDOW_MS);
 
         assertThat(resolve(Point.newBuilder().setTimeMs(rewindTimeMs))).isEqualTo(1);
+    }
+
+    @Test
+    void uidIsForwardedForTheWindowAfterACutoverThatWasStagedEarlier() {
+        shard.deliverMany(100, "Trash");
+        shard.execute(transaction -> transaction.pinHistory(1, 0, Long.MAX_VALUE));
+        MailboxDiff.Builder changes = MailboxDiff.newBuilder();
+        shard.listMessages("Trash").forEach(message -> changes.addChanges(TestShard.describeMove(message, "Sent")));
+        FixedDiff diff = new FixedDiff(changes.build());
+        PartBuilder builder = new PartBuilder(0);
+        diff.applyNextPart(shard, 1, builder);
+        advanceHorizon(WINDOW_MS);
+        while (shard.readMailbox(mailbox -> mailbox.getLastUndo() == 0 || mailbox.hasOverlay())) {
+            diff.applyNextPart(shard, 1, builder);
+        }
+        long cutoverPosition = shard.readMailbox(StoredMailbox::getVersion);
+        shard.execute(transaction -> transaction.pinHistory(1, 0, cutoverPosition));
+
+        expireAfter(WINDOW_MS - 1);
+        shard.write(Requests.move(select(TRASH, UidSet.of(1)), "Archive"));
+        assertThat(shard.listMessages("Archive")).hasSize(1);
+
+        expireAfter(2);
+        shard.write(Requests.move(select(TRASH, UidSet.of(2)), "Archive"));
+        assertThat(shard.listMessages("Archive")).hasSize(1);
     }
 
     @Test

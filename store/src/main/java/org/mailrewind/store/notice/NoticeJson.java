@@ -15,7 +15,7 @@ final class NoticeJson {
     // Indexed by the numbers of ChangeKind, ChangeReason and FolderChangeKind.
     private static final String[] KIND_NAMES = {"moved", "restored", "removed", "flags"};
     private static final String[] REASON_NAMES = {
-        "filter", "verb-cancelled", "kept-seen", "delete-overridden", "folder-deleted"
+        "filter", "verb-cancelled", "kept-seen", "delete-overridden", "folder-deleted", "not-forwarded"
     };
     private static final String[] FOLDER_KIND_NAMES = {"created", "removed", "subscribed", "unsubscribed"};
 

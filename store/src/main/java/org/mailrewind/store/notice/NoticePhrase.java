@@ -41,7 +41,12 @@ public enum NoticePhrase {
     FOLLOW_UP("""
             We repaired your mailbox and moved some of your messages. Your mail\r
             program then asked to delete them from their old folder. We kept them,\r
-            because you may not have read them. To delete one, delete it again.""");
+            because you may not have read them. To delete one, delete it again."""),
+    REASON_NOT_FORWARDED("left as it is"),
+    FOLLOW_UP_NOT_FORWARDED("""
+            We repaired your mailbox and moved some of your messages. Your mail\r
+            program then changed a range of messages in their old folder. We left\r
+            the moved ones as they are. If you meant them too, repeat the change.""");
 
     private final String defaultText;
 

@@ -1,5 +1,6 @@
 package org.mailrewind.store.notice;
 
+import org.mailrewind.model.proto.ChangeReason;
 import java.util.List;
 import org.mailrewind.model.WordingLayers;
 import org.mailrewind.model.proto.ChangeKind;
@@ -78,7 +79,7 @@ final class NoticeText {
 
     private void writeIntroduction() {
         if (root.getFollowUpRevision() > 0) {
-            writePhrase(NoticePhrase.FOLLOW_UP).appendAscii(CRLF);
+            writeFollowUpIntroduction();
             if (!wording.getText().isEmpty()) {
                 output.appendAscii(CRLF).appendVerbatim(wording.getText());
             }
@@ -94,6 +95,20 @@ final class NoticeText {
                         case UNRECOGNIZED -> throw new IllegalArgumentException("unknown repair kind");
                     });
             output.appendAscii(REASSURANCE);
+        }
+    }
+
+    /** Explains each of the two kinds of record that the text lists. */
+    private void writeFollowUpIntroduction() {
+        List<NoticeChange> changes = root.getListed().getChangesList();
+        long unforwardedCount = changes.stream()
+                .filter(change -> change.getChange().getReason() == ChangeReason.CHANGE_REASON_NOT_FORWARDED)
+                .count();
+        if (unforwardedCount == 0 || unforwardedCount < changes.size()) {
+            writePhrase(NoticePhrase.FOLLOW_UP).appendAscii(unforwardedCount == 0 ? CRLF : CRLF + CRLF);
+        }
+        if (unforwardedCount > 0) {
+            writePhrase(NoticePhrase.FOLLOW_UP_NOT_FORWARDED).appendAscii(CRLF);
         }
     }
 
@@ -188,6 +203,7 @@ final class NoticeText {
             case CHANGE_REASON_KEPT_SEEN -> NoticePhrase.REASON_KEPT_SEEN;
             case CHANGE_REASON_DELETE_OVERRIDDEN -> NoticePhrase.REASON_DELETE_OVERRIDDEN;
             case CHANGE_REASON_FOLDER_DELETED -> NoticePhrase.REASON_FOLDER_DELETED;
+            case CHANGE_REASON_NOT_FORWARDED -> NoticePhrase.REASON_NOT_FORWARDED;
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown change reason " + change.getReasonValue());
         };
     }

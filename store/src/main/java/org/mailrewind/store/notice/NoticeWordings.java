@@ -79,7 +79,7 @@ public final class NoticeWordings {
         for (NoticePhrase phrase : NoticePhrase.values()) {
             phrases.add(findReplacement
                     .apply(phrase.getName())
-                    .map(text -> phrase == NoticePhrase.FOLLOW_UP
+                    .map(text -> phrase == NoticePhrase.FOLLOW_UP || phrase == NoticePhrase.FOLLOW_UP_NOT_FORWARDED
                             ? encodeText(text).stripTrailing()
                             : checkLine("phrase " + phrase.getName(), text.strip(), MAX_PHRASE_BYTES))
                     .orElse(""));

@@ -1,5 +1,6 @@
 package org.mailrewind.systemtests.property;
 
+import java.util.HashSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +16,41 @@ final class Forwards {
 
     private final Map<FolderUid, Forward> forwards = new HashMap<>();
 
+    /** Also holds the UIDs whose forwarding has ended. */
+    private final Map<FolderUid, Forward> allForwards = new HashMap<>();
+
+    private final Set<FolderUid> removedUids = new HashSet<>();
+    private final Set<FolderUid> uidsMarkedDeleted = new HashSet<>();
+    private long lastUndo;
+
     void add(FolderUid retiredUid, Forward forward) {
         forwards.put(retiredUid, forward);
+        allForwards.put(retiredUid, forward);
+    }
+
+    void recordCutover(long undo) {
+        lastUndo = undo;
+    }
+
+    /** Records that a cutover has removed a message that a client had seen under {@code uid}. */
+    void addRemoved(FolderUid uid) {
+        removedUids.add(uid);
+    }
+
+    /** Returns whether a copy or move of {@code uid} is refused, because a cutover may have removed its message. */
+    boolean refusesTransfer(FolderUid uid, Set<MessageKey> existingMessages) {
+        Forward forward = allForwards.get(uid);
+        return removedUids.contains(uid)
+                || (forward != null && forward.undo() < lastUndo && !existingMessages.contains(forward.message()));
+    }
+
+    void markDeleted(FolderUid uid) {
+        uidsMarkedDeleted.add(uid);
+    }
+
+    /** Returns whether the message got \Deleted under {@code uid}, and not in its new folder. */
+    boolean isMarkedDeleted(FolderUid uid) {
+        return uidsMarkedDeleted.contains(uid);
     }
 
     @Nullable

@@ -1,5 +1,8 @@
 package org.mailrewind.systemtests.property;
 
+import org.mailrewind.systemtests.property.Observation.FolderUid;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import static org.mailrewind.systemtests.property.Checker.ACKNOWLEDGED_VERB_SURVIVES;
 import static org.mailrewind.systemtests.property.Checker.DELIVERY_HAPPENS_ONCE;
 import static org.mailrewind.systemtests.property.Checker.RESPONSE_EQUALS_MODEL;
@@ -65,7 +68,7 @@ final class MailboxActions {
     record UidSelection(long folderId, Set<Long> uids, UidSet unlistedRange, boolean listed) {}
 
     /** @param forwardingUndo the undo that retired the UID, or zero if the UID is current */
-    private record Resolved(Named named, long forwardingUndo) {}
+    private record Resolved(Named named, FolderUid uid, long forwardingUndo) {}
 
     private final MailboxUnderTest mailbox;
     private final ReferenceMailbox model;
@@ -190,6 +193,15 @@ final class MailboxActions {
             mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_NO_SUCH_DESTINATION);
             return;
         }
+        Set<MessageKey> existingMessages = model.getContents().messages().keySet();
+        if (guardsForwarding()
+                && selection.uids().stream()
+                        .anyMatch(uid -> mailbox.forwards.refusesTransfer(
+                                new FolderUid(selection.folderId(), uid), existingMessages))) {
+            mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_NO_SUCH_EMAIL);
+            statistics.count("refused transfers");
+            return;
+        }
         executeOnMessages(
                 request, isMove ? new Verb.Move(destination) : new Verb.Copy(destination), resolveUids(selection));
     }
@@ -198,8 +210,9 @@ final class MailboxActions {
     void expungeMessages(UidSelection selection, boolean wholeFolder) {
         long folder = selection.folderId();
         Set<Long> presentUids = mailbox.getObservation().listFolder(folder).keySet();
-        List<Resolved> messages =
-                resolveUids(wholeFolder ? new UidSelection(folder, presentUids, UidSet.EMPTY, true) : selection);
+        List<Resolved> messages = resolveUids(
+                wholeFolder ? new UidSelection(folder, presentUids, UidSet.EMPTY, true) : selection,
+                uid -> !guardsForwarding() || mailbox.forwards.isMarkedDeleted(uid));
         messages.removeIf(
                 message -> !model.findMessage(message.named().key()).flags().contains(Placement.DELETED));
         var request = ExpungeMessages.newBuilder()
@@ -260,8 +273,16 @@ final class MailboxActions {
         return model.listFolder(folder).stream().map(model::nameMessage).toList();
     }
 
-    /** Returns the messages in the order of their lowest UIDs, each once. */
+    private boolean guardsForwarding() {
+        return model.getRulesVersion() >= 3;
+    }
+
     private List<Resolved> resolveUids(UidSelection selection) {
+        return resolveUids(selection, _ -> true);
+    }
+
+    /** Returns the messages in the order of their lowest UIDs, each once. */
+    private List<Resolved> resolveUids(UidSelection selection, Predicate<FolderUid> isForwarded) {
         long folderId = selection.folderId();
         Map<Long, MessageKey> present = mailbox.getObservation().listFolder(selection.folderId());
         Set<Long> uids = new TreeSet<>(selection.uids());
@@ -278,7 +299,7 @@ final class MailboxActions {
         for (long uid : uids) {
             Forward forward = mailbox.forwards.find(folderId, uid);
             MessageKey key = forward != null ? forward.message() : present.get(uid);
-            if (key != null) {
+            if (key != null && (forward == null || isForwarded.test(new FolderUid(folderId, uid)))) {
                 var named = model.nameMessage(
                         key,
                         mailbox.getObservation().findFolderName(folderId).orElseGet(() -> forward.folder()),
@@ -289,7 +310,7 @@ final class MailboxActions {
                     // A client that has never fetched a message can name it only by its sequence number.
                     statistics.count("forwarded sequence numbers");
                 }
-                messages.putIfAbsent(key, new Resolved(named, forward == null ? 0 : forward.undo()));
+                messages.putIfAbsent(key, new Resolved(named, new FolderUid(folderId, uid), forward == null ? 0 : forward.undo()));
             }
         }
         return new ArrayList<>(messages.values());
@@ -306,7 +327,16 @@ final class MailboxActions {
         mailbox.compareAfter(() -> {
             if (!messages.isEmpty()) {
                 List<Named> named = messages.stream().map(Resolved::named).toList();
-                checkFollowUps(model.logClientVerb(client, verb, named), messages);
+                List<Resolved> deletions = listForwardedDeletions(verb, messages);
+                Set<MessageKey> skipped = deletions.stream()
+                        .filter(message -> !permitsDeletion(message))
+                        .map(message -> message.named().key())
+                        .collect(Collectors.toSet());
+                Entry entry = model.logClientVerb(client, verb, named, skipped);
+                deletions.stream()
+                        .filter(message -> !skipped.contains(message.named().key()) && hasDeletedFlag(message))
+                        .forEach(message -> mailbox.forwards.markDeleted(message.uid()));
+                checkFollowUps(entry, messages);
             }
         });
         for (Resolved message : messages) {
@@ -316,6 +346,24 @@ final class MailboxActions {
                 mailbox.forwards.remove(message.named().key());
             }
         }
+    }
+
+    private List<Resolved> listForwardedDeletions(Verb verb, List<Resolved> messages) {
+        boolean addsDeleted = verb instanceof Verb.SetFlags setFlags
+                && setFlags.operation() != Verb.FlagOperation.REMOVE
+                && setFlags.flags().contains(Placement.DELETED);
+        return messages.stream()
+                .filter(message -> addsDeleted && guardsForwarding() && message.forwardingUndo() != 0)
+                .toList();
+    }
+
+    private boolean permitsDeletion(Resolved message) {
+        return (mailbox.forwards.isMarkedDeleted(message.uid()) && hasDeletedFlag(message))
+                || model.isCopiedAndHasOtherMessage(message.named().key());
+    }
+
+    private boolean hasDeletedFlag(Resolved message) {
+        return model.findMessage(message.named().key()).flags().contains(Placement.DELETED);
     }
 
     /** Each skipped message is a compensation, which its undo's follow-up notice lists with the earlier ones. */

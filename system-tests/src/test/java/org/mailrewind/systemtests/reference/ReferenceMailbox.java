@@ -176,6 +176,23 @@ public final class ReferenceMailbox {
         return applyLive(addEntry(client, 0, verb, messages));
     }
 
+    /** Logs a verb whose deletion skips {@code skipped}, as well as the messages that rule 6 protects. */
+    public Entry logClientVerb(String client, Verb verb, List<Named> messages, Set<MessageKey> skipped) {
+        Entry entry = addEntry(client, 0, verb, messages);
+        entry.skipped().addAll(skipped);
+        return applyLive(entry);
+    }
+
+    /** Returns whether a forwarded \Deleted would complete a move, if no session reports a copy of its own. */
+    public boolean isCopiedAndHasOtherMessage(MessageKey key) {
+        long emailId = live.messages.get(key).emailId();
+        return live.isCopiedWhileDisplaced(key)
+                && live.messages.values().stream()
+                                .filter(message -> message.emailId() == emailId)
+                                .count()
+                        > 1;
+    }
+
     public void logOperatorVerb(long operationId, Verb verb, List<Named> messages) {
         applyLive(addEntry(null, operationId, verb, messages));
         if (verb instanceof Verb.DeleteMailbox) {

@@ -332,6 +332,10 @@ final class Timeline {
         markHandled(key, openedWhileDisplaced);
     }
 
+    boolean isCopiedWhileDisplaced(MessageKey key) {
+        return copiedWhileDisplaced.contains(key);
+    }
+
     private void markHandled(MessageKey key, Set<MessageKey> marks) {
         marks.add(key);
         if (isEnabled(Rule.RULE_4_HANDLING_ENDS_RETURN_FOLDER)) {

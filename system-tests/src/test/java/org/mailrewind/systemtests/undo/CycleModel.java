@@ -111,10 +111,16 @@ final class CycleModel {
             retiredUids.add(folderUid);
             forwardedWriteCount++;
         }
+        boolean isForwarded = retiredUids.contains(folderUid);
+        boolean addsDeleted = write.verb() instanceof Verb.SetFlags setFlags
+                && setFlags.operation() != Verb.FlagOperation.REMOVE
+                && setFlags.flags().contains(Placement.DELETED);
+        // The user makes no copies, so no forwarded deletion completes a move.
         model.logClientVerb(
                 CLIENT,
                 write.verb(),
-                List.of(model.nameMessage(key, write.observedFolder(), retiredUids.contains(folderUid))));
+                List.of(model.nameMessage(key, write.observedFolder(), isForwarded)),
+                isForwarded && addsDeleted ? Set.of(key) : Set.of());
     }
 
     private boolean requiresVerb(Write write) {

@@ -1,0 +1,126 @@
+package org.mailrewind.imap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.MailboxRequest;
+
+/** Writes that take several pages, while a second session changes the mailbox. INBOX holds the UIDs 1 to 1024. */
+class PagedWriteTest {
+    @AutoClose
+    private static final TestServer SERVER = new TestServer();
+
+    private final String address = SERVER.createMailbox();
+
+    @AutoClose
+    private TestClient client;
+
+    @AutoClose
+    private TestClient other;
+
+    @BeforeEach
+    void fillInbox() throws IOException {
+        client = SERVER.logIn(address);
+        other = SERVER.logIn(address);
+        client.appendMessages("INBOX", 1);
+        client.run("SELECT INBOX");
+        for (int i = 0; i < 10; i++) {
+            client.run("COPY 1:* INBOX");
+        }
+        client.run("CREATE Keep");
+        client.run("COPY 1:2 Keep");
+    }
+
+    @AfterEach
+    void removeFault() {
+        SERVER.runBefore(_ -> false, () -> {});
+    }
+
+    @Test
+    void deleteSparesAFolderThatTakesItsName() throws IOException {
+        client.run("RENAME INBOX Target");
+        replaceTargetBeforeSecondPage(MailboxRequest::hasDeleteFolder);
+
+        client.sendLine("t DELETE Target");
+
+        assertThat(client.readLine()).startsWith("* BYE [UNAVAILABLE]");
+        assertThat(countMessages("Target")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COPY 1:* Target", "UID MOVE 1:* Target", "RENAME INBOX Target"})
+    void transferContinuesIntoItsRenamedDestination(String command) throws IOException {
+        if (!command.startsWith("RENAME")) {
+            client.run("CREATE Target");
+        }
+        replaceTargetBeforeSecondPage(request -> request.hasCopy()
+                || request.hasMove()
+                || request.getRenameFolder().getSource().equals("INBOX"));
+
+        client.run(command);
+
+        assertThat(List.of(countMessages("Saved"), countMessages("Target"))).containsExactly(1024, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COPY 1000", "COPY 999:1001", "COPY 1:*", "MOVE 999:1001", "MOVE 1:*"})
+    void transferBySequenceNumberOfAnExpungedMessageAppliesNothing(String command) throws IOException {
+        other.run("SELECT INBOX");
+        other.run("MOVE 1000 Trash");
+
+        List<String> responses = client.exchange(command + " Archive");
+
+        assertThat(responses.getLast()).startsWith("t NO [EXPUNGEISSUED]");
+        assertThat(responses.contains("* 1000 EXPUNGE")).isEqualTo(command.startsWith("MOVE"));
+        assertThat(countMessages("Archive")).isZero();
+    }
+
+    @Test
+    void transferOfARemovedUidInALaterPageAppliesNothing() throws IOException {
+        SERVER.cutOver(address, "INBOX", UidSet.of(1000), null);
+
+        assertThat(client.exchange("UID MOVE 1:1024 Archive").getLast()).startsWith("t NO [EXPUNGEISSUED]");
+        assertThat(countMessages("Archive")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unlistedRangeIsJudgedWhole(boolean hasGap) throws IOException {
+        client.run(hasGap ? "UID MOVE 5 Trash" : "NOOP");
+        SERVER.cutOver(address, "INBOX", UidSet.of(1000), "Archive");
+        other.run("SELECT INBOX");
+
+        other.run("UID STORE 1:1010 +FLAGS.SILENT Red");
+
+        other.run("SELECT Archive");
+        assertThat(other.run("SEARCH KEYWORD Red")).startsWith(hasGap ? "* SEARCH" : "* SEARCH 1");
+    }
+
+    private void replaceTargetBeforeSecondPage(Predicate<MailboxRequest> isPage) {
+        AtomicInteger pageCount = new AtomicInteger();
+        SERVER.runBefore(request -> isPage.test(request) && pageCount.incrementAndGet() == 2, () -> {
+            try {
+                other.run("RENAME Target Saved");
+                other.run("RENAME Keep Target");
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private int countMessages(String folder) throws IOException {
+        return Integer.parseInt(
+                other.run("STATUS " + folder + " (MESSAGES)").getFirst().replaceAll("\\D", ""));
+    }
+}
