@@ -30,6 +30,15 @@ final class WatchSender {
     /** Each batch costs one confirmation of the leader. */
     private static final int MIN_BATCH_WATCH_COUNT = 32;
 
+    /** A cancelled watch stays on its leader until its timeout, and takes part of a link that all mailboxes share. */
+    private static final int MAX_ABANDONED_PER_MAILBOX = 256;
+
+    /** From this many abandoned watches on, a mailbox may have only one. */
+    private static final int MAX_ABANDONED_WATCH_COUNT = 32_768;
+
+    /** A watch of a mailbox that is at its limit is not sent. It completes after this time, so its session polls. */
+    private static final long POLL_INTERVAL_MS = 1000;
+
     private record PendingWatch(
             MailboxRequest request, long deadlineNanos, CompletableFuture<MailboxResponse> result) {}
 
@@ -38,12 +47,19 @@ final class WatchSender {
     private final Map<ShardRoute, Queue<PendingWatch>> interruptedWatches = new HashMap<>();
     private final Set<ShardRoute> confirmingRoutes = new HashSet<>();
 
+    private final Map<String, Integer> abandonedCountsByAddress = new HashMap<>();
+    private int abandonedCount;
+
     WatchSender(RpcClient rpc, LongSupplier nanoClock) {
         this.rpc = rpc;
         this.nanoClock = nanoClock;
     }
 
     CompletableFuture<MailboxResponse> startWatch(ShardRoute route, MailboxRequest request) {
+        if (hasTooManyAbandoned(request.getAddress())) {
+            return new CompletableFuture<MailboxResponse>()
+                    .completeOnTimeout(MailboxResponse.getDefaultInstance(), POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        }
         long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.getWatch().getTimeoutMs());
         PendingWatch watch = new PendingWatch(request, nanoClock.getAsLong() + timeoutNanos, new CompletableFuture<>());
         sendWatch(route, watch);
@@ -100,8 +116,16 @@ final class WatchSender {
         MailboxRequest.Builder request = watch.request().toBuilder();
         request.getWatchBuilder().setTimeoutMs(remainingMs);
         Duration timeout = ShardClient.MAILBOX_TIMEOUT.plusMillis(remainingMs);
-        rpc.call(route.getPresumedLeader(), ShardMethods.MAILBOX, request.build(), timeout)
-                .whenComplete((response, error) -> {
+        CompletableFuture<MailboxResponse> call =
+                rpc.call(route.getPresumedLeader(), ShardMethods.MAILBOX, request.build(), timeout);
+        String address = request.getAddress();
+        watch.result().whenComplete((_, _) -> {
+            if (!call.isDone()) {
+                countAbandoned(address, 1);
+                call.whenComplete((_, _) -> countAbandoned(address, -1));
+            }
+        });
+        call.whenComplete((response, error) -> {
                     if (error == null && !response.hasFailure()) {
                         watch.result().complete(response);
                     } else {
@@ -109,6 +133,16 @@ final class WatchSender {
                                 route, watch, error == null ? response.getFailure() : ShardRoute.toFailure(error));
                     }
                 });
+    }
+
+    private synchronized boolean hasTooManyAbandoned(String address) {
+        return abandonedCountsByAddress.getOrDefault(address, 0)
+                >= (abandonedCount < MAX_ABANDONED_WATCH_COUNT ? MAX_ABANDONED_PER_MAILBOX : 1);
+    }
+
+    private synchronized void countAbandoned(String address, int change) {
+        abandonedCount += change;
+        abandonedCountsByAddress.merge(address, change, (count, _) -> count + change == 0 ? null : count + change);
     }
 
     private void handleFailure(ShardRoute route, PendingWatch watch, Failure failure) {

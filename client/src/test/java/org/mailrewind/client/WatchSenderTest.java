@@ -1,5 +1,6 @@
 package org.mailrewind.client;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -79,12 +80,33 @@ class WatchSenderTest {
         assertThat(startFailingWatch(Reason.HANDLER_FAILED).exceptionNow()).isInstanceOf(UnavailableException.class);
     }
 
-    private CompletableFuture<MailboxResponse> startFailingWatch(Reason reason) {
-        CompletableFuture<MailboxResponse> result = sender.startWatch(
+    @Test
+    void mailboxWithManyCancelledWatchesPollsUntilOneHasEnded() {
+        for (int index = 0; index < 1000; index++) {
+            startWatch("busy@example.org").cancel(false);
+        }
+        assertThat(rpc.sentCalls).hasSize(256);
+        assertThat(startWatch("busy@example.org")).succeedsWithin(Duration.ofMinutes(1));
+
+        startWatch("other@example.org");
+        assertThat(rpc.sentCalls).hasSize(257);
+
+        rpc.takeCall(FIRST).response().complete(MailboxResponse.getDefaultInstance());
+        startWatch("busy@example.org");
+        assertThat(rpc.sentCalls).hasSize(257);
+    }
+
+    private CompletableFuture<MailboxResponse> startWatch(String address) {
+        return sender.startWatch(
                 route,
                 MailboxRequest.newBuilder()
+                        .setAddress(address)
                         .setWatch(Watch.newBuilder().setTimeoutMs(TIMEOUT_MS))
                         .build());
+    }
+
+    private CompletableFuture<MailboxResponse> startFailingWatch(Reason reason) {
+        CompletableFuture<MailboxResponse> result = startWatch("user@example.org");
         failCall(reason);
         return result;
     }

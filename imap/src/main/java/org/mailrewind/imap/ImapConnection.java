@@ -276,6 +276,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             authenticated = session.isAuthenticated();
             session.getWriter().flush();
         }
+        session.getResources().getSectionCache().expireUnusedEntry();
         if (draining) {
             session.close("[UNAVAILABLE] Server is shutting down; connect again");
         } else if (!session.isClosing()) {

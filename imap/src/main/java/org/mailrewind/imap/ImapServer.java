@@ -1,5 +1,6 @@
 package org.mailrewind.imap;
 
+import java.time.Duration;
 import io.micrometer.core.instrument.MeterRegistry;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.imap.command.CommandDispatcher;
@@ -11,18 +12,24 @@ import org.mailrewind.security.Protocol;
 
 /** Serves IMAP4rev1 and IMAP4rev2 on the connections of any number of listeners. It holds no resources. */
 public final class ImapServer implements Protocol {
+    private static final Duration SECTION_EXPIRY_INTERVAL = Duration.ofSeconds(30);
+
     private final ImapOptions options;
     private final Session.Services services;
     private final CommandDispatcher dispatcher;
 
     public ImapServer(MailboxClient client, LoginVerifier loginVerifier, ImapOptions options, MeterRegistry registry) {
+        this(client, loginVerifier, options, registry, SECTION_EXPIRY_INTERVAL);
+    }
+
+    ImapServer(MailboxClient client, LoginVerifier loginVerifier, ImapOptions options, MeterRegistry registry, Duration sectionExpiryInterval) {
         this.options = options;
         this.services = new Session.Services(
                 client,
                 loginVerifier,
                 new MailboxShares(options.maxSessionsPerMailbox()),
                 options.spoolDirectory(),
-                options.maxAppendBytes());
+                options.maxAppendBytes(), sectionExpiryInterval);
         this.dispatcher = new CommandDispatcher(registry);
     }
 

@@ -1,5 +1,6 @@
 package org.mailrewind.imap;
 
+import java.util.function.UnaryOperator;
 import org.mailrewind.model.proto.ChangeRecord;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import org.mailrewind.client.UidSet;
@@ -26,8 +27,8 @@ final class ManualCutovers implements ShardUndo.Factory {
     private volatile ShardContext context;
     private long undo;
 
-    /** Applies a cutover, without a notice, that moves {@code uids} from {@code source} to {@code destination}, or removes them if that is null. */
-    synchronized void moveMessages(MailboxId id, String source, UidSet uids, String destination) {
+    /** Applies a cutover, without a notice, that changes {@code uids} by {@code repair}. Its null removes a message. */
+    synchronized void changeMessages(MailboxId id, String source, UidSet uids, UnaryOperator<Message> repair) {
         undo++;
         logDirective(UndoStep.UNDO_STEP_REPLAY, 2 * undo);
         logDirective(UndoStep.UNDO_STEP_COMMIT, 2 * undo + 1);
@@ -37,13 +38,15 @@ final class ManualCutovers implements ShardUndo.Factory {
             MailboxDiff.Builder diff = MailboxDiff.newBuilder();
             uids.stream().forEach(uid -> {
                 Message message = mailbox.getMessages().find(folderId, uid).toMessage(source);
+                Message repaired = repair.apply(message);
                 ChangeRecord.Builder change = diff.addChangesBuilder()
-                        .setKind(destination == null ? ChangeKind.CHANGE_KIND_REMOVED : ChangeKind.CHANGE_KIND_MOVED)
+                        .setKind(ChangeKind.CHANGE_KIND_REMOVED)
                         .setMessageId(message.id().value())
                         .setEmailId(message.emailId().value())
                         .setBefore(message.toImage());
-                if (destination != null) {
-                    change.setAfter(message.withFolder(destination).toImage());
+                if (repaired != null) {
+                    change.setAfter(repaired.toImage())
+                            .setKind(repaired.folder().equals(source) ? ChangeKind.CHANGE_KIND_FLAGS : ChangeKind.CHANGE_KIND_MOVED);
                 }
             });
             MailboxCutover.Builder cutover = MailboxCutover.newBuilder()
@@ -54,6 +57,10 @@ final class ManualCutovers implements ShardUndo.Factory {
                     .setCutovers(CutoverBatch.newBuilder().setUndo(undo).addCutovers(cutover)));
         }
         logCommand(UndoCommand.newBuilder().setFinish(FinishStep.newBuilder().setStepId(2 * undo + 1)));
+    }
+
+    void refuseWrites(MailboxId id) {
+        context.setWritesRefused(id, true);
     }
 
     /** Returns an engine that applies commands and runs no task. */

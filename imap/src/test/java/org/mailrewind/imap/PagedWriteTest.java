@@ -88,7 +88,7 @@ class PagedWriteTest {
 
     @Test
     void transferOfARemovedUidInALaterPageAppliesNothing() throws IOException {
-        SERVER.cutOver(address, "INBOX", UidSet.of(1000), null);
+        SERVER.cutOver(address, "INBOX", UidSet.of(1000), _ -> null);
 
         assertThat(client.exchange("UID MOVE 1:1024 Archive").getLast()).startsWith("t NO [EXPUNGEISSUED]");
         assertThat(countMessages("Archive")).isZero();
@@ -105,6 +105,16 @@ class PagedWriteTest {
 
         other.run("SELECT Archive");
         assertThat(other.run("SEARCH KEYWORD Red")).startsWith(hasGap ? "* SEARCH" : "* SEARCH 1");
+    }
+
+    @Test
+    void markingADeletedFolderReadIsRefused() throws IOException {
+        client.run("COPY 1:* Keep");
+        client.run("COPY 1:* Keep");
+        client.run("SELECT Keep");
+        other.run("DELETE Keep");
+
+        assertThat(client.exchange("STORE 1:* +FLAGS \\Seen").getLast()).startsWith("t NO [NONEXISTENT]");
     }
 
     private void replaceTargetBeforeSecondPage(Predicate<MailboxRequest> isPage) {

@@ -1,5 +1,7 @@
 package org.mailrewind.imap;
 
+import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.client.proto.MailboxRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,6 +71,75 @@ class ResourceLimitTest {
         String pattern = "*a".repeat(400) + "b";
         checkAbandonedCommandEnds(
                 "LIST (SUBSCRIBED) \"\" (" + String.join(" ", Collections.nCopies(1000, pattern)) + ")");
+    }
+
+    /** One email without text, and 2.4 GB of header to scan in it. */
+    @Test
+    void searchOfOneLargeHeaderEndsOnceItsClientHasLeft() throws Exception {
+        try (TestClient client = SERVER.logIn(address)) {
+            client.append(
+                    "INBOX",
+                    ("Content-Type: image/png\r\n" + "X-Field: some text\r\n".repeat(50_000) + "\r\n").getBytes(UTF_8));
+        }
+        checkAbandonedCommandEnds("SEARCH" + " NOT TEXT absent".repeat(2400));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FETCH 1 (", "FETCH 1 BODY[HEADER.FIELDS (", "LIST \"\" ("})
+    void longListIsRefusedBeforeItsLiteralIsRequested(String prefix) throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            client.run("SELECT INBOX");
+            String literal = prefix.equals("FETCH 1 (") ? "BODY[HEADER.FIELDS ({4}" : "{4}";
+
+            client.sendLine("t " + prefix + "UID ".repeat(10_001) + literal);
+
+            assertThat(client.readLine()).startsWith("t BAD [LIMIT]");
+        }
+    }
+
+    @Test
+    void unfinishedCommandReservesMemoryForItsParsedElements() throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            client.run("SELECT INBOX");
+            client.sendLine("t FETCH 1 BODY[HEADER.FIELDS (" + "a ".repeat(9000) + "{1}");
+            assertThat(client.readLine()).startsWith("+");
+
+            assertThat(MemoryBudget.PROCESS.getReservedBytes()).isGreaterThan(9000 * 300);
+        }
+    }
+
+    @Test
+    void unusedSectionExpires() throws Exception {
+        try (Listener listener =
+                        SERVER.bind(ListenerOptions.onLoopback("imap", 0), SERVER.getOptions(), Duration.ofMillis(20));
+                TestClient client = new TestClient(listener.getLocalAddress())) {
+            client.run(login);
+            client.append("INBOX", ("\r\n" + "some text\r\n".repeat(200_000)).getBytes(UTF_8));
+            client.run("SELECT INBOX");
+            client.fetchLiteral("FETCH 1 BINARY.PEEK[1]<1000.1000>");
+            long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+            do {
+                assertThat(deadlineNanos - System.nanoTime()).as("time left for the section to expire").isPositive();
+                Thread.sleep(200);
+                SERVER.takeRequests();
+                client.fetchLiteral("FETCH 1 BINARY.PEEK[1]<1000.1000>");
+            } while (SERVER.takeRequests().stream().noneMatch(MailboxRequest::hasReadEmail));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FETCH 1 FLAGS", "GETQUOTA x", "UNKNOWN"})
+    void revokedSessionLeavesRoomForTheOwnerAndEndsAtARefusedCommand(String command) throws IOException {
+        try (Listener listener = bindWithOneSessionPerMailbox();
+                TestClient intruder = new TestClient(listener.getLocalAddress());
+                TestClient owner = new TestClient(listener.getLocalAddress())) {
+            intruder.run(login);
+            SERVER.setPassword(address, "changed");
+
+            owner.run("LOGIN " + address + " changed");
+            intruder.sendLine("t " + command);
+            assertThat(intruder.readLine()).startsWith("* BYE The password has changed");
+        }
     }
 
     @Test

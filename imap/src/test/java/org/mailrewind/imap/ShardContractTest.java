@@ -1,5 +1,6 @@
 package org.mailrewind.imap;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -249,6 +250,28 @@ class ShardContractTest {
                 .filteredOn(line -> line.endsWith("EXISTS"))
                 .containsExactly("* 4 EXISTS");
         assertThat(client.run("NOOP")).contains("* 5 EXISTS");
+    }
+
+    @Test
+    void bodyFetchIsServedWhileACutoverRefusesWrites() throws IOException {
+        SERVER.refuseWrites(address);
+        assertThat(client.run("FETCH 1 BODY[]").getFirst()).contains("\\Seen", "BODY[]");
+    }
+
+    @Test
+    void failedFetchKeepsTheClientsModseqBeforeUnreportedChanges() throws IOException {
+        client.append("INBOX", "Content-Transfer-Encoding: unknown\r\n\r\nx".getBytes(StandardCharsets.UTF_8));
+        String modseq = client.run("ENABLE QRESYNC").getFirst().replaceAll("\\D", "");
+        try (TestClient other = SERVER.logIn(address)) {
+            other.run("SELECT INBOX");
+            other.run("UID MOVE 1 Trash");
+            other.run("UID STORE 4 +FLAGS \\Flagged");
+        }
+
+        List<String> responses = client.exchange("UID FETCH 4:5 (FLAGS BINARY.PEEK[1])");
+
+        assertThat(responses.getLast()).startsWith("t NO [UNKNOWN-CTE]");
+        assertThat(responses.get(responses.size() - 2)).startsWith("* OK [HIGHESTMODSEQ " + modseq + "]");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.mailrewind.imap;
 
+import org.mailrewind.model.Flags;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -196,7 +198,7 @@ class StaleSessionTest {
     @ValueSource(strings = {"UID MOVE 2 Sent", "UID COPY 1:3 Sent", "MOVE 1:3 Sent", "COPY 2 Sent"})
     void transferOfAMessageThatTheCutoverRemovedIsRefused(String command) throws IOException {
         client.run("FETCH 1:3 FLAGS");
-        SERVER.cutOver(address, "INBOX", UidSet.of(2), null);
+        SERVER.cutOver(address, "INBOX", UidSet.of(2), _ -> null);
 
         assertThat(client.exchange(command).getLast()).startsWith("t NO [EXPUNGEISSUED]");
         assertThat(runAndListMessages("NOOP; UID MOVE 1:3 Sent")).isEqualTo("Sent 1, Sent 3");
@@ -225,6 +227,18 @@ class StaleSessionTest {
         assertThat(client.run("UID FETCH 1:2 BODY[]"))
                 .containsSubsequence("Subject: message 2", "Subject: message 1", "* 2 EXPUNGE");
         assertThat(runAndListMessages("NOOP")).isEqualTo("INBOX 1 \\Seen, INBOX 3, Archive 2 \\Seen");
+    }
+
+    /** The cutover falls between the pass over the flags and the pass over the headers. */
+    @Test
+    void searchAnswersFromOneTimeline() throws IOException {
+        client.run("STORE 1:3 +FLAGS \\Flagged");
+        AtomicBoolean isFirstFetch = new AtomicBoolean(true);
+        SERVER.runBefore(
+                request -> request.hasFetchMessages() && isFirstFetch.getAndSet(false),
+                () -> SERVER.cutOver(address, "INBOX", UidSet.of(1, 2), message -> message.withFlags(Flags.NONE)));
+
+        assertThat(client.run("UID SEARCH FLAGGED SUBJECT message")).contains("* SEARCH 3");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.mailrewind.imap;
 
+import org.mailrewind.model.Message;
+import java.util.function.UnaryOperator;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -69,10 +71,14 @@ final class TestServer implements AutoCloseable {
     }
 
     Listener bind(ListenerOptions listenerOptions, ImapOptions options) throws IOException {
+        return bind(listenerOptions, options, Duration.ofHours(1));
+    }
+
+    Listener bind(ListenerOptions listenerOptions, ImapOptions options, Duration sectionExpiryInterval) throws IOException {
         return Listener.bind(
                 eventLoops,
                 listenerOptions,
-                new ImapServer(this::intercept, loginVerifier, options, registry),
+                new ImapServer(this::intercept, loginVerifier, options, registry, sectionExpiryInterval),
                 registry);
     }
 
@@ -114,7 +120,16 @@ final class TestServer implements AutoCloseable {
     }
 
     void cutOver(String address, String source, UidSet uids, String destination) {
-        cutovers.moveMessages(MailboxId.of(new Address(address)), source, uids, destination);
+        cutOver(address, source, uids, message -> message.withFolder(destination));
+    }
+
+    void cutOver(String address, String source, UidSet uids, UnaryOperator<Message> repair) {
+        cutovers.changeMessages(MailboxId.of(new Address(address)), source, uids, repair);
+    }
+
+    /** Refuses the mailbox's writes, as a staged cutover does that they outpace. */
+    void refuseWrites(String address) {
+        cutovers.refuseWrites(MailboxId.of(new Address(address)));
     }
 
     void deleteMailbox(String address) {

@@ -52,7 +52,8 @@ final class MailboxService {
             case WATCH -> watch(id, request);
             case FETCH_MESSAGES -> fetch(id, request);
             case DELIVER, APPEND, UPLOAD_CHUNK -> addChanges(id, request, emailIntake.submit(id, request));
-            case EXPUNGE, DELETE_FOLDER, STORE_FLAGS, CONFIRM_SEEN -> write(id, request, Priority.REMOVAL);
+            case STORE_FLAGS -> storeFlags(id, request);
+            case EXPUNGE, DELETE_FOLDER, CONFIRM_SEEN -> write(id, request, Priority.REMOVAL);
             // SELECT claims \Recent, and must work while the disk is full or the mailbox is held.
             case CLAIM_RECENT, COMPLETE_DELIVERY -> write(id, request, Priority.ESSENTIAL);
             case COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE -> write(id, request, Priority.WRITE);
@@ -147,6 +148,15 @@ final class MailboxService {
             response.setChanges(ChangeQuery.read(mailbox, request.getSync()));
         }
         return response.build();
+    }
+
+    private CompletableFuture<MailboxResponse> storeFlags(MailboxId id, MailboxRequest request) {
+        if (!request.getStoreFlags().getImplicit()) {
+            return write(id, request, Priority.REMOVAL);
+        }
+        MailboxRequest.Builder logged = request.toBuilder();
+        logged.getStoreFlagsBuilder().clearImplicit();
+        return write(id, logged.build(), Priority.ESSENTIAL);
     }
 
     private CompletableFuture<MailboxResponse> write(MailboxId id, MailboxRequest request, Priority priority) {

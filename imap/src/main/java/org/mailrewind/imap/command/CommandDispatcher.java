@@ -81,7 +81,7 @@ public final class CommandDispatcher {
                 completeCommand(session, reader, command, text);
             }
         } catch (RuntimeException e) {
-            ImapException failure = classifyFailure(session, e);
+            ImapException failure = checkLoginAfterFailure(session, classifyFailure(session, e));
             status = failure.getStatus().name();
             if (type != null && type.selectsFolder() && failure.getStatus() != ImapException.Status.BYE) {
                 // Commands that the client has pipelined must not run in the previous folder.
@@ -94,6 +94,19 @@ public final class CommandDispatcher {
                         key -> registry.timer(
                                 "mailrewind.imap.commands", "command", key.command(), "status", key.status()))
                 .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns a BYE if the login has been revoked, which a command that the front-end refuses would never notice. */
+    private static ImapException checkLoginAfterFailure(Session session, ImapException failure) {
+        try {
+            if (session.isAuthenticated() && failure.getStatus() != ImapException.Status.BYE) {
+                session.getMailbox().checkLoginBeforeCommand();
+                session.getMailbox().checkLoginAfterCommand();
+            }
+            return failure;
+        } catch (ImapException revocation) {
+            return revocation;
+        }
     }
 
     private static void completeCommand(Session session, CommandReader reader, Command command, String text) {
@@ -120,7 +133,7 @@ public final class CommandDispatcher {
             return;
         }
         SelectedFolder folder = session.findSelectedFolder();
-        if (folder != null && folder.hasReadBeyondCursor() && folder.needsHighestModseq()) {
+        if (folder != null && folder.needsHighestModseq()) {
             folder.writeHighestModseq();
         }
         session.getWriter().writeStatus(reader.getTag(), failure.getStatus().name(), failure.getText());

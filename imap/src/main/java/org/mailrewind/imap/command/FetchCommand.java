@@ -32,8 +32,6 @@ import org.mailrewind.model.proto.ShownLevel;
 
 /** FETCH and UID FETCH. The shard logs what a page shows before it returns the page. */
 final class FetchCommand implements Command {
-    private static final int MAX_ITEM_COUNT = 1000;
-
     private final MessageSet messages;
     private final Set<FetchItem> items = new LinkedHashSet<>();
     private OptionalLong changedSince = OptionalLong.empty();
@@ -55,9 +53,6 @@ final class FetchCommand implements Command {
             command.items.add(Attribute.UID);
         }
         command.items.addAll(FetchItem.parseAll(reader));
-        if (command.items.size() > MAX_ITEM_COUNT) {
-            throw ImapException.bad("[LIMIT] FETCH takes " + MAX_ITEM_COUNT + " data items at most");
-        }
         if (reader.accept(' ') && reader.peek() == '(') {
             reader.readEach(() -> command.parseModifier(reader));
         }
@@ -232,6 +227,7 @@ final class FetchCommand implements Command {
         StoreFlags.Builder request = StoreFlags.newBuilder()
                 .setOperation(FlagOperation.FLAG_OPERATION_ADD)
                 .setFlags(Flags.of(Flags.SEEN))
+                .setImplicit(true)
                 .setBodyFetched(showsBody() && uids.size() == 1);
         session.getMailbox()
                 .writePages(

@@ -149,14 +149,17 @@ final class ListCommand implements Command {
         String reference = reader.readFolderPattern();
         reader.expect(' ');
         boolean isList = reader.peek() == '(';
-        List<String> texts = isList ? reader.readList(reader::readFolderPattern) : List.of(reader.readFolderPattern());
-        if (texts.size() > MAX_PATTERN_COUNT || reference.length() > FolderNames.MAX_LENGTH_BYTES) {
-            throw ImapException.bad("[LIMIT] LIST takes " + MAX_PATTERN_COUNT + " patterns and a reference of "
+        List<String> texts = isList ? reader.readList(reader::readFolderPattern, MAX_PATTERN_COUNT, "patterns") : List.of(reader.readFolderPattern());
+        if (reference.length() > FolderNames.MAX_LENGTH_BYTES) {
+            throw ImapException.bad("[LIMIT] LIST takes a reference of "
                     + FolderNames.MAX_LENGTH_BYTES + " characters at most");
         }
         extended |= isList;
         delimiterQuery = texts.equals(List.of(""));
-        texts.forEach(text -> patterns.add(new FolderPattern(reference + text)));
+        for (String text : texts) {
+            reader.reserveElement(reference.length());
+            patterns.add(new FolderPattern(reference + text));
+        }
     }
 
     private void parseReturnOption(CommandReader reader) {

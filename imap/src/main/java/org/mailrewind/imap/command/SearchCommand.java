@@ -80,10 +80,12 @@ record SearchCommand(
         boolean returnsAll = options.isEmpty() || options.contains(ReturnOption.ALL);
         boolean returnsBound = options.contains(ReturnOption.MIN) || options.contains(ReturnOption.MAX);
         boolean showsUids = byUid && (returnsAll || returnsBound);
-        search.findMatches(showsUids);
-        if (showsUids) {
-            search.showMatches(returnsAll ? UnaryOperator.identity() : this::selectBounds);
-        }
+        session.getSelectedFolder().readOneTimeline(() -> {
+            search.findMatches(showsUids);
+            if (showsUids) {
+                search.showMatches(returnsAll ? UnaryOperator.identity() : this::selectBounds);
+            }
+        });
         UidSet matches = search.getMatches();
         UidSet returned =
                 returnsAll || !returnsBound || options.contains(ReturnOption.COUNT) ? matches : selectBounds(matches);

@@ -17,10 +17,12 @@ final class BodyStructureWriter {
 
     private final ResponseWriter writer;
     private final boolean extended;
+    private final boolean imap4rev2;
 
-    BodyStructureWriter(ResponseWriter writer, boolean extended) {
+    BodyStructureWriter(ResponseWriter writer, boolean extended, boolean imap4rev2) {
         this.writer = writer;
         this.extended = extended;
+        this.imap4rev2 = imap4rev2;
     }
 
     void write(MimePart part) {
@@ -49,7 +51,7 @@ final class BodyStructureWriter {
     private void writeSinglePart(MimePart part) {
         boolean text = part.getType().equals("text");
         boolean enclosesEmail =
-                part.getType().equals("message") && part.getSubtype().equals("rfc822");
+                part.getType().equals("message") && (part.getSubtype().equals("rfc822") || (imap4rev2 && part.getSubtype().equals("global")));
         // The grammar demands an envelope after message/rfc822, which an encoded one does not have. It has no such
         // form for message/global in IMAP4rev1, where that type is opaque.
         boolean opaque = enclosesEmail && part.getKind() != MimePart.Kind.MESSAGE;

@@ -1,5 +1,6 @@
 package org.mailrewind.imap.fetch;
 
+import org.mailrewind.imap.session.Extension;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -58,6 +59,10 @@ public final class EmailReader implements AutoCloseable {
             structure = MimePart.parse(loadPrefix(message.getSizeBytes()), this::reserveHeader);
         }
         return structure;
+    }
+
+    boolean usesImap4rev2() {
+        return session.isEnabled(Extension.IMAP4REV2);
     }
 
     /** See {@link Transport#yieldIfDue}. */

@@ -10,6 +10,8 @@ import org.mailrewind.imap.syntax.ResponseWriter;
 
 /** One data item of a FETCH command. */
 public sealed interface FetchItem permits Attribute, SectionItem {
+    int MAX_ITEM_COUNT = 1000;
+
     /** Returns how much of the email the item is computed from. */
     ContentScope getScope();
 
@@ -40,7 +42,7 @@ public sealed interface FetchItem permits Attribute, SectionItem {
     /** Reads a macro, one item, or a list of items. */
     static List<FetchItem> parseAll(CommandReader reader) {
         if (reader.peek() == '(') {
-            List<FetchItem> items = reader.readList(() -> parse(reader.readName(), reader));
+            List<FetchItem> items = reader.readList(() -> parse(reader.readName(), reader), MAX_ITEM_COUNT, "FETCH data items");
             if (items.isEmpty()) {
                 throw ImapException.bad("FETCH needs at least one data item");
             }

@@ -38,7 +38,11 @@ public final class FolderSearch {
     private final FindMessages.Builder flagKeys = FindMessages.newBuilder();
     private final List<SearchKey> metadataKeys = new ArrayList<>();
     private final List<SearchKey> contentKeys = new ArrayList<>();
-    private UidSet candidates;
+
+    /** The UIDs that the search's top-level sets leave. */
+    private UidSet searchedUids;
+
+    private UidSet candidates = UidSet.EMPTY;
 
     private record Pass(FetchMessages request, Predicate<EmailReader> test) {}
 
@@ -49,7 +53,7 @@ public final class FolderSearch {
         this.includeNewMessages = includeNewMessages;
         this.tracksModseqs = tracksModseqs;
         FolderView view = folder.getView();
-        candidates = includeNewMessages ? UidSet.ALL : UidSet.ofRange(1, view.getUidNext() - 1);
+        searchedUids = includeNewMessages ? UidSet.ALL : UidSet.ofRange(1, view.getUidNext() - 1);
         keys.forEach(this::addKey);
         if (!metadataKeys.isEmpty() || (tracksModseqs && contentKeys.isEmpty())) {
             addPass(new SearchKey.And(metadataKeys));
@@ -64,7 +68,7 @@ public final class FolderSearch {
         switch (key) {
             case SearchKey.And and -> and.operands().forEach(this::addKey);
             case SearchKey.InSet inSet ->
-                candidates = candidates.intersect(folder.getView().resolveForRead(inSet.set(), inSet.byUid()));
+                searchedUids = searchedUids.intersect(folder.getView().resolveForRead(inSet.set(), inSet.byUid()));
             case SearchKey.HasFlag(int flag) -> flagKeys.setRequiredFlags(flagKeys.getRequiredFlags() | flag);
             case SearchKey.Not(SearchKey.HasFlag(int flag)) ->
                 flagKeys.setExcludedFlags(flagKeys.getExcludedFlags() | flag);
@@ -74,6 +78,8 @@ public final class FolderSearch {
 
     /** Evaluates the keys. {@link #showMatches} may follow only if {@code showsUids} is true. */
     public void findMatches(boolean showsUids) {
+        candidates = searchedUids;
+        unshownUids.clear();
         if (passes.isEmpty() || flagKeys.getRequiredFlags() != 0 || flagKeys.getExcludedFlags() != 0) {
             applyFlagKeys(showsUids && passes.isEmpty());
         }

@@ -80,7 +80,11 @@ public sealed interface SearchKey {
             }
             case Or or -> or.left().bind(view, savedUids).or(or.right().bind(view, savedUids));
             case Not not -> not.operand().bind(view, savedUids).negate();
-            case Condition condition -> condition.predicate();
+            case Condition condition ->
+                email -> {
+                    email.yieldIfDue();
+                    return condition.predicate().test(email);
+                };
             case FieldCondition condition ->
                 email -> {
                     email.yieldIfDue();

@@ -60,6 +60,7 @@ public final class SearchKeyParser {
             throw ImapException.bad(
                     "[LIMIT] A search may have " + MAX_KEY_COUNT + " keys, nested " + MAX_DEPTH + " deep");
         }
+        reader.reserveElement(0);
         if (reader.peek() == '(') {
             return new SearchKey.And(reader.readList(() -> parseKey(depth + 1)));
         }
@@ -152,7 +153,7 @@ public final class SearchKeyParser {
 
     private SearchKey parseFieldText(String fieldName) {
         TextMatcher matcher = parseText();
-        return new SearchKey.FieldCondition(fieldName, email -> matcher.occursInFields(email.getHeaders(), fieldName));
+        return new SearchKey.FieldCondition(fieldName, email -> matcher.occursInFields(email, fieldName));
     }
 
     private TextMatcher parseText() {

@@ -28,8 +28,9 @@ final class TextMatcher {
         }
     }
 
-    boolean occursInFields(HeaderBlock headers, String fieldName) {
-        for (HeaderCursor cursor = headers.openCursor(); cursor.advance(); ) {
+    boolean occursInFields(EmailReader email, String fieldName) {
+        for (HeaderCursor cursor = email.getHeaders().openCursor(); cursor.advance(); ) {
+            email.yieldIfDue();
             if (cursor.hasName(fieldName) && occursInField(cursor.getField())) {
                 return true;
             }
@@ -48,13 +49,13 @@ final class TextMatcher {
     /** Searches the decoded text parts and the headers of the inner parts. Binary attachments are skipped. */
     boolean occursInEmail(EmailReader email, boolean includeHeaders) {
         MimePart root = email.getStructure();
-        if (includeHeaders && occursInHeaders(root)) {
+        if (includeHeaders && occursInHeaders(root, email)) {
             return true;
         }
         List<MimePart> parts = root.flatten();
         return pattern.length == 0
                 || parts.stream().anyMatch(part -> occursInContent(part, email::yieldIfDue))
-                || parts.stream().skip(1).anyMatch(this::occursInHeaders);
+                || parts.stream().skip(1).anyMatch(part -> occursInHeaders(part, email));
     }
 
     boolean occursIn(CharSequence text) {
@@ -85,10 +86,13 @@ final class TextMatcher {
         }
     }
 
-    private boolean occursInHeaders(MimePart part) {
+    private boolean occursInHeaders(MimePart part, EmailReader email) {
         return part.getHeaders()
                 .streamFields()
-                .anyMatch(field -> occursIn(field.getName() + ": " + field.decodeText()));
+                .anyMatch(field -> {
+            email.yieldIfDue();
+            return occursIn(field.getName() + ": " + field.decodeText());
+        });
     }
 
     private boolean occursInContent(MimePart part, Runnable pieceListener) {

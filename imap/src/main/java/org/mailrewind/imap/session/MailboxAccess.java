@@ -1,5 +1,6 @@
 package org.mailrewind.imap.session;
 
+import org.mailrewind.client.proto.ConfirmSeenRequest;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -156,6 +157,14 @@ public final class MailboxAccess {
         } while (!uids.isEmpty() || !unlistedRanges.isEmpty() || !spannedUids.isEmpty());
     }
 
+    /** A response without {@code unseen_uids} has logged nothing, so the command may still end with NO. */
+    MailboxResponse confirmSeen(ConfirmSeenRequest.Builder request) {
+        boolean hadWritten = mayHaveWritten;
+        MailboxResponse response = write(MailboxRequest.newBuilder().setConfirmSeen(request));
+        mayHaveWritten = hadWritten || response.hasUnseenUids();
+        return response;
+    }
+
     public void poll() {
         read(MailboxRequest.newBuilder().setPoll(Poll.getDefaultInstance()));
     }
@@ -204,7 +213,7 @@ public final class MailboxAccess {
     /** Stages an email for APPEND. Nothing becomes visible, but a timeout is that of a write. */
     public EmailContent uploadEmail(ByteBuffer email) {
         try {
-            return awaitResult(EmailUploader.upload(client, login.getAddress(), email));
+            return awaitResult(EmailUploader.upload(request -> startCall(request.toBuilder()), login.getAddress(), email));
         } catch (UnavailableException e) {
             mayHaveWritten = true;
             throw e;

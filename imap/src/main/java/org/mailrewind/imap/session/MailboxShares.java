@@ -1,5 +1,6 @@
 package org.mailrewind.imap.session;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -11,17 +12,24 @@ public final class MailboxShares {
 
     private record Share(int sessionCount, Semaphore searchPermits) {}
 
+    /** Sessions with an earlier password count apart, so that they cannot lock the owner out. */
+    private record Key(String address, @Nullable String passwordHash) {
+        static Key of(Login login) {
+            return new Key(login.getAddress(), login.findPasswordHash());
+        }
+    }
+
     private final int maxSessionCount;
-    private final Map<String, Share> sharesByAddress = new ConcurrentHashMap<>();
+    private final Map<Key, Share> sharesByKey = new ConcurrentHashMap<>();
 
     public MailboxShares(int maxSessionCount) {
         this.maxSessionCount = maxSessionCount;
     }
 
     /** Counts a session and returns its mailbox's search permits, or throws NO. */
-    Semaphore addSession(String address) {
-        return sharesByAddress
-                .compute(address, (_, share) -> {
+    Semaphore addSession(Login login) {
+        return sharesByKey
+                .compute(Key.of(login), (_, share) -> {
                     if (share == null) {
                         return new Share(1, new Semaphore(MAX_CONCURRENT_SEARCH_COUNT, true));
                     }
@@ -34,9 +42,9 @@ public final class MailboxShares {
                 .searchPermits();
     }
 
-    void removeSession(String address) {
-        sharesByAddress.computeIfPresent(
-                address,
+    void removeSession(Login login) {
+        sharesByKey.computeIfPresent(
+                Key.of(login),
                 (_, share) ->
                         share.sessionCount() == 1 ? null : new Share(share.sessionCount() - 1, share.searchPermits()));
     }

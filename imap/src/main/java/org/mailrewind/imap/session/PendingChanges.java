@@ -21,11 +21,15 @@ final class PendingChanges {
     private final UidBitmap addedUids = new UidBitmap();
     private final UidBitmap expungedUids = new UidBitmap();
     private final UidBitmap changedUids = new UidBitmap();
-    /** Those of changedUids that are not cached and that changed again after the latest request was sent. */
+    /** The changed or new UIDs that are not cached, and whose latest change came after the latest request was sent. */
     private final UidBitmap uidsChangedDuringRequest = new UidBitmap();
 
     private Map<Long, MessageInfo> changedMessages = new HashMap<>();
     private int cachedKeywordBytes;
+
+    /** The latest MODSEQ of new messages. A command's result can be older than the changes that came with it. */
+    private Map<Long, Long> addedModseqs = new HashMap<>();
+
     private FolderStatus status;
     private FolderSync cursor;
     private boolean complete = true;
@@ -67,10 +71,6 @@ final class PendingChanges {
         behind = true;
     }
 
-    boolean isBehind() {
-        return behind;
-    }
-
     boolean isFolderDeleted() {
         return folderDeleted;
     }
@@ -100,7 +100,7 @@ final class PendingChanges {
         cursor = complete ? createCursor(status) : page.getNextPage();
         for (MessageInfo message : page.getMessagesList()) {
             if (getUid(message) >= view.getUidNext()) {
-                addedUids.add(getUid(message));
+                addNewMessage(message);
             } else {
                 addChanged(message);
             }
@@ -109,6 +109,16 @@ final class PendingChanges {
             addedUids.addAll(UidSet.fromProto(page.getAdded()).startingAt(view.getUidNext()));
         }
         addVanished(getVanished(page));
+    }
+
+    private void addNewMessage(MessageInfo message) {
+        long uid = getUid(message);
+        addedUids.add(uid);
+        if (addedModseqs.size() < MAX_CACHED_MESSAGES || addedModseqs.containsKey(uid)) {
+            addedModseqs.put(uid, message.getModseq());
+        } else {
+            uidsChangedDuringRequest.add(uid);
+        }
     }
 
     /** Returns the UIDs that {@code page} reports as absent. */
@@ -136,7 +146,7 @@ final class PendingChanges {
         if (cacheable && cachedKeywordBytes + keywordBytes <= MAX_CACHED_KEYWORD_BYTES) {
             changedMessages.put(uid, message);
             cachedKeywordBytes += keywordBytes;
-        } else {
+        } else if (findChanged(uid) == null) {
             uidsChangedDuringRequest.add(uid);
         }
         changedUids.add(uid);
@@ -153,13 +163,20 @@ final class PendingChanges {
         return changedMessages.isEmpty() ? null : changedMessages.get(uid);
     }
 
-    /** Drops the pending change of {@code message} unless it is known to be, or may be, newer than {@code message}. */
+    /** Records that the client knows {@code message}. A change stays, or becomes, pending if it may be newer. */
     void removeChanged(MessageInfo message) {
         long uid = getUid(message);
         MessageInfo cached = findChanged(uid);
-        if (cached == null ? !uidsChangedDuringRequest.contains(uid) : cached.getModseq() <= message.getModseq()) {
+        if (cached != null && cached.getModseq() > message.getModseq()) {
+            return;
+        }
+        removeCached(uid);
+        if (uidsChangedDuringRequest.contains(uid) || addedModseqs.getOrDefault(uid, 0L) > message.getModseq()) {
+            if (view.contains(uid) && !isExpunged(uid)) {
+                changedUids.add(uid);
+            }
+        } else {
             changedUids.remove(uid);
-            removeCached(uid);
         }
     }
 
@@ -178,6 +195,7 @@ final class PendingChanges {
     /** Releases the cache's table, which an idle session would otherwise keep at its peak size. */
     void releaseCache() {
         changedMessages = new HashMap<>();
+        addedModseqs = new HashMap<>();
         cachedKeywordBytes = 0;
     }
 

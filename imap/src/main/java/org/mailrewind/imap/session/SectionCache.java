@@ -8,16 +8,16 @@ import org.mailrewind.client.EmailSpool;
 
 /** Keeps in a file the section that a session is downloading in chunks, so that a chunk does not load the email again. */
 public final class SectionCache implements AutoCloseable {
-    private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(30);
-
     private record Entry(Object key, EmailSpool spool, ByteBuffer bytes) {}
 
     private final Transport transport;
+    private final Duration expiryInterval;
     private @Nullable Entry entry;
     private boolean usedInInterval;
     private long intervalEndNanos;
 
-    SectionCache(Transport transport) {
+    SectionCache(Transport transport, Duration expiryInterval) {
+        this.expiryInterval = expiryInterval;
         this.transport = transport;
     }
 
@@ -58,8 +58,8 @@ public final class SectionCache implements AutoCloseable {
 
     private void startInterval() {
         usedInInterval = false;
-        intervalEndNanos = System.nanoTime() + EXPIRY_INTERVAL.toNanos();
-        transport.scheduleWakeUp(EXPIRY_INTERVAL);
+        intervalEndNanos = System.nanoTime() + expiryInterval.toNanos();
+        transport.scheduleWakeUp(expiryInterval);
     }
 
     @Override

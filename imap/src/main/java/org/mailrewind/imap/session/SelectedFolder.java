@@ -58,6 +58,11 @@ public final class SelectedFolder {
     private final UidBitmap uidsMarkedDeleted = new UidBitmap();
     /** The client has been told every change up to this MODSEQ. */
     private long reportedModseq;
+    /** The last undo that had cut the mailbox over at the latest read of messages, or -1 before the first. */
+    private long lastUndo = -1;
+
+    private boolean crossedCutover;
+
     /** The latest FETCH that returned a body, unless it returned several. */
     private @Nullable BodyFetch lastBodyFetch;
 
@@ -188,8 +193,7 @@ public final class SelectedFolder {
                 .setExcludedUids(unselectedUids
                         .union(UidSet.ALL.startingAt(view.getUidNext()))
                         .toProto());
-        MailboxResponse response =
-                session.getMailbox().write(MailboxRequest.newBuilder().setConfirmSeen(request));
+        MailboxResponse response = session.getMailbox().confirmSeen(request);
         // Only the complete changes show which UIDs a cutover had retired. Those must be forwarded.
         return response.hasUnseenUids() && pending.isComplete()
                 ? removeExpunged(view.intersect(uids)).subtract(UidSet.fromProto(response.getUnseenUids()))
@@ -275,9 +279,13 @@ public final class SelectedFolder {
         return session.isEnabled(Extension.CONDSTORE) && !pending.isEmpty();
     }
 
-    /** Whether a fetch has failed after it sent messages whose changes it had not yet received. */
-    public boolean hasReadBeyondCursor() {
-        return pending.isBehind();
+    /** Runs {@code reads}, and again while a cutover falls among the pages that it reads. */
+    public void readOneTimeline(Runnable reads) {
+        do {
+            lastUndo = -1;
+            crossedCutover = false;
+            reads.run();
+        } while (crossedCutover);
     }
 
     /** Sends VANISHED (EARLIER) for those of {@code uids} that were expunged after {@code modseq}. */
@@ -362,6 +370,7 @@ public final class SelectedFolder {
             do {
                 UidSet batch = MailboxAccess.takeBatch(remaining);
                 MailboxResponse response = session.getMailbox().read(requestFactory.apply(batch.toProto()));
+                recordTimeline(response);
                 remaining =
                         pageHandler.apply(response, remaining.startingAt(MailboxAccess.getResumeUid(response, batch)));
             } while (!remaining.isEmpty());
@@ -371,6 +380,16 @@ public final class SelectedFolder {
             }
             // A refusal carries no changes. The poll reports every message as expunged.
             session.getMailbox().poll();
+        }
+    }
+
+    private void recordTimeline(MailboxResponse response) {
+        if (response.hasMessages() || response.getFoundMessages().hasLastUndo()) {
+            long undo = Math.max(
+                    response.getMessages().getLastUndo(),
+                    response.getFoundMessages().getLastUndo());
+            crossedCutover |= lastUndo >= 0 && undo != lastUndo;
+            lastUndo = undo;
         }
     }
 
@@ -430,16 +449,13 @@ public final class SelectedFolder {
 
     /** A message that was never shown is fetched first, so that the history records what the client receives. Returns whether such a fetch succeeded. */
     private boolean reportFlags() {
-        UidSet.Builder uidsToFetch = new UidSet.Builder();
         pending.getChangedUids().stream().forEach(uid -> {
             MessageInfo message = pending.findChanged(uid);
-            if (message == null || message.getShown() == ShownLevel.SHOWN_LEVEL_NONE) {
-                uidsToFetch.add(uid);
-            } else {
+            if (message != null && message.getShown() != ShownLevel.SHOWN_LEVEL_NONE) {
                 writeFlags(message);
             }
         });
-        UidSet uids = uidsToFetch.build();
+        UidSet uids = pending.getChangedUids();
         if (uids.isEmpty()) {
             return false;
         }

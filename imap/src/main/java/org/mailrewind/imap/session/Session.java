@@ -1,5 +1,6 @@
 package org.mailrewind.imap.session;
 
+import java.time.Duration;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Objects;
@@ -23,7 +24,7 @@ public final class Session {
             LoginVerifier loginVerifier,
             MailboxShares mailboxShares,
             Path spoolDirectory,
-            int maxAppendBytes) {}
+            int maxAppendBytes, Duration sectionExpiryInterval) {}
 
     private final Services services;
     private final Transport transport;
@@ -39,7 +40,7 @@ public final class Session {
     public Session(Services services, Transport transport) {
         this.services = services;
         this.transport = transport;
-        this.resources = new SessionResources(services.mailboxShares(), transport);
+        this.resources = new SessionResources(services, transport);
         this.writer = new ResponseWriter(transport::send);
     }
 
@@ -83,7 +84,7 @@ public final class Session {
 
     /** Binds the session to the mailbox whose password has been verified. */
     public void authenticate(Login login) {
-        resources.joinMailbox(login.getAddress());
+        resources.joinMailbox(login);
         mailbox = new MailboxAccess(
                 this, services.client(), login, transport.getClientAddress().getHostAddress());
     }

@@ -14,18 +14,18 @@ public final class SessionResources implements AutoCloseable {
     private final MemoryAccount commandMemory = new MemoryAccount(SessionResources.class);
     private final PageMemory pages = new PageMemory();
     private final SectionCache sectionCache;
-    private @Nullable String address;
+    private @Nullable Login login;
     private @Nullable Semaphore searchPermits;
 
-    SessionResources(MailboxShares shares, Transport transport) {
-        this.shares = shares;
-        this.sectionCache = new SectionCache(transport);
+    SessionResources(Session.Services services, Transport transport) {
+        this.shares = services.mailboxShares();
+        this.sectionCache = new SectionCache(transport, services.sectionExpiryInterval());
     }
 
     /** Counts the session towards its mailbox's limit, or throws NO. */
-    void joinMailbox(String mailboxAddress) {
-        searchPermits = shares.addSession(mailboxAddress);
-        address = mailboxAddress;
+    void joinMailbox(Login newLogin) {
+        searchPermits = shares.addSession(newLogin);
+        login = newLogin;
     }
 
     /** Covers a command of {@code sizeBytes} until it ends, or throws {@link OverloadedException}. */
@@ -35,7 +35,7 @@ public final class SessionResources implements AutoCloseable {
 
     /** Returns a new account that counts towards the mailbox's share of the budget. */
     public MemoryAccount openAccount() {
-        return new MemoryAccount(Objects.requireNonNull(address, "the session is not authenticated"));
+        return new MemoryAccount(Objects.requireNonNull(login, "the session is not authenticated").getAddress());
     }
 
     /** A search holds one permit while it examines an email. */
@@ -60,8 +60,8 @@ public final class SessionResources implements AutoCloseable {
     @Override
     public void close() {
         endCommand();
-        if (address != null) {
-            shares.removeSession(address);
+        if (login != null) {
+            shares.removeSession(login);
         }
         sectionCache.close();
     }

@@ -25,6 +25,10 @@ public final class CommandReader {
     private static final int MAX_TAG_CHARS = 256;
     private static final int MAX_NUMBER_DIGITS = 19;
     private static final int CRLF_BYTES = 2;
+    private static final int MAX_LIST_ELEMENT_COUNT = 10_000;
+
+    /** The objects of a parsed element take as much memory as this many bytes of a command. */
+    private static final int ELEMENT_COMMAND_BYTES = 48;
     /** The rest of a refused command is read in pieces of this size. */
     private static final int DISCARD_BUFFER_BYTES = 4096;
     /** Holds the longest announcement of a literal, with its line terminator. */
@@ -37,6 +41,7 @@ public final class CommandReader {
     private final boolean utf8Names;
     private final int maxCommandBytes;
     private int usedBytes;
+    private int elementBytes;
     private byte[] line = new byte[0];
     /** Whether {@code line} ended with its terminator, and not at a size limit. */
     private boolean lineComplete;
@@ -172,9 +177,30 @@ public final class CommandReader {
 
     /** Reads a parenthesized list, which may be empty. */
     public <T> List<T> readList(Supplier<T> elementReader) {
+        return readList(elementReader, MAX_LIST_ELEMENT_COUNT, "elements");
+    }
+
+    /** Throws BAD before it reads more than {@code maxCount} elements, which {@code description} names. */
+    public <T> List<T> readList(Supplier<T> elementReader, int maxCount, String description) {
         List<T> elements = new ArrayList<>();
-        readEach(() -> elements.add(elementReader.get()));
+        readEach(() -> {
+            if (elements.size() == maxCount) {
+                throw ImapException.bad("[LIMIT] A list takes " + maxCount + " " + description + " at most");
+            }
+            reserveElement(0);
+            elements.add(elementReader.get());
+        });
         return elements;
+    }
+
+    /**
+     * Reserves the memory for one parsed element until the command ends.
+     *
+     * @param extraChars the text that the element holds beyond its own part of the command
+     */
+    public void reserveElement(int extraChars) {
+        elementBytes += ELEMENT_COMMAND_BYTES + extraChars;
+        source.reserveBytes(usedBytes + elementBytes);
     }
 
     /** Runs {@code elementReader} at each element of a parenthesized list, which may be empty. */
@@ -336,7 +362,7 @@ public final class CommandReader {
         if (literal.sizeBytes() > maxCommandBytes - usedBytes) {
             throw createTooBigError();
         }
-        source.reserveBytes(usedBytes + (int) literal.sizeBytes());
+        source.reserveBytes(usedBytes + elementBytes + (int) literal.sizeBytes());
         ByteBuffer bytes = ByteBuffer.allocate((int) literal.sizeBytes());
         usedBytes += bytes.capacity();
         streamLiteral(literal, bytes::put);
