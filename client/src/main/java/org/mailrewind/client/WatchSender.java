@@ -126,13 +126,12 @@ final class WatchSender {
             }
         });
         call.whenComplete((response, error) -> {
-                    if (error == null && !response.hasFailure()) {
-                        watch.result().complete(response);
-                    } else {
-                        handleFailure(
-                                route, watch, error == null ? response.getFailure() : ShardRoute.toFailure(error));
-                    }
-                });
+            if (error == null && !response.hasFailure()) {
+                watch.result().complete(response);
+            } else {
+                handleFailure(route, watch, error == null ? response.getFailure() : ShardRoute.toFailure(error));
+            }
+        });
     }
 
     private synchronized boolean hasTooManyAbandoned(String address) {

@@ -1,7 +1,7 @@
 package org.mailrewind.imap;
 
-import java.time.Duration;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.imap.command.CommandDispatcher;
 import org.mailrewind.imap.session.MailboxShares;
@@ -22,14 +22,20 @@ public final class ImapServer implements Protocol {
         this(client, loginVerifier, options, registry, SECTION_EXPIRY_INTERVAL);
     }
 
-    ImapServer(MailboxClient client, LoginVerifier loginVerifier, ImapOptions options, MeterRegistry registry, Duration sectionExpiryInterval) {
+    ImapServer(
+            MailboxClient client,
+            LoginVerifier loginVerifier,
+            ImapOptions options,
+            MeterRegistry registry,
+            Duration sectionExpiryInterval) {
         this.options = options;
         this.services = new Session.Services(
                 client,
                 loginVerifier,
                 new MailboxShares(options.maxSessionsPerMailbox()),
                 options.spoolDirectory(),
-                options.maxAppendBytes(), sectionExpiryInterval);
+                options.maxAppendBytes(),
+                sectionExpiryInterval);
         this.dispatcher = new CommandDispatcher(registry);
     }
 

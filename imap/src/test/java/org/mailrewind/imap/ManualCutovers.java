@@ -1,8 +1,7 @@
 package org.mailrewind.imap;
 
-import java.util.function.UnaryOperator;
-import org.mailrewind.model.proto.ChangeRecord;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.function.UnaryOperator;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.UndoDirective;
@@ -10,6 +9,7 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.shard.proto.CutoverBatch;
 import org.mailrewind.shard.proto.FinishStep;
@@ -46,7 +46,10 @@ final class ManualCutovers implements ShardUndo.Factory {
                         .setBefore(message.toImage());
                 if (repaired != null) {
                     change.setAfter(repaired.toImage())
-                            .setKind(repaired.folder().equals(source) ? ChangeKind.CHANGE_KIND_FLAGS : ChangeKind.CHANGE_KIND_MOVED);
+                            .setKind(
+                                    repaired.folder().equals(source)
+                                            ? ChangeKind.CHANGE_KIND_FLAGS
+                                            : ChangeKind.CHANGE_KIND_MOVED);
                 }
             });
             MailboxCutover.Builder cutover = MailboxCutover.newBuilder()

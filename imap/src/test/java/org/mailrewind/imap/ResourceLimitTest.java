@@ -1,7 +1,5 @@
 package org.mailrewind.imap;
 
-import org.mailrewind.model.MemoryBudget;
-import org.mailrewind.client.proto.MailboxRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.ContentScope;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.Listener;
 import org.mailrewind.security.ListenerOptions;
 
@@ -119,7 +119,9 @@ class ResourceLimitTest {
             client.fetchLiteral("FETCH 1 BINARY.PEEK[1]<1000.1000>");
             long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
             do {
-                assertThat(deadlineNanos - System.nanoTime()).as("time left for the section to expire").isPositive();
+                assertThat(deadlineNanos - System.nanoTime())
+                        .as("time left for the section to expire")
+                        .isPositive();
                 Thread.sleep(200);
                 SERVER.takeRequests();
                 client.fetchLiteral("FETCH 1 BINARY.PEEK[1]<1000.1000>");

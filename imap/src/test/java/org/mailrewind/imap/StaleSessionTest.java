@@ -1,12 +1,11 @@
 package org.mailrewind.imap;
 
-import org.mailrewind.model.Flags;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -18,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.Flags;
 
 /**
  * INBOX holds the UIDs 1 to 3, which were never fetched, and is selected. {@code CUTOVER} moves UID 2 to Archive.
@@ -106,6 +106,14 @@ class StaleSessionTest {
             })
     void moveThatNamesARetiredUidStaysAMove(String commands) throws IOException {
         assertThat(runAndListMessages(commands)).isEqualTo("Sent 1, Sent 2, Sent 3");
+    }
+
+    @Test
+    void queuedCopiesAreForwardedAfterTheFirstHasReportedTheirExpunges() throws IOException {
+        SERVER.cutOver(address, "INBOX", UidSet.of(1, 2, 3), "Archive");
+        assertThat(runAndListMessages(
+                        "UID COPY 1 Sent; UID COPY 2:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3"))
+                .isEqualTo("Sent 1, Sent 2, Sent 3");
     }
 
     @Test

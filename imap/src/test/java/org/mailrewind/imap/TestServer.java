@@ -1,7 +1,5 @@
 package org.mailrewind.imap;
 
-import org.mailrewind.model.Message;
-import java.util.function.UnaryOperator;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -18,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.assertj.core.util.Files;
 import org.mailrewind.client.UidSet;
@@ -31,6 +30,7 @@ import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.Message;
 import org.mailrewind.security.Listener;
 import org.mailrewind.security.ListenerOptions;
 import org.mailrewind.security.LoginVerifier;
@@ -74,7 +74,8 @@ final class TestServer implements AutoCloseable {
         return bind(listenerOptions, options, Duration.ofHours(1));
     }
 
-    Listener bind(ListenerOptions listenerOptions, ImapOptions options, Duration sectionExpiryInterval) throws IOException {
+    Listener bind(ListenerOptions listenerOptions, ImapOptions options, Duration sectionExpiryInterval)
+            throws IOException {
         return Listener.bind(
                 eventLoops,
                 listenerOptions,

@@ -138,7 +138,8 @@ final class NoticeText {
             case CHANGE_REASON_KEPT_SEEN -> "kept instead of removed, since you had seen it";
             case CHANGE_REASON_DELETE_OVERRIDDEN -> "kept, since it may have been deleted by mistake";
             case CHANGE_REASON_FOLDER_DELETED -> "the folder where it belongs was deleted";
-            case CHANGE_REASON_NOT_FORWARDED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown change reason " + change.getReasonValue());
+            case CHANGE_REASON_NOT_FORWARDED, UNRECOGNIZED ->
+                throw new IllegalArgumentException("unknown change reason " + change.getReasonValue());
         };
     }
 

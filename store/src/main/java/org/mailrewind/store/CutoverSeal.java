@@ -1,6 +1,5 @@
 package org.mailrewind.store;
 
-import org.mailrewind.model.FeatureLevel;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.HistoryRecorder;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;

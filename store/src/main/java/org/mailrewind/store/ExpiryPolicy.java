@@ -1,7 +1,7 @@
 package org.mailrewind.store;
 
-import org.mailrewind.model.FeatureLevel;
 import java.time.Duration;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Family;
 

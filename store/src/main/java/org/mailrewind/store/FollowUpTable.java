@@ -1,12 +1,12 @@
 package org.mailrewind.store;
 
-import org.mailrewind.model.MessageId;
 import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;

@@ -355,7 +355,13 @@ public final class ReleasedStage {
             stagedMessages.putRedirect(
                     message.folderId(),
                     new UidRedirect(
-                            message.uid(), shard.getTimeMs(), message.id(), header.undo, folder.name, folder.modseq, state));
+                            message.uid(),
+                            shard.getTimeMs(),
+                            message.id(),
+                            header.undo,
+                            folder.name,
+                            folder.modseq,
+                            state));
         }
     }
 }

@@ -1,6 +1,5 @@
 package org.mailrewind.imap.command;
 
-import org.mailrewind.model.FeatureLevel;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -13,6 +12,7 @@ import org.mailrewind.imap.session.MailboxAccess;
 import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
+import org.mailrewind.model.FeatureLevel;
 
 /**
  * EXPUNGE, UID EXPUNGE and CLOSE.

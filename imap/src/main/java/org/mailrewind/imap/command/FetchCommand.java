@@ -82,7 +82,9 @@ final class FetchCommand implements Command {
             // The client tracks messages by UID alone, as VANISHED has no sequence numbers.
             items.add(Attribute.UID);
         }
-        UidSet spannedUids = messages.byUid() ? uids.union(messages.set().resolve(UidSet.MAX_UID)) : folder.getView().findRevealedUids(messages.set());
+        UidSet spannedUids = messages.byUid()
+                ? uids.union(messages.set().resolve(UidSet.MAX_UID))
+                : folder.getView().findRevealedUids(messages.set());
         if (items.contains(Attribute.UID)) {
             folder.markListed(spannedUids);
         }

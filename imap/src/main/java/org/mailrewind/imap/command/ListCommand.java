@@ -149,10 +149,12 @@ final class ListCommand implements Command {
         String reference = reader.readFolderPattern();
         reader.expect(' ');
         boolean isList = reader.peek() == '(';
-        List<String> texts = isList ? reader.readList(reader::readFolderPattern, MAX_PATTERN_COUNT, "patterns") : List.of(reader.readFolderPattern());
+        List<String> texts = isList
+                ? reader.readList(reader::readFolderPattern, MAX_PATTERN_COUNT, "patterns")
+                : List.of(reader.readFolderPattern());
         if (reference.length() > FolderNames.MAX_LENGTH_BYTES) {
-            throw ImapException.bad("[LIMIT] LIST takes a reference of "
-                    + FolderNames.MAX_LENGTH_BYTES + " characters at most");
+            throw ImapException.bad(
+                    "[LIMIT] LIST takes a reference of " + FolderNames.MAX_LENGTH_BYTES + " characters at most");
         }
         extended |= isList;
         delimiterQuery = texts.equals(List.of(""));

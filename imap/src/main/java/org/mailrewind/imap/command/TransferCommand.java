@@ -1,17 +1,17 @@
 package org.mailrewind.imap.command;
 
-import org.mailrewind.imap.session.SelectedFolder;
-import org.mailrewind.client.proto.FailureCode;
-import org.mailrewind.client.RefusedException;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
 import org.mailrewind.client.MailboxClient;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Placed;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.TransferMessages;
+import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
 

@@ -1,14 +1,12 @@
 package org.mailrewind.imap.command;
 
-import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.imap.session.Session;
-import org.mailrewind.imap.session.SelectedFolder;
-import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.imap.session.FolderView;
 import org.mailrewind.imap.session.PendingMoves;
-import org.mailrewind.imap.session.UidBitmap;
+import org.mailrewind.imap.session.SelectedFolder;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.model.FeatureLevel;
 
 /**
  * Decides which UIDs a write names, and so which retired UIDs the shard forwards (docs/undo-rules.md, "Clients that are
@@ -49,7 +47,12 @@ final class WriteSet {
 
     /** A sequence number always stands for a message, so a COPY or MOVE by numbers is all or nothing (RFC 2180 4.4). */
     Selection selectForTransfer(boolean isMove) {
-        return createSelection(isMove ? namedUids : addMovedUids().union(findMarkedUids()))
+        UidSet uids = isMove ? namedUids : addMovedUids().union(findMarkedUids());
+        if (!isMove && moves.hasForwardedCopy(view.getFolderId())) {
+            // The reply to the first of several queued COPY commands reports the expunges of them all.
+            uids = uids.union(view.findUnreadExpunges(getUidRanges()));
+        }
+        return createSelection(uids)
                 .setRequireAll(!messages.byUid() && !messages.set().hasSavedResult())
                 .build();
     }

@@ -50,8 +50,9 @@ final class BodyStructureWriter {
 
     private void writeSinglePart(MimePart part) {
         boolean text = part.getType().equals("text");
-        boolean enclosesEmail =
-                part.getType().equals("message") && (part.getSubtype().equals("rfc822") || (imap4rev2 && part.getSubtype().equals("global")));
+        boolean enclosesEmail = part.getType().equals("message")
+                && (part.getSubtype().equals("rfc822")
+                        || (imap4rev2 && part.getSubtype().equals("global")));
         // The grammar demands an envelope after message/rfc822, which an encoded one does not have. It has no such
         // form for message/global in IMAP4rev1, where that type is opaque.
         boolean opaque = enclosesEmail && part.getKind() != MimePart.Kind.MESSAGE;

@@ -1,12 +1,12 @@
 package org.mailrewind.imap.fetch;
 
-import org.mailrewind.imap.session.Extension;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailSpool;
 import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.imap.session.Extension;
 import org.mailrewind.imap.session.MemoryAccount;
 import org.mailrewind.imap.session.PageMemory;
 import org.mailrewind.imap.session.SectionCache;

@@ -42,7 +42,8 @@ public sealed interface FetchItem permits Attribute, SectionItem {
     /** Reads a macro, one item, or a list of items. */
     static List<FetchItem> parseAll(CommandReader reader) {
         if (reader.peek() == '(') {
-            List<FetchItem> items = reader.readList(() -> parse(reader.readName(), reader), MAX_ITEM_COUNT, "FETCH data items");
+            List<FetchItem> items =
+                    reader.readList(() -> parse(reader.readName(), reader), MAX_ITEM_COUNT, "FETCH data items");
             if (items.isEmpty()) {
                 throw ImapException.bad("FETCH needs at least one data item");
             }

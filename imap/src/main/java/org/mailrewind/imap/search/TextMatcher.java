@@ -5,7 +5,6 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.List;
 import org.mailrewind.imap.fetch.EmailReader;
-import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderCursor;
 import org.mailrewind.mime.HeaderField;
 import org.mailrewind.mime.MimePart;
@@ -87,9 +86,7 @@ final class TextMatcher {
     }
 
     private boolean occursInHeaders(MimePart part, EmailReader email) {
-        return part.getHeaders()
-                .streamFields()
-                .anyMatch(field -> {
+        return part.getHeaders().streamFields().anyMatch(field -> {
             email.yieldIfDue();
             return occursIn(field.getName() + ": " + field.decodeText());
         });

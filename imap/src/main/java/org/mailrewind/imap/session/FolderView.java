@@ -143,6 +143,17 @@ public final class FolderView {
         return absentUids.subtract(listedRange).union(expungedUids.intersect(absentUids));
     }
 
+    /** Returns the reported expunges in those of {@code ranges} that begin or end with one, which the client has not read. */
+    public UidSet findUnreadExpunges(UidSet ranges) {
+        UidSet.Builder staleRanges = new UidSet.Builder();
+        for (int i = 0; i < ranges.getRangeCount(); i++) {
+            if (expungedUids.contains(ranges.getFirst(i)) || expungedUids.contains(ranges.getLast(i))) {
+                staleRanges.addRange(ranges.getFirst(i), ranges.getLast(i));
+            }
+        }
+        return expungedUids.intersect(staleRanges.build());
+    }
+
     /** Returns the UIDs whose presence or absence follows from those of the messages with the numbers {@code set}. */
     public UidSet findRevealedUids(SequenceSet set) {
         UidSet spannedUids = resolve(set, false);

@@ -1,6 +1,5 @@
 package org.mailrewind.imap.session;
 
-import org.mailrewind.client.proto.ConfirmSeenRequest;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +14,7 @@ import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ClaimRecent;
+import org.mailrewind.client.proto.ConfirmSeenRequest;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FolderChanges;
@@ -213,7 +213,8 @@ public final class MailboxAccess {
     /** Stages an email for APPEND. Nothing becomes visible, but a timeout is that of a write. */
     public EmailContent uploadEmail(ByteBuffer email) {
         try {
-            return awaitResult(EmailUploader.upload(request -> startCall(request.toBuilder()), login.getAddress(), email));
+            return awaitResult(
+                    EmailUploader.upload(request -> startCall(request.toBuilder()), login.getAddress(), email));
         } catch (UnavailableException e) {
             mayHaveWritten = true;
             throw e;

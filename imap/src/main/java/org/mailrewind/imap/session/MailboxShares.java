@@ -1,9 +1,9 @@
 package org.mailrewind.imap.session;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.imap.syntax.ImapException;
 
 /** Limits what the sessions of one mailbox use on this front-end. Thread-safe. */

@@ -34,6 +34,12 @@ public final class PendingMoves {
         return copies == null ? UidSet.EMPTY : copies.uids.intersect(candidates);
     }
 
+    /** Returns whether an unfinished move has copied a UID that had left the folder. */
+    public boolean hasForwardedCopy(long folderId) {
+        Copies copies = findCopies(folderId);
+        return copies != null && !copies.forwardedUids.isEmpty();
+    }
+
     /** Records a COPY that has succeeded. Beyond {@code MAX_FOLDER_COUNT}, the oldest folder is dropped. */
     public void addCopy(long folderId, UidSet uids, UidSet forwardedUids) {
         Copies copies = findCopies(folderId);

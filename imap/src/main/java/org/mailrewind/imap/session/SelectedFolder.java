@@ -342,7 +342,8 @@ public final class SelectedFolder {
     public long measureMessages(UidSet uids, boolean requireAll) {
         LongSummaryStatistics sizes = new LongSummaryStatistics();
         if (session.getServices().client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
-            Selection.Builder selection = Selection.newBuilder().setFolderId(view.getFolderId()).setRequireAll(requireAll);
+            Selection.Builder selection =
+                    Selection.newBuilder().setFolderId(view.getFolderId()).setRequireAll(requireAll);
             readPages(
                     uids,
                     batch -> MailboxRequest.newBuilder().setMeasureMessages(selection.setUids(batch)),

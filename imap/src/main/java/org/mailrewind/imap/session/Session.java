@@ -1,7 +1,7 @@
 package org.mailrewind.imap.session;
 
-import java.time.Duration;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
@@ -24,7 +24,8 @@ public final class Session {
             LoginVerifier loginVerifier,
             MailboxShares mailboxShares,
             Path spoolDirectory,
-            int maxAppendBytes, Duration sectionExpiryInterval) {}
+            int maxAppendBytes,
+            Duration sectionExpiryInterval) {}
 
     private final Services services;
     private final Transport transport;

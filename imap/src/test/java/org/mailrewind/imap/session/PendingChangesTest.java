@@ -15,7 +15,8 @@ class PendingChangesTest {
     @CsvSource({"1, 6, true", "1, 7, false", "5000, 6, true"})
     void newMessageStaysChangedIfTheClientGetsOlderFlags(int uid, long resultModseq, boolean expected) {
         FolderStatus status = FolderStatus.newBuilder().setUidNext(1).build();
-        FolderView view = new FolderView(OpenedFolder.newBuilder().setStatus(status).build());
+        FolderView view =
+                new FolderView(OpenedFolder.newBuilder().setStatus(status).build());
         PendingChanges pending = new PendingChanges(view, status);
         FolderChanges.Builder changes = FolderChanges.newBuilder().setStatus(status);
         for (int newUid = 1; newUid <= uid; newUid++) {
@@ -23,7 +24,8 @@ class PendingChangesTest {
         }
         pending.addPage(changes.build());
         view.addAll(pending.takeAddedUids());
-        MessageInfo result = MessageInfo.newBuilder().setUid(uid).setModseq(resultModseq).build();
+        MessageInfo result =
+                MessageInfo.newBuilder().setUid(uid).setModseq(resultModseq).build();
 
         pending.addChanged(result);
         pending.removeChanged(result);

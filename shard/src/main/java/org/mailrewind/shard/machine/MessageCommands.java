@@ -1,9 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.client.proto.Selection;
-import org.mailrewind.store.UidRedirect;
-import org.mailrewind.model.proto.FlagOperation;
-import org.mailrewind.model.InteractionFlags;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,16 +11,19 @@ import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Placed;
 import org.mailrewind.client.proto.QuotaReservation;
+import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.StoreFlags;
 import org.mailrewind.client.proto.StoredFlags;
 import org.mailrewind.client.proto.TransferMessages;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.InteractionFlags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.ConfirmSeen;
 import org.mailrewind.model.proto.Copy;
 import org.mailrewind.model.proto.Expunge;
 import org.mailrewind.model.proto.Fetch;
+import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.Move;
 import org.mailrewind.model.proto.Purge;
@@ -38,6 +37,7 @@ import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.UidIndex;
+import org.mailrewind.store.UidRedirect;
 
 /** The writes that name existing messages. A page that names none logs no verb: it has no effect on any timeline. */
 final class MessageCommands {

@@ -1,8 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.client.proto.FailureCode;
-import org.mailrewind.client.RefusedException;
-import java.util.function.BiPredicate;
 import static org.mailrewind.client.MailboxClient.PAGE_MESSAGE_COUNT;
 
 import java.util.ArrayList;
@@ -12,9 +9,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.UidRanges;

@@ -33,7 +33,8 @@ final class FlagSearch {
 
     static void run(StoredMailbox mailbox, FindMessages request, MailboxResponse.Builder response) {
         FlagSearch search = new FlagSearch(mailbox, request);
-        response.setFoundMessages(search.findMatches().setLastUndo(mailbox.getLastUndo())).setResumeUid((int) search.resumeUid);
+        response.setFoundMessages(search.findMatches().setLastUndo(mailbox.getLastUndo()))
+                .setResumeUid((int) search.resumeUid);
     }
 
     private FoundMessages.Builder findMatches() {

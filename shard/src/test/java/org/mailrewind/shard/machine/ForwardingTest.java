@@ -1,7 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.client.proto.DeleteMailboxRequest;
-import org.mailrewind.client.proto.ControlRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.addFlags;
 import static org.mailrewind.shard.machine.Requests.expunge;
@@ -21,6 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.DeleteMailboxRequest;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.model.FeatureLevel;

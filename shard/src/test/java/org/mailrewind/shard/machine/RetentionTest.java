@@ -1,7 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.store.PartBuilder;
-import org.mailrewind.model.proto.MailboxDiff;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.addFlags;
@@ -30,10 +28,12 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.UploadChunk;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Reclaim;
 import org.mailrewind.store.Folder;
+import org.mailrewind.store.PartBuilder;
 import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;

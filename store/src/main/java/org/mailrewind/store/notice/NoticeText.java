@@ -1,9 +1,9 @@
 package org.mailrewind.store.notice;
 
-import org.mailrewind.model.proto.ChangeReason;
 import java.util.List;
 import org.mailrewind.model.WordingLayers;
 import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeReason;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.FlagSet;

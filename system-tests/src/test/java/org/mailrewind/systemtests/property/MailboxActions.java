@@ -1,8 +1,5 @@
 package org.mailrewind.systemtests.property;
 
-import org.mailrewind.systemtests.property.Observation.FolderUid;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
 import static org.mailrewind.systemtests.property.Checker.ACKNOWLEDGED_VERB_SURVIVES;
 import static org.mailrewind.systemtests.property.Checker.DELIVERY_HAPPENS_ONCE;
 import static org.mailrewind.systemtests.property.Checker.RESPONSE_EQUALS_MODEL;
@@ -16,6 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.AppendEmail;
@@ -39,6 +38,7 @@ import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.systemtests.property.Forwards.Forward;
+import org.mailrewind.systemtests.property.Observation.FolderUid;
 import org.mailrewind.systemtests.reference.Change;
 import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.Entry.Named;
@@ -310,7 +310,8 @@ final class MailboxActions {
                     // A client that has never fetched a message can name it only by its sequence number.
                     statistics.count("forwarded sequence numbers");
                 }
-                messages.putIfAbsent(key, new Resolved(named, new FolderUid(folderId, uid), forward == null ? 0 : forward.undo()));
+                messages.putIfAbsent(
+                        key, new Resolved(named, new FolderUid(folderId, uid), forward == null ? 0 : forward.undo()));
             }
         }
         return new ArrayList<>(messages.values());
