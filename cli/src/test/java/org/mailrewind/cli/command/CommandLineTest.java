@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.cli.api.Json;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.security.PasswordHashes;
 
 /** Runs commands against a mock admin API. */
@@ -119,6 +120,7 @@ class CommandLineTest {
 
     @Test
     void undoRunFollowsItsOwnUndoAndFailsIfItAborts() throws IOException {
+        addReply(200, "{'feature_level': " + FeatureLevel.LATEST.getNumber() + "}");
         addReply(
                 200,
                 "{'id': 'u4', 'state': 'replaying', 'running': true, 'verbs_per_second': 1200, 'seconds_left': 3}");
