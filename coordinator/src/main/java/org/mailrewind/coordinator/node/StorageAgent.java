@@ -72,6 +72,7 @@ public final class StorageAgent implements AutoCloseable {
     private final DelayMeter delayMeter;
     private final SlowNodes slowNodes;
     private final TopologyStore topologyStore;
+    private final NodeIdentity identity;
     private final TopologyDiscovery discovery;
     private final CoordinatorClient coordinatorClient;
     private final GroupHost groupHost;
@@ -108,6 +109,7 @@ public final class StorageAgent implements AutoCloseable {
                     .map(node -> Topologies.listAddresses(topology, Topologies.listPeers(topology, node.getId())))
                     .ifPresent(delayMeter::setPeers);
         });
+        identity = new NodeIdentity(options.directory(), raft.getAddress());
         discovery = new TopologyDiscovery(rpc, options);
         coordinatorClient = new CoordinatorClient(rpc, topologyStore::get);
         groupHost = new GroupHost(
@@ -135,6 +137,8 @@ public final class StorageAgent implements AutoCloseable {
             throws IOException {
         StorageAgent agent = new StorageAgent(options, clock, slowNodes, description, raft, rpc, shardClient, shards);
         agent.topologyStore.load();
+        agent.identity.checkAddress(agent.getTopology(), !agent.groupHost.list().isEmpty());
+        agent.identity.recordTopology(agent.getTopology());
         agent.registerMethods(server);
         CoordinatorMetrics.register(
                 registry,
@@ -256,7 +260,10 @@ public final class StorageAgent implements AutoCloseable {
             // Read first, so that the topology includes the answers of the other seeds.
             List<NodeAddress> silentSeeds = discovery.listSilentSeeds();
             Topology topology = getTopology();
-            reconciler.reconcile(topology, silentSeeds);
+            identity.recordTopology(topology);
+            if (identity.wasListed()) {
+                reconciler.reconcile(topology, silentSeeds);
+            }
             if (Topologies.hasGroupOnOneNode(topology)) {
                 discovery.querySilentSeeds(topologyStore);
             }
