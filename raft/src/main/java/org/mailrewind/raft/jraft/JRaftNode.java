@@ -101,6 +101,8 @@ public final class JRaftNode implements RaftNode {
         node.tickThread.scheduleWithFixedDelay(node::tick, tickMillis, tickMillis, TimeUnit.MILLISECONDS);
         node.maintenanceThread.scheduleWithFixedDelay(
                 () -> node.maintainLog(node::reclaimSegments), 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        node.maintenanceThread.scheduleWithFixedDelay(
+                log::persistSyncedPosition, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         long expiryMillis = settings.checkpointInterval().toMillis();
         node.maintenanceThread.scheduleWithFixedDelay(
                 () -> node.maintainLog(node::expireSegments), expiryMillis, expiryMillis, TimeUnit.MILLISECONDS);

@@ -81,7 +81,7 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
         CommitHistory history = directory.getCommitHistory();
         for (int count = 0; count < MAX_BATCH_ENTRIES && batchBytes < MAX_BATCH_BYTES && entries.hasNext(); count++) {
             batchBytes += entries.getData().remaining();
-            history.recordEntry(entries.getTerm(), entries.getIndex());
+            history.recordEntry(entries.getTerm(), entries.getIndex(), log::getEntryTerm);
             if (entries.getIndex() > lastIndex) {
                 lastIndex = entries.getIndex();
                 applyEntry(entries);

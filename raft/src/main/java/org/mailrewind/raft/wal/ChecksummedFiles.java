@@ -16,7 +16,7 @@ public final class ChecksummedFiles {
     }
 
     /** Returns the bytes of a file that holds {@code content}. */
-    public static ByteBuffer prependChecksum(byte[] content) {
+    static ByteBuffer prependChecksum(byte[] content) {
         ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + content.length).put(Integer.BYTES, content);
         return bytes.putInt(0, LogRecord.computeChecksum(bytes, 0, bytes.limit()));
     }

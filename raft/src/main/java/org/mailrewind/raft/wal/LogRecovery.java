@@ -18,8 +18,8 @@ import org.mailrewind.raft.wal.GroupIndex.Location;
 /**
  * Reads the segments at start-up and seals the last one after its last valid record.
  *
- * <p>An invalid record is a torn tail if nothing shows that it was ever synced, and damage otherwise. The log is cut
- * there in both cases, so what remains is always a state that the disk once had.
+ * <p>An invalid record is damage if a later record or the {@link SyncedPosition} shows that it was synced, and a torn
+ * tail otherwise. The log is cut there in both cases, so what remains is always a state that the disk once had.
  */
 final class LogRecovery {
     final Deque<Segment> segments = new ArrayDeque<>();
@@ -40,14 +40,16 @@ final class LogRecovery {
         this.damageListener = damageListener;
     }
 
-    void run() throws IOException {
+    void run(SyncedPosition synced) throws IOException {
         List<Long> sequences = files.listSequences();
         Ending ending = Ending.SEALED;
         long sequence = sequences.isEmpty() ? 0 : sequences.getFirst() - 1;
         while (ending == Ending.SEALED && sequences.contains(sequence + 1)) {
             ending = readSegment(++sequence);
         }
-        if (ending == Ending.DAMAGED || (!sequences.isEmpty() && sequence != sequences.getLast())) {
+        if (ending == Ending.DAMAGED
+                || (!sequences.isEmpty() && sequence != sequences.getLast())
+                || synced.isAfter(sequence, endOffset)) {
             damageListener.onDamage(
                     files.getPath(sequence) + " is damaged or lacks its successor, at offset " + endOffset,
                     findLostEntries(sequences, sequence));
@@ -65,7 +67,7 @@ final class LogRecovery {
     /** Returns each group's highest entry among the valid records that follow the damage. */
     private Map<String, LogPosition> findLostEntries(List<Long> sequences, long damagedSequence) throws IOException {
         Map<String, LogPosition> lostEntries = new HashMap<>();
-        for (long sequence : sequences.subList(sequences.indexOf(damagedSequence), sequences.size())) {
+        for (long sequence : sequences.subList(Math.max(0, sequences.indexOf(damagedSequence)), sequences.size())) {
             ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(files.getPath(sequence)));
             if (content.limit() < Segment.HEADER_BYTES + LogRecord.HEADER_BYTES) {
                 continue;
@@ -91,7 +93,7 @@ final class LogRecovery {
                 files.quarantine(sequence);
             }
         }
-        if (lastKept == damagedSequence) {
+        if (!segments.isEmpty() && lastKept == damagedSequence) {
             Files.copy(files.getPath(lastKept), files.getQuarantinePath(lastKept), StandardCopyOption.REPLACE_EXISTING);
         }
     }

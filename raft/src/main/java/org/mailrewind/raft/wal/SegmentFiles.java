@@ -77,6 +77,8 @@ final class SegmentFiles {
         long size = spare.toFile().length();
         if (size < segmentBytes && !recycled.isEmpty()) {
             Files.move(recycled.removeLast(), spare, StandardCopyOption.ATOMIC_MOVE);
+            // Otherwise a power loss could leave the file's new header under its old segment's name.
+            DurableFiles.sync(directory);
             size = Files.size(spare);
         }
         if (size >= segmentBytes) {

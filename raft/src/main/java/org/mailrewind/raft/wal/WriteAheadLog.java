@@ -45,6 +45,7 @@ public final class WriteAheadLog implements Closeable {
     }
 
     private final SegmentFiles files;
+    private final PositionFile syncedFile;
     private final int segmentBytes;
     private final Timer syncTimer;
     private final Map<String, GroupIndex> groups;
@@ -63,7 +64,8 @@ public final class WriteAheadLog implements Closeable {
     private boolean syncInProgress;
     private @Nullable IOException failure;
 
-    private WriteAheadLog(SegmentFiles files, int segmentBytes, LogRecovery recovery, MeterRegistry registry) {
+    private WriteAheadLog(SegmentFiles files, PositionFile syncedFile, int segmentBytes, LogRecovery recovery, MeterRegistry registry) {
+        this.syncedFile = syncedFile;
         this.files = files;
         this.segmentBytes = segmentBytes;
         this.groups = new ConcurrentHashMap<>(recovery.groups);
@@ -82,8 +84,9 @@ public final class WriteAheadLog implements Closeable {
             throws IOException {
         SegmentFiles files = new SegmentFiles(directory, segmentBytes);
         LogRecovery recovery = new LogRecovery(files, damageListener);
-        recovery.run();
-        WriteAheadLog log = new WriteAheadLog(files, segmentBytes, recovery, registry);
+        PositionFile syncedFile = new PositionFile(directory.resolve("synced"));
+        recovery.run(SyncedPosition.readFrom(syncedFile));
+        WriteAheadLog log = new WriteAheadLog(files, syncedFile, segmentBytes, recovery, registry);
         files.fillSpare();
         log.lock.lock();
         try {
@@ -91,6 +94,7 @@ public final class WriteAheadLog implements Closeable {
         } finally {
             log.lock.unlock();
         }
+        log.persistSyncedPosition();
         for (Map.Entry<String, GroupIndex> group : log.groups.entrySet()) {
             long lastIndex = group.getValue().getLastContiguousIndex();
             if (lastIndex != group.getValue().getLastIndex()) {
@@ -164,6 +168,11 @@ public final class WriteAheadLog implements Closeable {
         }
     }
 
+    /** Makes the loss of the records synced so far detectable even after a power loss. Call it periodically. */
+    public void persistSyncedPosition() {
+        syncedFile.syncContent();
+    }
+
     /** May release the lock while it waits. A record larger than a segment gets one of its own. */
     private void ensureSpace(int recordBytes) throws IOException {
         checkUsable();
@@ -200,6 +209,7 @@ public final class WriteAheadLog implements Closeable {
         segments.add(segment);
         writtenOffset = Segment.HEADER_BYTES;
         syncedOffset = Segment.HEADER_BYTES;
+        new SyncedPosition(segment.sequence, syncedOffset).writeTo(syncedFile);
         for (GroupIndex index : groups.values()) {
             append(index.createStateRecord());
         }
@@ -265,7 +275,7 @@ public final class WriteAheadLog implements Closeable {
         currentSyncEnded = coveredWriters;
         syncingRecordCount = appendedRecordCount;
         syncInProgress = true;
-        IOException syncFailure = syncWithoutLock(segment);
+        IOException syncFailure = syncWithoutLock(segment, offset);
         syncInProgress = false;
         if (syncFailure != null) {
             throw recordFailure(syncFailure);
@@ -276,12 +286,13 @@ public final class WriteAheadLog implements Closeable {
         currentSyncEnded.signalAll();
     }
 
-    private @Nullable IOException syncWithoutLock(Segment segment) {
+    private @Nullable IOException syncWithoutLock(Segment segment, int endOffset) {
         lock.unlock();
         try {
             long startNanos = System.nanoTime();
             segment.sync();
             syncTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            new SyncedPosition(segment.sequence, endOffset).writeTo(syncedFile);
             return null;
         } catch (IOException e) {
             return e;
@@ -401,5 +412,6 @@ public final class WriteAheadLog implements Closeable {
         for (Segment segment : segments) {
             segment.close();
         }
+        syncedFile.close();
     }
 }

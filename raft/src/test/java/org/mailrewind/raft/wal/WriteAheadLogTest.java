@@ -98,7 +98,10 @@ class WriteAheadLogTest {
     @Test
     void cutsATornTailEvenWhenLaterSectorsReachedTheDisk() throws IOException {
         append("a", "synced");
+        byte[] syncedPosition = Files.readAllBytes(directory.resolve("synced"));
         append("a", "torn", "intact");
+        // A sync that a power loss interrupts does not advance the position.
+        Files.write(directory.resolve("synced"), syncedPosition);
         damageValue("torn");
         reopenLog();
         append("a", "next");
@@ -132,6 +135,32 @@ class WriteAheadLogTest {
         reopenLog();
         assertThat(damageReports).hasSize(1);
         assertThat(readAll("a")).hasSize(segmentPosition);
+    }
+
+    @Test
+    void reportsDamageToTheLastSyncedRecord() throws IOException {
+        append("a", "first");
+        append("a", "last");
+        damageValue("last");
+        reopenLog();
+        assertThat(readAll("a")).containsExactly("first");
+        reopenLog();
+        assertThat(damageReports).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void reportsMissingLastSegments(int missingCount) throws IOException {
+        for (int i = 0; i < 4; i++) {
+            append("a", "x".repeat(SEGMENT_BYTES / 2));
+        }
+        for (Path segment : listFiles(".wal").reversed().subList(0, missingCount)) {
+            Files.delete(segment);
+        }
+        reopenLog();
+        assertThat(readAll("a")).hasSize(4 - missingCount);
+        reopenLog();
+        assertThat(damageReports).hasSize(1);
     }
 
     @Test
