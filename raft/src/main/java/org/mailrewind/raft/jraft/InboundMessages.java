@@ -124,8 +124,18 @@ final class InboundMessages {
             if (context.disk().isExhausted() && !request.getData().isEmpty()) {
                 return DISK_FULL;
             }
-            return replica.node.handleAppendEntriesRequest(replica.applyPacer.pace(request), done);
+            return replica.node.handleAppendEntriesRequest(replica.applyPacer.pace(matchCompactedEntry(replica, request)), done);
         });
+    }
+
+    /**
+     * Every leader holds the entries of this replica's checkpoint, so they match. The library would compare the term of a
+     * dropped entry to 0 and refuse it, and a leader whose own checkpoint is older would never advance.
+     */
+    private static AppendEntriesRequest matchCompactedEntry(Incarnation<?, ?> replica, AppendEntriesRequest request) {
+        return replica.node.getLogManager().isCompacted(request.getPrevLogIndex())
+                ? request.toBuilder().setPrevLogTerm(0).build()
+                : request;
     }
 
     private CompletableFuture<RequestVoteResponse> handleVoteRequest(RequestVoteRequest request) {

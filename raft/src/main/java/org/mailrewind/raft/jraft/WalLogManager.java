@@ -158,7 +158,7 @@ final class WalLogManager implements LogManager {
             }
             lastIndex = index;
             // Submitted even without new entries, since the earlier copies of duplicates may not be durable yet.
-            submit(() -> stored.append(added), status -> finishAppend(added, done, status));
+            submit(() -> stored.append(added), status -> finishAppend(added, proposed, done, status));
             resumed = List.copyOf(waiters.values());
             waiters.clear();
         }
@@ -182,14 +182,19 @@ final class WalLogManager implements LogManager {
         return List.of();
     }
 
-    private void finishAppend(List<LogEntry> entries, StableClosure done, Status status) {
+    private void finishAppend(List<LogEntry> entries, boolean proposed, StableClosure done, Status status) {
         if (status.isOk()) {
             synchronized (this) {
                 tail.markDurable(entries);
                 tail.evict(appliedIndex, replicatedIndex);
             }
         }
-        listener.runCallback(() -> done.run(status));
+        listener.runCallback(() -> {
+            // The library counts a leader's own write by index alone, which a later term may have given to another entry.
+            if (!proposed || !status.isOk() || log.getTerm() <= entries.getFirst().getId().getTerm()) {
+                done.run(status);
+            }
+        });
     }
 
     /** The caller holds the monitor, so the disk sees the changes in the order in which the memory did. */
@@ -223,6 +228,11 @@ final class WalLogManager implements LogManager {
     /** Returns the last index that the latest durable checkpoint includes, or 0. */
     synchronized long getCheckpointIndex() {
         return checkpointId.getIndex();
+    }
+
+    /** Returns whether the checkpoint includes entry {@code index}, and its term is no longer known. */
+    synchronized boolean isCompacted(long index) {
+        return index < checkpointId.getIndex() && getTerm(index) == 0;
     }
 
     /** Removes the entries before {@code firstIndexKept}, if the latest checkpoint includes them. */

@@ -1,5 +1,7 @@
 package org.mailrewind.raft.jraft;
 
+import org.mailrewind.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.raft.jraft.RecoveryTest.assertNoLeader;
 import static org.mailrewind.raft.jraft.TestCluster.NO_DEMOTION;
@@ -186,6 +188,42 @@ class OutdatedReplicaTest {
         stale.group.forceRecover().join();
         cluster.changeReplicas(cluster.nodes);
         cluster.waitForValues("old");
+    }
+
+    /** A leader that found the log empty during an install continues after its own checkpoint, which may be older. */
+    @Test
+    void entryBelowTheFollowersCheckpointMatches() throws IOException {
+        startCluster(3);
+        Node leader = cluster.waitForLeader();
+        Node follower = cluster.listOthers(leader).getFirst();
+        long oldIndex = leader.group.getStatus().lastLogIndex();
+        long oldTerm = leader.group.getStatus().lastLogTerm();
+        follower.group.writeCheckpoint().join();
+        cluster.append("new");
+        cluster.waitForValues("old", "new");
+        follower.group.writeCheckpoint().join();
+        AppendEntriesRequest request = AppendEntriesRequest.newBuilder()
+                .setGroupId(TestCluster.GROUP)
+                .setServerId(leader.address.toString())
+                .setPeerId(follower.address.toString())
+                .setTerm(leader.group.getTerm())
+                .setPrevLogIndex(oldIndex)
+                .setPrevLogTerm(oldTerm)
+                .setCommittedIndex(0)
+                .build();
+
+        try (RpcClient client = cluster.network.newClient(cluster.addNode().address)) {
+            waitUntil("a match", () -> {
+                Node current = cluster.waitForLeader();
+                AppendEntriesRequest currentRequest = request.toBuilder()
+                        .setServerId(current.address.toString())
+                        .setTerm(current.group.getTerm())
+                        .build();
+                return client.call(follower.address, LibraryProtocol.APPEND_ENTRIES, currentRequest, Duration.ofSeconds(30))
+                        .join()
+                        .getSuccess();
+            });
+        }
     }
 
     @Test

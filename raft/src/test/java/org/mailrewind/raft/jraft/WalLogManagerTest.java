@@ -105,7 +105,7 @@ class WalLogManagerTest implements WalLogManager.Listener {
         });
     }
 
-    /** Appends as a follower. Each entry's payload is "index:term". */
+    /** Appends as a follower or, with index 0, as a leader. Each entry's payload is "index:term". */
     private CompletableFuture<Status> append(long firstIndex, long... terms) {
         List<LogEntry> entries = new ArrayList<>();
         for (long term : terms) {
@@ -167,6 +167,17 @@ class WalLogManagerTest implements WalLogManager.Listener {
         reopenManager();
         assertThat(readPayloads()).containsExactly("1:1", "2:1", "3:2");
         assertThat(manager.getLastLogId(true)).isEqualTo(new LogId(3, 2));
+    }
+
+    @Test
+    void proposalIsNotCountedOnceItsTermHasEnded() throws IOException {
+        blockWriter();
+        CompletableFuture<Status> outdated = append(0, 1);
+        log.openGroup("group").storeVote(2, "");
+        CompletableFuture<Status> current = append(0, 2);
+        writerReleased.complete(null);
+        assertThat(current.join().isOk()).isTrue();
+        assertThat(outdated).isNotDone();
     }
 
     @Test
