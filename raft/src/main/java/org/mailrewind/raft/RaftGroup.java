@@ -1,5 +1,6 @@
 package org.mailrewind.raft;
 
+import org.mailrewind.raft.fence.Epochs;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
@@ -20,9 +21,6 @@ import org.mailrewind.rpc.NodeAddress;
 public interface RaftGroup<A, R> {
     /** The largest command. Commands above 256 KiB delay their group and should be rare. */
     int MAX_COMMAND_BYTES = 8 << 20;
-
-    /** The bits of a term from this one up count forced recoveries. */
-    int RECOVERY_EPOCH_SHIFT = 32;
 
     /** Returns the identifier passed to {@link RaftNode#startGroup}. */
     String getId();
@@ -65,7 +63,7 @@ public interface RaftGroup<A, R> {
 
     /** Returns the number of {@linkplain #forceRecover() forced recoveries} that preceded {@code term}. */
     static long getRecoveryEpoch(long term) {
-        return term >> RECOVERY_EPOCH_SHIFT;
+        return Epochs.countRecoveries(term);
     }
 
     /** Returns a point-in-time description of this replica. */
@@ -107,13 +105,24 @@ public interface RaftGroup<A, R> {
      * Overrides the recovery fence and makes this replica the only voter, for a group whose other voters are lost for
      * good. <b>Acknowledged entries that this replica lacks are lost.</b> Call it on the survivor with the highest
      * (lastLogTerm, lastLogIndex), then {@link #changeReplicas}. Completes when this replica leads. The
-     * other replicas discard their data when they return. If the group has a leader, nothing changes, and the call
+     * other replicas then have a {@linkplain #hasConflictingHistory conflicting history}. If the group has a leader, nothing changes, and the call
      * acts as a {@link #readBarrier}.
      *
      * <p>A damaged replica keeps what is {@linkplain StateMachine#salvage readable}. If that fails, so does the call,
      * and the replica's status shows an empty log from then on.
      */
     CompletableFuture<Void> forceRecover();
+
+    /** Returns whether this replica is out of service, with its data, because its history differs from the group's. */
+    default boolean hasConflictingHistory() {
+        return false;
+    }
+
+    /**
+     * Discards this replica's data if its history conflicts with that of the leader of {@code leaderTerm}, from which it
+     * then copies the group. <b>Acknowledged entries that the leader lacks are lost.</b>
+     */
+    default void discardConflictingHistory(long leaderTerm) {}
 
     /** Writes a checkpoint now and cuts the log. Checkpoints also happen by themselves as the log grows. */
     CompletableFuture<Void> writeCheckpoint();

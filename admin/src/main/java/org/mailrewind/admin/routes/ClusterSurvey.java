@@ -40,7 +40,7 @@ final class ClusterSurvey {
         }
 
         boolean isDamaged() {
-            return report.getDamaged() || report.getOutOfService();
+            return (report.getDamaged() || report.getOutOfService()) && !report.getConflicting();
         }
     }
 

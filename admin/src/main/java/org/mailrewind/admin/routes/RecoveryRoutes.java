@@ -1,5 +1,8 @@
 package org.mailrewind.admin.routes;
 
+import org.mailrewind.coordinator.proto.ForceRecoverResponse;
+import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
+import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -36,10 +39,14 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final String RISK =
-            "Each group restarts from the one replica named here. Every acknowledged write that only"
-                    + " the unreachable replicas hold is lost for good, and an undo in progress may be affected. Empty the data"
+            "Each group continues from the one replica named here. Every acknowledged write that only"
+                    + " the unreachable and the discarded replicas hold is lost for good, and an undo in progress may be affected. Empty the data"
                     + " directories of the unreachable nodes before you start them again. A damaged replica also loses"
                     + " its unreadable data. Run `cluster resume` first: it restarts the groups that still have an intact majority.";
+
+    /** A group continues from {@code survivor}, and the replicas in {@code discarded} copy it anew. */
+    private record Recovery(
+            int group, ClusterSurvey.Replica survivor, boolean leaderless, List<ClusterSurvey.Replica> discarded) {}
 
     public void register(Router router) {
         router.addAction("POST", "/cluster/resume", this::resumeGroups);
@@ -129,61 +136,124 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                 .toList();
         if (groups.isEmpty()) {
             // A group whose replicas all answer without a failure elects a leader by itself.
-            groups = listLeaderlessGroups(survey).stream()
-                    .filter(group -> !survey.listMissingNodes(group).isEmpty() || survey.hasFailedReplica(group))
+            groups = Arrays.stream(Topologies.listGroups(survey.getTopology()))
+                    .filter(group -> survey.findLeader(group).isPresent()
+                            ? !listConflictingReplicas(survey, group).isEmpty()
+                            : !survey.listMissingNodes(group).isEmpty() || survey.hasFailedReplica(group))
+                    .boxed()
                     .toList();
         }
-        List<ClusterSurvey.Replica> survivors = groups.stream()
-                .map(group -> chooseSurvivor(survey, group, fields.findText("from")))
+        List<Recovery> recoveries = groups.stream()
+                .map(group -> planRecovery(survey, group, fields.findText("from")))
                 .toList();
-        boolean apply = fields.getBoolean("accept_data_loss", false) && !survivors.isEmpty();
+        boolean apply = fields.getBoolean("accept_data_loss", false) && !recoveries.isEmpty();
         if (apply) {
-            recover(request, survivors);
+            recover(request, recoveries);
         }
         return Json.createObject()
                 .put("applied", apply)
                 .put("risk", RISK)
-                .set(
-                        "groups",
-                        Json.toArray(
-                                survivors,
-                                survivor -> Json.createObject()
-                                        .put(
-                                                "group",
-                                                formatGroup(survivor.report().getGroup()))
-                                        .put("survivor", survivor.getNodeName())
-                                        .put("damaged", survivor.isDamaged())
-                                        .set(
-                                                "unreachable",
-                                                Json.toArray(survey.listMissingNodes(
-                                                        survivor.report().getGroup())))));
+                .set("groups", Json.toArray(recoveries, recovery -> describeRecovery(survey, recovery)));
     }
 
-    private void recover(Request request, List<ClusterSurvey.Replica> survivors) throws InterruptedException {
-        String detail = survivors.stream()
-                .map(survivor -> formatGroup(survivor.report().getGroup()) + " from " + survivor.getNodeName())
+    private static ObjectNode describeRecovery(ClusterSurvey survey, Recovery recovery) {
+        ObjectNode result = Json.createObject()
+                .put("group", formatGroup(recovery.group()))
+                .put("survivor", recovery.survivor().getNodeName())
+                .put("damaged", recovery.survivor().isDamaged());
+        result.set("unreachable", Json.toArray(survey.listMissingNodes(recovery.group())));
+        return result.set(
+                "discarded",
+                Json.toArray(recovery.discarded().stream()
+                        .map(ClusterSurvey.Replica::getNodeName)
+                        .toList()));
+    }
+
+    private static List<ClusterSurvey.Replica> listConflictingReplicas(ClusterSurvey survey, int group) {
+        return survey.listReplicas(group).stream()
+                .filter(replica -> replica.report().getConflicting())
+                .toList();
+    }
+
+    private static Recovery planRecovery(ClusterSurvey survey, int group, Optional<String> nodeName) {
+        Optional<ClusterSurvey.Replica> leader = survey.findLeader(group);
+        if (leader.isEmpty()) {
+            ClusterSurvey.Replica survivor = chooseSurvivor(survey, group, nodeName);
+            return new Recovery(
+                    group,
+                    survivor,
+                    true,
+                    survey.listReplicas(group).stream()
+                            .filter(replica -> !replica.equals(survivor))
+                            .toList());
+        }
+        String name = Topologies.describeGroup(group);
+        List<ClusterSurvey.Replica> conflicting = listConflictingReplicas(survey, group);
+        if (conflicting.isEmpty()) {
+            throw new ApiException(ApiException.Code.CONFLICT, name + " has a leader and needs no forced recovery");
+        }
+        if (conflicting.stream().anyMatch(replica -> nodeName.equals(Optional.of(replica.getNodeName())))) {
+            throw new ApiException(
+                    ApiException.Code.CONFLICT,
+                    name + " has a leader with another history than " + nodeName.orElseThrow()
+                            + "; stop the nodes that serve it first");
+        }
+        return new Recovery(group, leader.get(), false, conflicting);
+    }
+
+    private void recover(Request request, List<Recovery> recoveries) throws InterruptedException {
+        String detail = recoveries.stream()
+                .map(recovery -> formatGroup(recovery.group()) + " from " + recovery.survivor().getNodeName())
                 .collect(Collectors.joining(", "));
         LOG.warn("{} forces the recovery of: {}", request.getActor(), detail);
-        CompletableFuture.allOf(survivors.stream()
-                        .map(survivor -> rpc.call(
-                                Topologies.getAddress(survivor.node()),
-                                NodeMethods.FORCE_RECOVER,
-                                ForceRecoverRequest.newBuilder()
-                                        .setGroup(survivor.report().getGroup())
-                                        .build(),
-                                RECOVERY_TIMEOUT))
+        CompletableFuture.allOf(recoveries.stream()
+                        .map(recovery -> forceElection(recovery).thenCompose(term -> discardHistories(recovery, term)))
                         .toArray(CompletableFuture[]::new))
                 .join();
 
         recordAction(request, "cluster force-recover", detail);
     }
 
+    /** Completes with the term that the survivor leads. */
+    private CompletableFuture<Long> forceElection(Recovery recovery) {
+        if (!recovery.leaderless()) {
+            return CompletableFuture.completedFuture(recovery.survivor().report().getTerm());
+        }
+        return rpc.call(
+                        Topologies.getAddress(recovery.survivor().node()),
+                        NodeMethods.FORCE_RECOVER,
+                        ForceRecoverRequest.newBuilder().setGroup(recovery.group()).build(),
+                        RECOVERY_TIMEOUT)
+                .thenApply(ForceRecoverResponse::getTerm);
+    }
+
+    /** A replica that misses the request keeps its data, and {@code cluster status} then names its conflict. */
+    private CompletableFuture<Void> discardHistories(Recovery recovery, long leaderTerm) {
+        DiscardHistoryRequest request = DiscardHistoryRequest.newBuilder()
+                .setGroup(recovery.group())
+                .setLeaderTerm(leaderTerm)
+                .build();
+        return CompletableFuture.allOf(recovery.discarded().stream()
+                .filter(_ -> leaderTerm > 0)
+                .map(replica -> rpc.call(
+                                Topologies.getAddress(replica.node()),
+                                NodeMethods.DISCARD_HISTORY,
+                                request,
+                                Backend.SHARD_TIMEOUT)
+                        .exceptionally(failure -> {
+                            LOG.warn(
+                                    "{} did not discard its replica of {}: {}",
+                                    replica.getNodeName(),
+                                    Topologies.describeGroup(recovery.group()),
+                                    failure.toString());
+                            return DiscardHistoryResponse.getDefaultInstance();
+                        }))
+                .toArray(CompletableFuture[]::new));
+    }
+
     /** Returns the replica with the most current log, and among equals one without damage. */
     private static ClusterSurvey.Replica chooseSurvivor(ClusterSurvey survey, int group, Optional<String> nodeName) {
         String name = Topologies.describeGroup(group);
-        if (survey.findLeader(group).isPresent()) {
-            throw new ApiException(ApiException.Code.CONFLICT, name + " has a leader and needs no forced recovery");
-        }
         return survey.listReplicas(group).stream()
                 .filter(replica -> nodeName.map(replica.getNodeName()::equals).orElse(true))
                 .max(Comparator.comparingLong((ClusterSurvey.Replica replica) ->

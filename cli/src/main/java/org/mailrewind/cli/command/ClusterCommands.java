@@ -216,7 +216,7 @@ final class ClusterCommands extends BaseCommand {
                             names = "--group",
                             paramLabel = "GROUP",
                             description =
-                                    "A shard number or `coordinator`. Repeatable. Default: every leaderless group.")
+                                    "A shard number or `coordinator`. Repeatable. Default: every group without a leader or with a conflicting replica.")
                     @Nullable
                     List<String> groups,
             @Option(
@@ -237,7 +237,7 @@ final class ClusterCommands extends BaseCommand {
         printResult(
                 plan,
                 _ -> formatFields(plan, "applied", "risk")
-                        + formatTable(plan.path("groups"), "group", "survivor", "damaged", "unreachable"));
+                        + formatTable(plan.path("groups"), "group", "survivor", "damaged", "unreachable", "discarded"));
         if (!accepted && !plan.path("groups").isEmpty()) {
             getErrorOutput()
                     .println(

@@ -89,6 +89,7 @@ final class LocalReplica {
                 .setFailure(group.findFailure().orElse(""))
                 .setOutOfService(status.role() == GroupStatus.Role.RECOVERING)
                 .setDamaged(group.isDamaged())
+                .setConflicting(group.hasConflictingHistory())
                 .setLastLogTerm(status.lastLogTerm())
                 .setLastLogIndex(status.lastLogIndex())
                 .setMembershipSettled(leader && !changing && listMembers(status).equals(Set.copyOf(required)))

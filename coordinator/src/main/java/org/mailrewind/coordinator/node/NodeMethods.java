@@ -1,5 +1,7 @@
 package org.mailrewind.coordinator.node;
 
+import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
+import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import java.time.Duration;
 import org.mailrewind.coordinator.proto.ClockRequest;
 import org.mailrewind.coordinator.proto.ClockResponse;
@@ -33,6 +35,9 @@ public final class NodeMethods {
             .withTrafficClass(TrafficClass.CONTROL);
     public static final RpcMethod<ForceRecoverRequest, ForceRecoverResponse> FORCE_RECOVER =
             RpcMethod.of("node.ForceRecover", ForceRecoverRequest.parser(), ForceRecoverResponse.parser());
+
+    public static final RpcMethod<DiscardHistoryRequest, DiscardHistoryResponse> DISCARD_HISTORY =
+            RpcMethod.of("node.DiscardHistory", DiscardHistoryRequest.parser(), DiscardHistoryResponse.parser());
 
     static final RpcMethod<ClockRequest, ClockResponse> GET_CLOCK = RpcMethod.of(
                     "node.GetClock", ClockRequest.parser(), ClockResponse.parser())

@@ -1,5 +1,7 @@
 package org.mailrewind.coordinator.node;
 
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -209,12 +211,15 @@ public final class StorageAgent implements AutoCloseable {
                 _ -> CompletableFuture.supplyAsync(this::createStatus, Thread::startVirtualThread));
         server.register(NodeMethods.HEARTBEAT, this::answerHeartbeat);
         server.register(NodeMethods.COORDINATOR, this::answerCoordinatorRequest);
-        server.register(
-                NodeMethods.FORCE_RECOVER,
-                request -> reconciler
-                        .getGroup(request.getGroup())
-                        .forceRecover()
-                        .thenApply(_ -> ForceRecoverResponse.getDefaultInstance()));
+        server.register(NodeMethods.FORCE_RECOVER, request -> {
+            RaftGroup<?, ?> group = reconciler.getGroup(request.getGroup());
+            return group.forceRecover()
+                    .thenApply(_ -> ForceRecoverResponse.newBuilder().setTerm(group.getTerm()).build());
+        });
+        server.register(NodeMethods.DISCARD_HISTORY, request -> {
+            reconciler.getGroup(request.getGroup()).discardConflictingHistory(request.getLeaderTerm());
+            return completedFuture(DiscardHistoryResponse.getDefaultInstance());
+        });
         server.register(
                 NodeMethods.RESUME,
                 request -> completedFuture(ResumeResponse.newBuilder()

@@ -12,6 +12,13 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
         return isAtLeast(other) ? this : other;
     }
 
+    /** Returns whether no log can hold both this entry and {@code other}, since terms never fall along a log. */
+    public boolean contradicts(LogPosition other) {
+        return term > 0
+                && other.term > 0
+                && (term > other.term ? index <= other.index : term < other.term && index >= other.index);
+    }
+
     @Override
     public int compareTo(LogPosition other) {
         return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);

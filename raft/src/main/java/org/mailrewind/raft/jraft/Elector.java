@@ -1,5 +1,7 @@
 package org.mailrewind.raft.jraft;
 
+import java.util.stream.Collectors;
+import org.mailrewind.raft.fence.Epochs;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +57,9 @@ final class Elector {
     /** A replica with more unapplied entries, as after a restart, would take seconds to serve as the leader. */
     private static final long MAX_PREFERRED_UNAPPLIED_ENTRIES = 1000;
 
+    /** Keeps a resumed majority from reusing terms that only the missing voter knows, if a disk was restored after all. */
+    private static final long SKIPPED_TERMS_AT_RESUME = 1 << 16;
+
     private static final int MAX_BACKOFF_FACTOR = 8;
     /** After 5 s without a leader, a replica probes once a second, or when a peer probes it. */
     private static final int EAGER_PROBING_TICKS = 50;
@@ -71,6 +76,7 @@ final class Elector {
     private final PatchedNodeImpl node;
     private final BooleanSupplier storageAllowsCampaign;
     private final Supplier<StorageState> storageState;
+    private final HistoryGuard historyGuard;
     /** Peers that addressed this group; an empty or outdated replica learns the voters from them. */
     private final Set<NodeAddress> contacts = new LinkedHashSet<>();
 
@@ -95,13 +101,16 @@ final class Elector {
     private long earliestGrantTick;
 
     private long highestTerm;
+    private boolean termsSkipped;
     private int failedCampaignCount;
 
     Elector(
             NodeContext context,
             PatchedNodeImpl node,
             BooleanSupplier storageAllowsCampaign,
-            Supplier<StorageState> storageState) {
+            Supplier<StorageState> storageState,
+            HistoryGuard historyGuard) {
+        this.historyGuard = historyGuard;
         this.storageState = storageState;
         this.context = context;
         this.node = node;
@@ -123,6 +132,11 @@ final class Elector {
         return Math.max(
                 Math.max(highestTerm, fence.getTermFloor()),
                 Math.max(node.getTerm(), node.getLastEntry().term()));
+    }
+
+    /** See {@link HistoryGuard#admitTerm}. */
+    boolean admitTerm(long term, boolean senderLeads) {
+        return term == node.getTerm() || historyGuard.admitTerm(getHighestTerm(), fence.lifted(), term, senderLeads);
     }
 
     List<NodeAddress> listAwaitedVoters() {
@@ -176,6 +190,10 @@ final class Elector {
                             : "it is empty or has lost data");
         }
         replaceFence(fence.acceptMajority(own));
+        if (!termsSkipped) {
+            termsSkipped = true;
+            highestTerm = getHighestTerm() + SKIPPED_TERMS_AT_RESUME;
+        }
         lastActivityTick = tick;
         return Optional.empty();
     }
@@ -291,6 +309,7 @@ final class Elector {
         lastHeartbeatTick = tick;
         lastActivityTick = tick;
         failedCampaignCount = 0;
+        termsSkipped = false;
         earliestGrantTick = 0;
         grantTicks.clear();
     }
@@ -369,7 +388,7 @@ final class Elector {
             forgetLeader();
         }
         grantTicks.remove(peer);
-        if (response != null && response.getRunning()) {
+        if (response != null && response.getRunning() && admitResponse(peer, response)) {
             highestTerm = Math.max(highestTerm, response.getTerm());
             ReplicaReport report = new ReplicaReport(
                     response.getTerm(),
@@ -392,6 +411,25 @@ final class Elector {
             }
         }
         campaignIfSupported();
+    }
+
+    /** Returns whether {@code response} describes this replica's history. */
+    private boolean admitResponse(NodeAddress peer, ProbeResponse response) {
+        if (admitTerm(response.getTerm(), response.getLeader())) {
+            return fence.lifted()
+                    || response.getFirstIndexesByTermMap().entrySet().stream()
+                            .allMatch(start -> historyGuard.admitEntry(
+                                    new LogPosition(start.getKey(), start.getValue()), () -> true));
+        }
+        if (Epochs.countRecoveries(response.getTerm()) < Epochs.countRecoveries(getHighestTerm())) {
+            // The peer has answered, and holds nothing of this history.
+            List<NodeAddress> hosts =
+                    response.getHostsList().stream().map(NodeAddress::parse).toList();
+            ReplicaReport report = new ReplicaReport(
+                    0, LogPosition.EMPTY, List.of(), true, LogPosition.EMPTY, LogPosition.EMPTY, true, hosts);
+            replaceFence(fence.withReport(peer, report, createOwnReport()));
+        }
+        return false;
     }
 
     private void campaignIfSupported() {
@@ -456,6 +494,11 @@ final class Elector {
                 .setCommittedIndex(own.committedEntry().index())
                 .setStartedEmpty(own.startedEmpty())
                 .addAllHosts(own.hosts().stream().map(NodeAddress::toString).toList())
+                .putAllFirstIndexesByTerm(
+                        leading
+                                ? historyGuard.commits().listTermStarts().stream()
+                                        .collect(Collectors.toMap(LogPosition::term, LogPosition::index))
+                                : Map.of())
                 .setLeader(leading)
                 .setWouldVote(!leading
                         && leader == null
@@ -483,7 +526,7 @@ final class Elector {
     /** Returns whether the library may decide on the vote. If so, the candidate gets time to finish its election. */
     synchronized boolean onVoteRequest(RequestVoteRequest request) {
         LogPosition candidateEntry = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
-        if (!refreshFence(node.getTerm()).allowsVote(request.getTerm(), candidateEntry)) {
+        if (!admitTerm(request.getTerm(), false) || !refreshFence(node.getTerm()).allowsVote(request.getTerm(), candidateEntry)) {
             return false;
         }
         if (request.getTerm() > node.getTerm()) {
@@ -499,6 +542,6 @@ final class Elector {
     /** Returns whether this replica accepts the leadership that the leader of {@code term} hands over. */
     synchronized boolean onHandOver(long term) {
         deferCampaign(context.getElectionTicks());
-        return mayCampaign(term + 1);
+        return admitTerm(term, true) && mayCampaign(term + 1);
     }
 }

@@ -24,6 +24,7 @@ final class GroupDirectory {
     private static final String VERIFICATION_DIRECTORY = "verifying";
     private static final String STARTED_EMPTY_MARKER = "started-empty";
     private static final String DIVERGED_MARKER = "diverged";
+    private static final String CONFLICTING_MARKER = "conflicting";
 
     private final Path root;
     private final CommitHistory commitHistory;
@@ -139,7 +140,24 @@ final class GroupDirectory {
     }
 
     void clearDivergedMarker() throws IOException {
-        Files.deleteIfExists(root.resolve(DIVERGED_MARKER));
+        deleteMarker(DIVERGED_MARKER);
+    }
+
+    /** Records that the data belongs to another history than the group's, and stays until an operator decides. */
+    void markConflicting() throws IOException {
+        createMarker(CONFLICTING_MARKER);
+    }
+
+    boolean isConflicting() {
+        return Files.exists(root.resolve(CONFLICTING_MARKER));
+    }
+
+    void clearConflictingMarker() throws IOException {
+        deleteMarker(CONFLICTING_MARKER);
+    }
+
+    private void deleteMarker(String name) throws IOException {
+        Files.deleteIfExists(root.resolve(name));
         DurableFiles.sync(root);
     }
 

@@ -118,7 +118,8 @@ final class InboundMessages {
             }
         };
         return dispatch(request.getGroupId(), AppendEntriesResponse.class, scheduler, (replica, done) -> {
-            if (!replica.elector.getFence().allowsAcknowledgement(request.getTerm())) {
+            if (!admitLeader(replica, request.getTerm())
+                    || !replica.historyGuard.admitEntries(request, () -> request.getTerm() >= replica.node.getTerm())) {
                 return FENCED;
             }
             if (context.disk().isExhausted() && !request.getData().isEmpty()) {
@@ -163,9 +164,19 @@ final class InboundMessages {
                 request.getGroupId(),
                 InstallSnapshotResponse.class,
                 InboundMessages::scheduleBlocking,
-                (replica, done) -> replica.elector.getFence().allowsAcknowledgement(request.getTerm())
+                (replica, done) -> admitLeader(replica, request.getTerm()) && admitCheckpoint(replica, request)
                         ? replica.node.handleInstallSnapshot(request, done)
                         : FENCED);
+    }
+
+    private static boolean admitLeader(Incarnation<?, ?> replica, long term) {
+        return replica.elector.admitTerm(term, true) && replica.elector.getFence().allowsAcknowledgement(term);
+    }
+
+    private static boolean admitCheckpoint(Incarnation<?, ?> replica, InstallSnapshotRequest request) {
+        LogPosition entry = new LogPosition(
+                request.getMeta().getLastIncludedTerm(), request.getMeta().getLastIncludedIndex());
+        return replica.historyGuard.admitEntry(entry, () -> request.getTerm() >= replica.node.getTerm());
     }
 
     private CompletableFuture<GetFileResponse> handleGetFile(GetFileRequest request) {
@@ -195,7 +206,7 @@ final class InboundMessages {
         for (HeartbeatRequest.Group group : request.getGroupsList()) {
             HeartbeatResponse.Group.Builder answer = HeartbeatResponse.Group.newBuilder();
             Incarnation<?, ?> replica = findRunning(group.getId());
-            if (replica != null) {
+            if (replica != null && replica.elector.admitTerm(group.getTerm(), true)) {
                 answer.setAcknowledged(replica.elector.onHeartbeat(leader, group.getTerm()))
                         .setFenced(replica.isFenced() || context.syncMonitor().isLate())
                         .setLastLogIndex(replica.node.getLastIndex())
@@ -203,7 +214,7 @@ final class InboundMessages {
                         .setTerm(Math.max(
                                 replica.node.getTerm(),
                                 replica.elector.getFence().getTermFloor()));
-            } else {
+            } else if (replica == null) {
                 Optional.ofNullable(replicas.get(group.getId()))
                         .ifPresent(supervisor ->
                                 supervisor.onPeerContact(leader, new LogPosition(group.getTerm(), Long.MAX_VALUE)));

@@ -5,7 +5,6 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +33,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
 
     final PatchedNodeImpl node;
     final Elector elector;
+    final HistoryGuard historyGuard;
     final ApplyPacer applyPacer = new ApplyPacer();
     final StoredEntries storedEntries;
     final GroupExecutor executor;
@@ -88,11 +88,12 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         this.discardedEntry = directory.readDiscardedEntry();
         this.driver = new StateMachineDriver<>(stateMachine, log, directory, this);
         this.node = new PatchedNodeImpl(groupId, context.address());
+        this.historyGuard = new HistoryGuard(directory.getCommitHistory(), () -> getDataTerm() >= 0, this);
         this.elector = new Elector(
                 context,
                 node,
                 () -> isStorageComplete() && !context.syncMonitor().isHung(),
-                this::getStorageState);
+                this::getStorageState, historyGuard);
         this.storedEntries = new StoredEntries(log, this);
         this.executor = new GroupExecutor(groupId);
         this.replicationPacer = new ReplicationPacer(node, executor, context.heartbeats());
@@ -420,15 +421,12 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     }
 
     /** Makes this replica the only voter of a new epoch, and campaigns. Blocks. */
-    void forceElection() {
+    void forceElection() throws IOException {
         LOG.warn("Forcing the recovery of group {} from its entry {}", node.getGroupId(), node.getLastEntry());
         clearLossMarkers();
-        try {
-            directory.getCommitHistory().clearEntries();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        long term = voteStorage.startEpochAfter(Math.max(elector.getHighestTerm(), log.getTerm()));
+        long appliedTerm = directory.getCommitHistory().getLastEntry().term();
+        directory.getCommitHistory().clearEntries();
+        long term = voteStorage.startEpochAfter(Math.max(elector.getHighestTerm(), Math.max(log.getTerm(), appliedTerm)));
         node.stepDownTo(term, "forced recovery");
         node.overrideMembership(Membership.of(List.of(context.address()), List.of()));
         elector.overrideFence();

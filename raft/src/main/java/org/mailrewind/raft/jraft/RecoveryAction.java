@@ -10,7 +10,9 @@ enum RecoveryAction {
     RESET_STATE,
     /** All data is discarded once a peer has proven a current copy. */
     REBUILD_FROM_PEERS,
-    /** The group was force-recovered without this replica, whose history may therefore have diverged. */
+    /** The replica may hold acknowledged entries that the group lacks. It keeps them, and waits for an operator. */
+    KEEP_CONFLICTING_HISTORY,
+    /** An operator has agreed to discard a conflicting history. */
     ADOPT_NEW_HISTORY,
     /** The replica keeps its data and does not start again in this process. */
     HALT;

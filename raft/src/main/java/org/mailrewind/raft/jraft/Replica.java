@@ -1,5 +1,6 @@
 package org.mailrewind.raft.jraft;
 
+import java.io.IOException;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -153,14 +154,28 @@ final class Replica<A, R> implements RaftGroup<A, R> {
         }
         return CompletableFuture.runAsync(
                 () -> {
-                    if (supervisor.forceElection() == null) {
-                        throw createOutOfServiceException();
+                    try {
+                        if (supervisor.forceElection() == null) {
+                            throw createOutOfServiceException();
+                        }
+                    } catch (IOException e) {
+                        throw new RaftException(Reason.OUTCOME_UNKNOWN, "group " + groupId + " failed to recover: " + e);
                     }
                     if (!LeaderHandOver.waitUntil(this::isLeader, FORCED_ELECTION_TIMEOUT)) {
                         throw new RaftException(Reason.OUTCOME_UNKNOWN, "group " + groupId + " has no leader yet");
                     }
                 },
                 Workers::runBlocking);
+    }
+
+    @Override
+    public boolean hasConflictingHistory() {
+        return supervisor.hasConflictingHistory();
+    }
+
+    @Override
+    public void discardConflictingHistory(long leaderTerm) {
+        supervisor.discardConflictingHistory(leaderTerm);
     }
 
     @Override

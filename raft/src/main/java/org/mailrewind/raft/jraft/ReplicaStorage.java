@@ -114,6 +114,16 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
         directory.clearDivergedMarker();
     }
 
+    /** Keeps nothing, because the term and the positions of one history mean nothing in another. */
+    void discardHistory() throws IOException {
+        directory.markConflicting();
+        directory.clearLossMarkers();
+        discardAll(LogPosition.EMPTY);
+        directory.getCommitHistory().clearEntries();
+        log.storeVote(0, "");
+        directory.clearConflictingMarker();
+    }
+
     /**
      * Turns damaged data into a startable replica whose only voter is {@code self}: a new checkpoint of the readable
      * state, followed by the log up to its first damaged entry.

@@ -1,5 +1,6 @@
 package org.mailrewind.raft.jraft;
 
+import org.mailrewind.raft.fence.Epochs;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +29,10 @@ final class ReplicaSupervisor<A, R> {
     /** Damaged data is read again, since a read error may pass, after this multiple of the time that the reading took. */
     private static final int RECHECK_DELAY_FACTOR = 10;
 
+    private static final String CONFLICT_DESCRIPTION = "its history conflicts with the group's, after a forced recovery or"
+            + " a restore, and may hold acknowledged writes that the group lacks; it keeps its data, so copy that if"
+            + " needed, then see `cluster force-recover`";
+
     private final NodeContext context;
     private final String groupId;
     private final List<NodeAddress> initialVoters;
@@ -41,8 +46,12 @@ final class ReplicaSupervisor<A, R> {
 
     private volatile @Nullable Incarnation<A, R> incarnation;
     private volatile @Nullable PendingDiscard pendingDiscard;
+    /** The last entry of the data that is kept because of {@link RecoveryAction#KEEP_CONFLICTING_HISTORY}. */
+    private volatile @Nullable LogPosition conflictingEntry;
+
     private volatile String failureReason = "it is starting";
     private volatile @Nullable Membership lastMembership;
+    private volatile @Nullable RecoveryAction attemptedAction;
     private volatile boolean diverged;
     private volatile boolean salvageFailed;
     private @Nullable LogPosition finalCommit;
@@ -87,13 +96,40 @@ final class ReplicaSupervisor<A, R> {
     /** Notes that {@code peer} runs a replica whose log ends at or before {@code peerEntry}. Never blocks. */
     void onPeerContact(NodeAddress peer, LogPosition peerEntry) {
         PendingDiscard pending = pendingDiscard;
-        if (pending != null) {
+        if (pending == null) {
+            return;
+        }
+        if (Epochs.getEpoch(peerEntry.term()) > Epochs.getEpoch(getStoredTerm())) {
+            recordFailure(
+                    RecoveryAction.KEEP_CONFLICTING_HISTORY, new IOException(peer + " has the history of a forced recovery"));
+        } else {
             pending.requestProof(context, groupId, peer, peerEntry);
         }
     }
 
-    /** Returns the last entry of the damaged data that a forced recovery could use, or {@link LogPosition#EMPTY}. */
+    private long getStoredTerm() {
+        return Math.max(log.getTerm(), getSalvageableEntry().term());
+    }
+
+    boolean hasConflictingHistory() {
+        return conflictingEntry != null;
+    }
+
+    /** See {@link RaftGroup#discardConflictingHistory}. */
+    void discardConflictingHistory(long leaderTerm) {
+        long term = getStoredTerm();
+        if (neededAction.get() == RecoveryAction.KEEP_CONFLICTING_HISTORY
+                || (term > 0 && !Epochs.isSameEpoch(term, leaderTerm))) {
+            fail(RecoveryAction.ADOPT_NEW_HISTORY, new IOException("an operator has discarded its conflicting history"));
+        }
+    }
+
+    /** Returns the last entry of the damaged or conflicting data that a forced recovery could use, or {@link LogPosition#EMPTY}. */
     LogPosition getSalvageableEntry() {
+        LogPosition conflicting = conflictingEntry;
+        if (conflicting != null) {
+            return conflicting;
+        }
         PendingDiscard pending = pendingDiscard;
         return pending == null || salvageFailed ? LogPosition.EMPTY : pending.getRequiredEntry();
     }
@@ -102,6 +138,9 @@ final class ReplicaSupervisor<A, R> {
         Incarnation<A, R> running = getRunning();
         if (running != null) {
             return running.findFailure();
+        }
+        if (hasConflictingHistory() && !stopped) {
+            return Optional.of(CONFLICT_DESCRIPTION);
         }
         String suffix = pendingDiscard == null
                 ? ""
@@ -150,7 +189,9 @@ final class ReplicaSupervisor<A, R> {
         }
         PendingDiscard pending = pendingDiscard;
         if (neededAction.get() != null
-                && (ticksInState > restartDelayTicks || (pending != null && pending.isProven()))
+                && (ticksInState > restartDelayTicks
+                        || (pending != null && pending.isProven())
+                        || isHistoryDecisionPending())
                 && restartScheduled.compareAndSet(false, true)) {
             ticksInState = 0;
             restartDelayTicks = Math.min(2 * restartDelayTicks + 1, MAX_RESTART_DELAY_TICKS);
@@ -162,8 +203,16 @@ final class ReplicaSupervisor<A, R> {
         return null;
     }
 
+    /** Returns whether a conflict or its discard has yet to be stored. A failed attempt waits like any restart. */
+    private boolean isHistoryDecisionPending() {
+        RecoveryAction action = neededAction.get();
+        return action != attemptedAction
+                && (action == RecoveryAction.KEEP_CONFLICTING_HISTORY || action == RecoveryAction.ADOPT_NEW_HISTORY);
+    }
+
     /** Stops the current incarnation, if any, and starts the next one once the storage is fit for it. Blocks. */
     synchronized void restart() {
+        attemptedAction = neededAction.get();
         try {
             Incarnation<A, R> previous = incarnation;
             RecoveryFence fence = previous == null ? null : previous.elector.getFence();
@@ -218,9 +267,14 @@ final class ReplicaSupervisor<A, R> {
             recordFailure(
                     RecoveryAction.REBUILD_FROM_PEERS, new IOException("its data differs from that of its peers"));
         }
+        if (directory.isConflicting()) {
+            recordFailure(RecoveryAction.KEEP_CONFLICTING_HISTORY, new IOException(CONFLICT_DESCRIPTION));
+        }
         RecoveryAction action = neededAction.get();
-        if (action == RecoveryAction.HALT) {
+        if (action != null && action.compareTo(RecoveryAction.KEEP_CONFLICTING_HISTORY) >= 0) {
             pendingDiscard = null;
+        }
+        if (action == RecoveryAction.HALT) {
             return false;
         }
         PendingDiscard pending = pendingDiscard;
@@ -260,9 +314,15 @@ final class ReplicaSupervisor<A, R> {
                     return true;
                 }
                 case REBUILD_FROM_PEERS -> throw new Checkpoint.DamagedException(failureReason, null);
-                case ADOPT_NEW_HISTORY -> {
-                    directory.getCommitHistory().clearEntries();
-                    storage.discardAll(LogPosition.EMPTY);
+                case KEEP_CONFLICTING_HISTORY, ADOPT_NEW_HISTORY -> {
+                    LogPosition lastEntry = storage.getLastEntry();
+                    if (action == RecoveryAction.KEEP_CONFLICTING_HISTORY && lastEntry.index() > 0) {
+                        conflictingEntry = lastEntry;
+                        directory.markConflicting();
+                        return false;
+                    }
+                    conflictingEntry = null;
+                    storage.discardHistory();
                     return true;
                 }
             }
@@ -349,7 +409,13 @@ final class ReplicaSupervisor<A, R> {
     }
 
     /** Returns the incarnation that campaigns as the only voter, or null if the local data is unusable. Blocks. */
-    synchronized @Nullable Incarnation<A, R> forceElection() {
+    synchronized @Nullable Incarnation<A, R> forceElection() throws IOException {
+        if (neededAction.get() == RecoveryAction.KEEP_CONFLICTING_HISTORY && hasConflictingHistory()) {
+            directory.clearConflictingMarker();
+            conflictingEntry = null;
+            neededAction.set(RecoveryAction.RESTART);
+            restart();
+        }
         Incarnation<A, R> running = getRunning();
         if (!stopped && (running == null ? pendingDiscard != null : running.isStateAheadOfLog())) {
             salvageStorage();

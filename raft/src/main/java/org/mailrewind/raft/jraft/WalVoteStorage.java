@@ -1,6 +1,6 @@
 package org.mailrewind.raft.jraft;
 
-import static org.mailrewind.raft.RaftGroup.getRecoveryEpoch;
+import static org.mailrewind.raft.fence.Epochs.getEpoch;
 
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
@@ -8,7 +8,7 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import java.io.IOException;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
-import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.rpc.NodeAddress;
 
@@ -16,8 +16,8 @@ import org.mailrewind.rpc.NodeAddress;
  * Stores the library's term and vote in the {@link GroupLog}. Every campaign and every change of term passes through
  * here first, which makes it the place to veto them.
  *
- * <p>The upper half of a term is its <em>epoch</em>, which only a forced recovery increments. A replica that meets a
- * later epoch may hold committed entries that the group no longer has, so it must discard its data.
+ * <p>A replica that meets a later {@linkplain Epochs epoch} may hold committed entries that the group no longer has, so
+ * it must not enter it with its data.
  */
 final class WalVoteStorage implements RaftMetaStorage {
 
@@ -48,7 +48,7 @@ final class WalVoteStorage implements RaftMetaStorage {
 
     /** Permits this replica to enter the epoch after that of {@code term} with its data; returns its first term. */
     long startEpochAfter(long term) {
-        long firstTerm = (getRecoveryEpoch(term) + 1) << RaftGroup.RECOVERY_EPOCH_SHIFT;
+        long firstTerm = Epochs.createFirstTerm(term);
         forcedTerm = firstTerm;
         return firstTerm;
     }
@@ -58,11 +58,11 @@ final class WalVoteStorage implements RaftMetaStorage {
         if (vote.equals(self) && !mayCampaign.test(term)) {
             return false;
         }
-        if (getRecoveryEpoch(term) > getRecoveryEpoch(Math.max(log.getTerm(), forcedTerm))) {
+        if (getEpoch(term) > getEpoch(Math.max(log.getTerm(), forcedTerm))) {
             long lastTerm = dataTerm.getAsLong();
-            if (lastTerm >= 0 && getRecoveryEpoch(term) > getRecoveryEpoch(lastTerm)) {
+            if (lastTerm >= 0 && getEpoch(term) > getEpoch(lastTerm)) {
                 trigger.fail(
-                        RecoveryAction.ADOPT_NEW_HISTORY,
+                        RecoveryAction.KEEP_CONFLICTING_HISTORY,
                         new IOException("term " + term + " follows a forced recovery"));
                 return false;
             }

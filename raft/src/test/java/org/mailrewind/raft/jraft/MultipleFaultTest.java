@@ -100,6 +100,7 @@ class MultipleFaultTest {
                 .isGreaterThan(third.group.getStatus().lastLogIndex());
 
         first.group.forceRecover().join();
+        cluster.listOthers(first).forEach(node -> node.group.discardConflictingHistory(first.group.getTerm()));
         first.group
                 .changeReplicas(List.of(first.address, second.address, third.address))
                 .join();

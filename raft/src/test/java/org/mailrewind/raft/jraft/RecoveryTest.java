@@ -111,7 +111,7 @@ class RecoveryTest {
     }
 
     @Test
-    void forcedRecoveryDiscardsTheDivergedHistoryOfAReturningReplica() throws IOException {
+    void replicaThatReturnsAfterAForcedRecoveryKeepsItsHistoryUntilItIsDiscarded() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
             Node survivor = cluster.nodes.get(2);
             cluster.network.isolate(survivor.address);
@@ -125,9 +125,11 @@ class RecoveryTest {
             survivor.group.forceRecover().join();
             cluster.append("b");
             returning.startWith(returning.state);
-            survivor.group
-                    .changeReplicas(List.of(survivor.address, returning.address))
-                    .join();
+            waitUntil("the conflict", returning.group::hasConflictingHistory);
+            assertThat(returning.state.copyValues()).containsExactly("a", "lost");
+
+            returning.group.discardConflictingHistory(survivor.group.getTerm());
+            cluster.changeReplicas(List.of(survivor, returning));
             cluster.append("c");
             cluster.waitForValues("a", "b", "c");
         }

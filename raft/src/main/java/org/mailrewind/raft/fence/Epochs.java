@@ -1,0 +1,36 @@
+package org.mailrewind.raft.fence;
+
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The upper 32 bits of a term are its <em>epoch</em>, which names a history and changes only in a forced recovery. It
+ * consists of the number of recoveries and 16 random bits, because survivors that cannot reach each other may both be
+ * recovered. Release 0.2.0 stored the number alone.
+ */
+public final class Epochs {
+    private static final int EPOCH_SHIFT = 32;
+    private static final int RANDOM_BITS = 16;
+
+    private Epochs() {}
+
+    public static long getEpoch(long term) {
+        return term >> EPOCH_SHIFT;
+    }
+
+    public static boolean isSameEpoch(long term, long otherTerm) {
+        return getEpoch(term) == getEpoch(otherTerm);
+    }
+
+    /** Returns the number of forced recoveries that preceded {@code term}. */
+    public static long countRecoveries(long term) {
+        long epoch = getEpoch(term);
+        return epoch >> RANDOM_BITS == 0 ? epoch : epoch >> RANDOM_BITS;
+    }
+
+    /** Returns the first term of a new epoch that follows that of {@code term}. */
+    public static long createFirstTerm(long term) {
+        long epoch = ((countRecoveries(term) + 1) << RANDOM_BITS)
+                + ThreadLocalRandom.current().nextInt(1 << RANDOM_BITS);
+        return epoch << EPOCH_SHIFT;
+    }
+}

@@ -1,0 +1,122 @@
+package org.mailrewind.raft.jraft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.jraft.TestCluster.Node;
+
+/** Two histories of one group, each with acknowledged entries. Only an operator discards one. */
+class ConflictingHistoryTest {
+    @TempDir
+    Path root;
+
+    @AutoClose
+    private TestCluster cluster;
+
+    private Node first;
+    private Node second;
+    private Node third;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new TestCluster(root, 3, TestCluster.NO_DEMOTION);
+        first = cluster.nodes.get(0);
+        second = cluster.nodes.get(1);
+        third = cluster.nodes.get(2);
+        cluster.nodes.forEach(node -> node.hosts = cluster.nodes);
+        cluster.append("common");
+        cluster.waitForValues("common");
+        cluster.waitForMarkerRemoval();
+    }
+
+    private void recoverAndAppend(Node survivor, String value) throws IOException {
+        cluster.nodes.forEach(Node::kill);
+        survivor.start();
+        survivor.group.forceRecover().join();
+        cluster.append(value);
+    }
+
+    private void resumeWithoutFirst() throws IOException {
+        cluster.nodes.forEach(Node::kill);
+        second.start();
+        third.start();
+        for (Node node : List.of(second, third)) {
+            waitUntil("the resumption", () -> node.group.resumeFromMajority().isEmpty());
+        }
+        cluster.append("resumed");
+        cluster.waitForValues("common", "resumed");
+    }
+
+    private static void startAndWaitForConflict(Node node, String... keptValues) throws IOException {
+        node.startWith(node.state);
+        waitUntil("the conflict", node.group::hasConflictingHistory);
+        assertThat(node.group.findFailure().orElseThrow()).contains("its history conflicts");
+        assertThat(node.state.copyValues()).containsExactly(keptValues);
+    }
+
+    private void discardAndRejoin(List<Node> conflictingNodes, String... expectedValues) {
+        long term = cluster.waitForLeader().group.getTerm();
+        conflictingNodes.forEach(node -> node.group.discardConflictingHistory(term));
+        cluster.changeReplicas(cluster.nodes);
+        cluster.waitForValues(expectedValues);
+    }
+
+    @Test
+    void independentRecoveriesDoNotShareAHistory() throws IOException {
+        recoverAndAppend(first, "abandoned");
+        recoverAndAppend(second, "current");
+        assertThat(RaftGroup.getRecoveryEpoch(second.group.getTerm())).isOne();
+
+        startAndWaitForConflict(first, "common", "abandoned");
+        startAndWaitForConflict(third, "common");
+        discardAndRejoin(List.of(first, third), "common", "current");
+    }
+
+    @Test
+    void returningSurvivorDoesNotEraseAResumedMajority() throws IOException {
+        recoverAndAppend(first, "recovered");
+        resumeWithoutFirst();
+
+        startAndWaitForConflict(first, "common", "recovered");
+        cluster.append("later");
+        discardAndRejoin(List.of(first), "common", "resumed", "later");
+    }
+
+    @ParameterizedTest(name = "the leader has dropped the conflicting entries: {0}")
+    @ValueSource(booleans = {false, true})
+    void witnessOfARestoredDiskKeepsItsEntries(boolean compacted) throws IOException {
+        Path backup = root.resolve("backup");
+        FileUtils.copyDirectory(second.directory.toFile(), backup.toFile());
+        third.kill();
+        cluster.append("acknowledged");
+        cluster.waitForValues("common", "acknowledged");
+        cluster.nodes.forEach(Node::kill);
+        second.wipeDisk();
+        Files.move(backup, second.directory);
+        resumeWithoutFirst();
+        for (int i = 0; compacted && i < 2; i++) {
+            cluster.append("filler" + i);
+            cluster.waitForLeader().group.writeCheckpoint().join();
+        }
+        startAndWaitForConflict(first, "common", "acknowledged");
+
+        // The conflict outlasts a restart without peers, and the operator can still choose this history.
+        cluster.nodes.forEach(Node::kill);
+        startAndWaitForConflict(first, "common", "acknowledged");
+        first.group.forceRecover().join();
+        cluster.append("new");
+        cluster.waitForValues("common", "acknowledged", "new");
+    }
+}
