@@ -1,12 +1,12 @@
 package org.mailrewind.raft;
 
-import org.mailrewind.raft.fence.Epochs;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.rpc.NodeAddress;
 
 /**

@@ -1,8 +1,5 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.coordinator.proto.ForceRecoverResponse;
-import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
-import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -25,7 +22,10 @@ import org.mailrewind.admin.http.Router;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.coordinator.node.NodeMethods;
 import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
+import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
+import org.mailrewind.coordinator.proto.ForceRecoverResponse;
 import org.mailrewind.coordinator.proto.ResumeRequest;
 import org.mailrewind.rpc.RpcClient;
 import org.slf4j.Logger;
@@ -203,7 +203,8 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
 
     private void recover(Request request, List<Recovery> recoveries) throws InterruptedException {
         String detail = recoveries.stream()
-                .map(recovery -> formatGroup(recovery.group()) + " from " + recovery.survivor().getNodeName())
+                .map(recovery -> formatGroup(recovery.group()) + " from "
+                        + recovery.survivor().getNodeName())
                 .collect(Collectors.joining(", "));
         LOG.warn("{} forces the recovery of: {}", request.getActor(), detail);
         CompletableFuture.allOf(recoveries.stream()
@@ -217,12 +218,15 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
     /** Completes with the term that the survivor leads. */
     private CompletableFuture<Long> forceElection(Recovery recovery) {
         if (!recovery.leaderless()) {
-            return CompletableFuture.completedFuture(recovery.survivor().report().getTerm());
+            return CompletableFuture.completedFuture(
+                    recovery.survivor().report().getTerm());
         }
         return rpc.call(
                         Topologies.getAddress(recovery.survivor().node()),
                         NodeMethods.FORCE_RECOVER,
-                        ForceRecoverRequest.newBuilder().setGroup(recovery.group()).build(),
+                        ForceRecoverRequest.newBuilder()
+                                .setGroup(recovery.group())
+                                .build(),
                         RECOVERY_TIMEOUT)
                 .thenApply(ForceRecoverResponse::getTerm);
     }

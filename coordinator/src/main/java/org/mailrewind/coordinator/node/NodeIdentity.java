@@ -37,7 +37,8 @@ final class NodeIdentity {
     /** Throws if the directory has replicas that were written under another address. Call it before the other methods. */
     synchronized void checkAddress(Topology storedTopology, boolean hasReplicas) throws IOException {
         Optional<String> storedAddress = Files.exists(file)
-                ? ChecksummedFiles.readContent(file).map(content -> UTF_8.decode(content).toString())
+                ? ChecksummedFiles.readContent(file)
+                        .map(content -> UTF_8.decode(content).toString())
                 : Optional.empty();
         stored = storedAddress.filter(address::equals).isPresent();
         listed = stored;

@@ -1,12 +1,12 @@
 package org.mailrewind.coordinator.node;
 
-import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
-import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import java.time.Duration;
 import org.mailrewind.coordinator.proto.ClockRequest;
 import org.mailrewind.coordinator.proto.ClockResponse;
 import org.mailrewind.coordinator.proto.CoordinatorRequest;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
+import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
+import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverResponse;
 import org.mailrewind.coordinator.proto.HeartbeatResponse;

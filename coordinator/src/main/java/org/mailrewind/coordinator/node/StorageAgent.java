@@ -1,7 +1,5 @@
 package org.mailrewind.coordinator.node;
 
-import org.mailrewind.raft.RaftGroup;
-import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -23,6 +21,7 @@ import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.CoordinatorRequest;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
 import org.mailrewind.coordinator.proto.ForceRecoverResponse;
 import org.mailrewind.coordinator.proto.HeartbeatResponse;
 import org.mailrewind.coordinator.proto.Node;
@@ -37,6 +36,7 @@ import org.mailrewind.coordinator.proto.TopologyRequest;
 import org.mailrewind.coordinator.proto.TopologyResponse;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
+import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
@@ -214,7 +214,9 @@ public final class StorageAgent implements AutoCloseable {
         server.register(NodeMethods.FORCE_RECOVER, request -> {
             RaftGroup<?, ?> group = reconciler.getGroup(request.getGroup());
             return group.forceRecover()
-                    .thenApply(_ -> ForceRecoverResponse.newBuilder().setTerm(group.getTerm()).build());
+                    .thenApply(_ -> ForceRecoverResponse.newBuilder()
+                            .setTerm(group.getTerm())
+                            .build());
         });
         server.register(NodeMethods.DISCARD_HISTORY, request -> {
             reconciler.getGroup(request.getGroup()).discardConflictingHistory(request.getLeaderTerm());

@@ -46,7 +46,8 @@ class NodeIdentityTest {
 
     @Test
     void directoryWithoutTheFileIsCheckedAgainstItsTopology() throws IOException {
-        assertThatThrownBy(() -> openIdentity(UNLISTED_ADDRESS, TOPOLOGY, true)).hasMessageContaining("own:1 or peer:1");
+        assertThatThrownBy(() -> openIdentity(UNLISTED_ADDRESS, TOPOLOGY, true))
+                .hasMessageContaining("own:1 or peer:1");
 
         NodeIdentity identity = openIdentity(UNLISTED_ADDRESS, Topology.getDefaultInstance(), true);
         identity.recordTopology(TOPOLOGY);
@@ -56,7 +57,8 @@ class NodeIdentityTest {
     @Test
     void removedNodeStartsAndDirectoryWithoutReplicasChangesItsAddress() throws IOException {
         openIdentity(OWN_ADDRESS, TOPOLOGY, false);
-        assertThat(openIdentity(OWN_ADDRESS, createTopology(PEER_ADDRESS), true).wasListed()).isTrue();
+        assertThat(openIdentity(OWN_ADDRESS, createTopology(PEER_ADDRESS), true).wasListed())
+                .isTrue();
 
         openIdentity(PEER_ADDRESS, TOPOLOGY, false);
         assertThatThrownBy(() -> openIdentity(OWN_ADDRESS, TOPOLOGY, true)).hasMessageContaining("node at peer:1,");

@@ -1,7 +1,5 @@
 package org.mailrewind.raft.jraft;
 
-import java.util.stream.Collectors;
-import org.mailrewind.raft.fence.Epochs;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +17,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
 import org.mailrewind.raft.fence.ReplicaReport;
@@ -526,7 +526,8 @@ final class Elector {
     /** Returns whether the library may decide on the vote. If so, the candidate gets time to finish its election. */
     synchronized boolean onVoteRequest(RequestVoteRequest request) {
         LogPosition candidateEntry = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
-        if (!admitTerm(request.getTerm(), false) || !refreshFence(node.getTerm()).allowsVote(request.getTerm(), candidateEntry)) {
+        if (!admitTerm(request.getTerm(), false)
+                || !refreshFence(node.getTerm()).allowsVote(request.getTerm(), candidateEntry)) {
             return false;
         }
         if (request.getTerm() > node.getTerm()) {

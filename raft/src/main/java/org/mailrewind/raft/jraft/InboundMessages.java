@@ -125,7 +125,8 @@ final class InboundMessages {
             if (context.disk().isExhausted() && !request.getData().isEmpty()) {
                 return DISK_FULL;
             }
-            return replica.node.handleAppendEntriesRequest(replica.applyPacer.pace(matchCompactedEntry(replica, request)), done);
+            return replica.node.handleAppendEntriesRequest(
+                    replica.applyPacer.pace(matchCompactedEntry(replica, request)), done);
         });
     }
 
@@ -170,7 +171,8 @@ final class InboundMessages {
     }
 
     private static boolean admitLeader(Incarnation<?, ?> replica, long term) {
-        return replica.elector.admitTerm(term, true) && replica.elector.getFence().allowsAcknowledgement(term);
+        return replica.elector.admitTerm(term, true)
+                && replica.elector.getFence().allowsAcknowledgement(term);
     }
 
     private static boolean admitCheckpoint(Incarnation<?, ?> replica, InstallSnapshotRequest request) {

@@ -93,7 +93,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                 context,
                 node,
                 () -> isStorageComplete() && !context.syncMonitor().isHung(),
-                this::getStorageState, historyGuard);
+                this::getStorageState,
+                historyGuard);
         this.storedEntries = new StoredEntries(log, this);
         this.executor = new GroupExecutor(groupId);
         this.replicationPacer = new ReplicationPacer(node, executor, context.heartbeats());
@@ -426,7 +427,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         clearLossMarkers();
         long appliedTerm = directory.getCommitHistory().getLastEntry().term();
         directory.getCommitHistory().clearEntries();
-        long term = voteStorage.startEpochAfter(Math.max(elector.getHighestTerm(), Math.max(log.getTerm(), appliedTerm)));
+        long term =
+                voteStorage.startEpochAfter(Math.max(elector.getHighestTerm(), Math.max(log.getTerm(), appliedTerm)));
         node.stepDownTo(term, "forced recovery");
         node.overrideMembership(Membership.of(List.of(context.address()), List.of()));
         elector.overrideFence();

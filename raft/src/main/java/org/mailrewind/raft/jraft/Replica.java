@@ -1,7 +1,7 @@
 package org.mailrewind.raft.jraft;
 
-import java.io.IOException;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -159,7 +159,8 @@ final class Replica<A, R> implements RaftGroup<A, R> {
                             throw createOutOfServiceException();
                         }
                     } catch (IOException e) {
-                        throw new RaftException(Reason.OUTCOME_UNKNOWN, "group " + groupId + " failed to recover: " + e);
+                        throw new RaftException(
+                                Reason.OUTCOME_UNKNOWN, "group " + groupId + " failed to recover: " + e);
                     }
                     if (!LeaderHandOver.waitUntil(this::isLeader, FORCED_ELECTION_TIMEOUT)) {
                         throw new RaftException(Reason.OUTCOME_UNKNOWN, "group " + groupId + " has no leader yet");

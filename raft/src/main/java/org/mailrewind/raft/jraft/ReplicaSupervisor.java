@@ -1,6 +1,5 @@
 package org.mailrewind.raft.jraft;
 
-import org.mailrewind.raft.fence.Epochs;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.HaltException;
 import org.mailrewind.raft.StateMachine;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
 import org.mailrewind.raft.wal.DamagedLogException;
@@ -29,9 +29,10 @@ final class ReplicaSupervisor<A, R> {
     /** Damaged data is read again, since a read error may pass, after this multiple of the time that the reading took. */
     private static final int RECHECK_DELAY_FACTOR = 10;
 
-    private static final String CONFLICT_DESCRIPTION = "its history conflicts with the group's, after a forced recovery or"
-            + " a restore, and may hold acknowledged writes that the group lacks; it keeps its data, so copy that if"
-            + " needed, then see `cluster force-recover`";
+    private static final String CONFLICT_DESCRIPTION =
+            "its history conflicts with the group's, after a forced recovery or"
+                    + " a restore, and may hold acknowledged writes that the group lacks; it keeps its data, so copy that if"
+                    + " needed, then see `cluster force-recover`";
 
     private final NodeContext context;
     private final String groupId;
@@ -101,7 +102,8 @@ final class ReplicaSupervisor<A, R> {
         }
         if (Epochs.getEpoch(peerEntry.term()) > Epochs.getEpoch(getStoredTerm())) {
             recordFailure(
-                    RecoveryAction.KEEP_CONFLICTING_HISTORY, new IOException(peer + " has the history of a forced recovery"));
+                    RecoveryAction.KEEP_CONFLICTING_HISTORY,
+                    new IOException(peer + " has the history of a forced recovery"));
         } else {
             pending.requestProof(context, groupId, peer, peerEntry);
         }
@@ -120,7 +122,9 @@ final class ReplicaSupervisor<A, R> {
         long term = getStoredTerm();
         if (neededAction.get() == RecoveryAction.KEEP_CONFLICTING_HISTORY
                 || (term > 0 && !Epochs.isSameEpoch(term, leaderTerm))) {
-            fail(RecoveryAction.ADOPT_NEW_HISTORY, new IOException("an operator has discarded its conflicting history"));
+            fail(
+                    RecoveryAction.ADOPT_NEW_HISTORY,
+                    new IOException("an operator has discarded its conflicting history"));
         }
     }
 

@@ -190,8 +190,11 @@ final class WalLogManager implements LogManager {
             }
         }
         listener.runCallback(() -> {
-            // The library counts a leader's own write by index alone, which a later term may have given to another entry.
-            if (!proposed || !status.isOk() || log.getTerm() <= entries.getFirst().getId().getTerm()) {
+            // The library counts a leader's own write by index alone, which a later term may have given to another
+            // entry.
+            if (!proposed
+                    || !status.isOk()
+                    || log.getTerm() <= entries.getFirst().getId().getTerm()) {
                 done.run(status);
             }
         });

@@ -64,7 +64,12 @@ public final class WriteAheadLog implements Closeable {
     private boolean syncInProgress;
     private @Nullable IOException failure;
 
-    private WriteAheadLog(SegmentFiles files, PositionFile syncedFile, int segmentBytes, LogRecovery recovery, MeterRegistry registry) {
+    private WriteAheadLog(
+            SegmentFiles files,
+            PositionFile syncedFile,
+            int segmentBytes,
+            LogRecovery recovery,
+            MeterRegistry registry) {
         this.syncedFile = syncedFile;
         this.files = files;
         this.segmentBytes = segmentBytes;

@@ -1,12 +1,11 @@
 package org.mailrewind.raft.jraft;
 
-import org.mailrewind.rpc.RpcClient;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.raft.jraft.RecoveryTest.assertNoLeader;
 import static org.mailrewind.raft.jraft.TestCluster.NO_DEMOTION;
 import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.raft.jraft.TestCluster.Node;
+import org.mailrewind.rpc.RpcClient;
 
 /** Replicas whose log or configuration is outdated, beside replicas that have forgotten the current one. */
 class OutdatedReplicaTest {
@@ -219,7 +219,11 @@ class OutdatedReplicaTest {
                         .setServerId(current.address.toString())
                         .setTerm(current.group.getTerm())
                         .build();
-                return client.call(follower.address, LibraryProtocol.APPEND_ENTRIES, currentRequest, Duration.ofSeconds(30))
+                return client.call(
+                                follower.address,
+                                LibraryProtocol.APPEND_ENTRIES,
+                                currentRequest,
+                                Duration.ofSeconds(30))
                         .join()
                         .getSuccess();
             });

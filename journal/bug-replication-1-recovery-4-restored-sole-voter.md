@@ -1,0 +1,24 @@
+# replication-1 and recovery-4: a restored sole voter asks nobody
+
+**Found by** two independent testers (models), areas replication and recovery.
+
+**How it showed.** A node was restored from a backup of the time when it was the only voter: before a one-node cluster
+grew, or just after `cluster force-recover`. It elected itself, served old mailboxes, and then outbid the real group.
+104 and 10 acknowledged emails were lost, with a healthy status.
+
+**Cause.** The fence waits for the other voters of the replica's configuration, and there were none.
+
+**Fix.** A sole voter waits for its learners and for all hosts of its placement. If the placement has one node, the hosts
+include every node in `cluster.storage_nodes` that has not yet been asked for a newer topology. `cluster status` names
+the nodes, and `cluster resume` ends the wait.
+
+**What does not work.** The earlier procedure for the second node, which restarts the first before the second runs, cannot
+be kept: that restart finds exactly the files that a restore would. If the configuration file is restored too and lists
+only the node itself, there is still nobody to ask.
+
+**Cost.** The second storage node must run before the first restarts. A survivor that restarts before it has peers again
+waits for its hosts or for `cluster resume`.
+
+**Tests.** `OutdatedReplicaTest.restoredSoleVoterWaitsForItsHosts` and `soleVoterResumesWithoutItsHosts` failed with the
+rule disabled. `restored_survivor_loses_mail.py` exits with 0. So does `restored_sole_voter_loses_mail.py` in both
+scenarios, with its set-up changed to the new procedure and its checks unchanged. Only that script covers the seeds' part.
