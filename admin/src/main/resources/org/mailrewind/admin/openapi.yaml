@@ -704,7 +704,7 @@ components:
       properties:
         state: {enum: [counting, estimated, scanning, paused, done]}
         selected: {type: integer, description: The deliveries that get new header fields}
-        unknown_client: {type: integer, description: The deliveries that would be selected if their client were known}
+        unknown_client: {type: integer, description: The deliveries that keep their fields because the client or another input of their first scan is unknown. It can grow until the rescan is done}
         scans_done: {type: integer}
         scans_total: {type: integer, description: One for each email and shard}
         seconds_left: {type: [number, "null"], description: Null until a scan has been timed}

@@ -94,7 +94,7 @@ class RescanIT {
         assertThat(CLUSTER.run("undo", "verify").at("/verification/state").asText())
                 .isEqualTo("passed");
         assertThat(CLUSTER.execute("undo", "report").stdout())
-                .contains("because the client is unknown: 1")
+                .contains("because the first scan's input is unknown: 1")
                 .containsPattern("moved +Junk +INBOX +filter");
         assertThat(CLUSTER.runUndo(point, FILTER).get("changes").asInt()).isZero();
         try (MailClient client = CLUSTER.login(user)) {

@@ -22,7 +22,7 @@ final class RescanText {
         String text = "\nRescan: " + formatProgress(rescan) + ".\n";
         long unknownCount = rescan.path("unknown_client").asLong();
         if (unknownCount > 0) {
-            text += "Not rescanned because the client is unknown: " + formatCount(unknownCount) + ".\n";
+            text += "Not rescanned because the first scan's input is unknown: " + formatCount(unknownCount) + ".\n";
         }
         if (isPaused(rescan)) {
             text += "The rescan is paused: " + formatValue(rescan.path("error"))

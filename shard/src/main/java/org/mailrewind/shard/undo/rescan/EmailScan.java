@@ -3,10 +3,12 @@ package org.mailrewind.shard.undo.rescan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
@@ -14,27 +16,33 @@ import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.proto.ScannedEmail;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Scans the email that a group of deliveries shares. One thread uses it at a time. */
 final class EmailScan {
+    private static final Logger LOG = LoggerFactory.getLogger(EmailScan.class);
+
     /** Keeps an answer's command, and the time to apply it, small. A larger group takes several scans. */
     private static final int MAX_DELIVERY_COUNT = 1000;
-
-    /** rspamd limits the size of a request's header. */
-    private static final int MAX_RECIPIENT_COUNT = 100;
 
     /** Two deliveries are compared, and each is copied while it is read, stripped and sent. */
     private static final int MEMORY_PER_EMAIL_BYTE = 5;
 
     private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
 
-    /** What is left to log after a scan. */
-    record Result(ScannedEmail scanned, long durationNanos, boolean completesGroup) {}
+    /**
+     * The outcome for {@code deliveryCount} deliveries.
+     *
+     * @param scanned what is left to log; null if the first scan's input cannot be rebuilt
+     */
+    record Result(@Nullable ScannedEmail scanned, int deliveryCount, long durationNanos, boolean completesGroup) {}
 
     private record Member(MailboxId mailboxId, EmailId emailId, Deliver deliver) {}
 
@@ -42,6 +50,8 @@ final class EmailScan {
     private final SpamScanner scanner;
     private final long rescanId;
     private final List<Selection.Delivery> group;
+    private final Set<EmailId> excludedEmailIds = new HashSet<>();
+    private long durationNanos;
 
     EmailScan(ShardContext shard, SpamScanner scanner, long rescanId, List<Selection.Delivery> group) {
         this.shard = shard;
@@ -66,27 +76,54 @@ final class EmailScan {
                 .join();
         try (memory) {
             ScanInput input = readInput(first);
-            List<Member> equal = Stream.concat(
-                            Stream.of(first),
-                            members.stream()
-                                    .skip(1)
-                                    .filter(member -> readInput(member).equals(input)))
-                    .limit(MAX_DELIVERY_COUNT)
-                    .toList();
-            List<String> recipients = equal.stream()
-                    .map(member -> member.deliver().getEnvelope().getRecipient())
-                    .distinct()
-                    .limit(MAX_RECIPIENT_COUNT)
-                    .toList();
-            SpamScanner.TimedAnswer timed = scanner.scan(input, recipients, isNeeded);
-            ScannedEmail.Builder scanned = ScannedEmail.newBuilder().setAnswer(timed.answer());
-            equal.forEach(member -> scanned.addEmailIds(member.emailId().value()));
-            return new Result(scanned.build(), timed.durationNanos(), equal.size() == members.size());
+            List<Member> equal = new ArrayList<>();
+            Set<String> recipients = new LinkedHashSet<>();
+            for (Member member : members) {
+                if (equal.size() == MAX_DELIVERY_COUNT) {
+                    break;
+                }
+                ScanInput other = equal.isEmpty() ? input : readInput(member);
+                if (other.isSameEmail(input)) {
+                    equal.add(member);
+                    recipients.addAll(
+                            other.originalRecipients().isEmpty()
+                                    ? List.of(member.deliver().getEnvelope().getRecipient())
+                                    : other.originalRecipients());
+                }
+            }
+            durationNanos = 0;
+            ScannedEmail scanned = scanEmail(input, List.copyOf(recipients), equal, isNeeded);
+            return new Result(scanned, equal.size(), durationNanos, equal.size() == members.size());
         } catch (IOException e) {
             throw new IOException(
                     e.getMessage() + " (email " + first.emailId() + " to "
                             + first.deliver().getEnvelope().getRecipient() + ")",
                     e);
+        }
+    }
+
+    private @Nullable ScannedEmail scanEmail(
+            ScanInput input, List<String> recipients, List<Member> members, BooleanSupplier isNeeded)
+            throws IOException, InterruptedException {
+        try {
+            ScanAnswer answer = Rescanner.rescan(input, recipients, request -> {
+                SpamScanner.TimedAnswer timed = scanner.scan(request, isNeeded);
+                durationNanos += timed.durationNanos();
+                return timed.reply();
+            });
+            ScannedEmail.Builder scanned = ScannedEmail.newBuilder().setAnswer(answer);
+            members.forEach(member -> scanned.addEmailIds(member.emailId().value()));
+            return scanned.build();
+        } catch (UnknownInputException e) {
+            for (Member member : members) {
+                excludedEmailIds.add(member.emailId());
+                LOG.info(
+                        "Email {} to {} keeps its scanner fields: {}",
+                        member.emailId(),
+                        member.deliver().getEnvelope().getRecipient(),
+                        e.getMessage());
+            }
+            return null;
         }
     }
 
@@ -100,7 +137,7 @@ final class EmailScan {
                         .getVerb()
                         .getDeliver();
                 EmailId emailId = Verbs.getEmailId(delivery.position(), deliver);
-                if (!RescanRows.hasAnswer(view, rescanId, emailId.value())) {
+                if (!excludedEmailIds.contains(emailId) && !RescanRows.hasAnswer(view, rescanId, emailId.value())) {
                     members.add(new Member(id, emailId, deliver));
                 }
             }

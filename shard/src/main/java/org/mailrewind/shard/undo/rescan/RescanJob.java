@@ -62,6 +62,7 @@ final class RescanJob {
     private RescanProgress counts = RescanProgress.getDefaultInstance();
     private long countedAtNanos;
     private long doneCount;
+    private long excludedCount;
     private long timedCount;
     private double meanScanNanos;
 
@@ -109,7 +110,10 @@ final class RescanJob {
     }
 
     synchronized RescanProgress getProgress() {
-        RescanProgress.Builder progress = counts.toBuilder().setScansDone(doneCount);
+        RescanProgress.Builder progress = counts.toBuilder()
+                .setScansDone(doneCount)
+                .setSelectedDeliveries(counts.getSelectedDeliveries() - excludedCount)
+                .setUnknownClientDeliveries(counts.getUnknownClientDeliveries() + excludedCount);
         long remainingCount = Math.max(0, counts.getScansTotal() - doneCount);
         if (counts.getCounted() && (timedCount > 0 || remainingCount == 0)) {
             progress.setRemainingMs(Math.round(remainingCount * meanScanNanos / 1e6 / scanner.getConcurrency()));
@@ -156,7 +160,11 @@ final class RescanJob {
                     () -> callOn(scanner.getScanThreads(), () -> Optional.ofNullable(scan.scanNext(this::isRunning))));
             if (result.isPresent()) {
                 ScannedEmail scanned = result.get().scanned();
-                retry(() -> propose(RescanCommand.newBuilder().setScanned(scanned)));
+                if (scanned == null) {
+                    addExcluded(result.get().deliveryCount());
+                } else {
+                    retry(() -> propose(RescanCommand.newBuilder().setScanned(scanned)));
+                }
                 addTiming(result.get().durationNanos());
             }
         } while (result.isPresent() && !result.get().completesGroup());
@@ -248,6 +256,11 @@ final class RescanJob {
     private synchronized void setCounts(RescanProgress newCounts) {
         counts = newCounts;
         countedAtNanos = System.nanoTime();
+    }
+
+    /** An excluded delivery has no logged answer, so the job of a new leader scans and counts it again. */
+    private synchronized void addExcluded(int deliveryCount) {
+        excludedCount += deliveryCount;
     }
 
     private synchronized void addTiming(long durationNanos) {

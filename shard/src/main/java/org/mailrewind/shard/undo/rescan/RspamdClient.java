@@ -7,7 +7,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -15,11 +14,14 @@ import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DomainNames;
-import org.mailrewind.shard.proto.ScanAnswer;
 
 /** Posts emails to rspamd's {@code /checkv2}. Thread-safe. */
 final class RspamdClient implements AutoCloseable {
     private static final int MAX_REPLY_BYTES = 1 << 20;
+
+    /** rspamd refuses a request whose header exceeds 80 KiB. */
+    private static final int MAX_RECIPIENT_BYTES = 64 * 1024;
+
     private static final Pattern NOT_PRINTABLE_ASCII = Pattern.compile("[^ -~]");
 
     private final URI endpoint;
@@ -35,9 +37,9 @@ final class RspamdClient implements AutoCloseable {
     }
 
     /** Throws {@link IOException}, with a message for the operator, if the scanner gives no verdict in time. */
-    ScanAnswer scan(ScanInput input, List<String> recipients) throws IOException, InterruptedException {
+    RspamdReply scan(ScanRequest input) throws IOException, InterruptedException, UnknownInputException {
         CompletableFuture<HttpResponse<byte[]>> exchange = http.sendAsync(
-                createRequest(input, recipients),
+                createRequest(input),
                 HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_REPLY_BYTES));
         try {
             HttpResponse<byte[]> response = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
@@ -60,7 +62,13 @@ final class RspamdClient implements AutoCloseable {
         return new IOException("the scanner at " + endpoint + " failed: " + reason, cause);
     }
 
-    private HttpRequest createRequest(ScanInput input, List<String> recipients) {
+    private HttpRequest createRequest(ScanRequest input) throws UnknownInputException {
+        if (input.recipients().stream()
+                        .mapToLong(recipient -> "Rcpt: \r\n".length() + recipient.length())
+                        .sum()
+                > MAX_RECIPIENT_BYTES) {
+            throw new UnknownInputException("its recipients exceed " + MAX_RECIPIENT_BYTES + " bytes");
+        }
         SmtpClient client = input.client();
         HttpRequest.Builder request = HttpRequest.newBuilder(endpoint)
                 // For this user agent rspamd skips greylisting, rate limits, reputation, neural training and DMARC
@@ -73,21 +81,26 @@ final class RspamdClient implements AutoCloseable {
         addHeader(request, "Helo", client.helo());
         addHeader(request, "Hostname", client.hostName());
         addHeader(request, "User", client.user());
-        recipients.forEach(recipient -> addHeader(request, "Rcpt", recipient));
+        for (String recipient : input.recipients()) {
+            addHeader(request, "Rcpt", recipient);
+        }
         return request.POST(
                         HttpRequest.BodyPublishers.ofByteArray(input.content().toByteArray()))
                 .build();
     }
 
-    /** The HTTP client sends only ASCII, so a domain goes as its A-label, and other text with question marks. */
-    private static void addHeader(HttpRequest.Builder request, String name, String value) {
+    /** The HTTP client sends only ASCII, so a domain goes as its A-label. */
+    private static void addHeader(HttpRequest.Builder request, String name, String value) throws UnknownInputException {
         if (!value.isEmpty()) {
             int domainStart = value.lastIndexOf('@') + 1;
             String domain = value.substring(domainStart);
             String encoded = NOT_PRINTABLE_ASCII.matcher(domain).find()
                     ? value.substring(0, domainStart) + DomainNames.toAscii(domain)
                     : value;
-            request.header(name, NOT_PRINTABLE_ASCII.matcher(encoded).replaceAll("?"));
+            if (NOT_PRINTABLE_ASCII.matcher(encoded).find()) {
+                throw new UnknownInputException("the request header " + name + " would not be ASCII");
+            }
+            request.header(name, encoded);
         }
     }
 

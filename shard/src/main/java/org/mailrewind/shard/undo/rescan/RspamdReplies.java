@@ -4,24 +4,18 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.mailrewind.shard.proto.ScanAnswer;
-import org.mailrewind.shard.undo.state.ScannerFields;
 
-/** Turns a reply of {@code /checkv2} into the changes that rspamd's milter would make to the header. */
+/** Parses the replies of {@code /checkv2}. */
 final class RspamdReplies {
-    /** Keeps an answer within one log command. */
-    static final int MAX_ANSWER_BYTES = 64 * 1024;
-
     private static final ObjectMapper MAPPER =
             new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-    private static final Set<String> SPAM_ACTIONS =
-            Set.of("add header", "rewrite subject", "reject", "discard", "quarantine");
 
     /** {@code greylist} is only the name of a range of scores. Actual greylisting answers {@code soft reject}. */
     private static final Set<String> HAM_ACTIONS = Set.of("no action", "greylist");
@@ -32,7 +26,7 @@ final class RspamdReplies {
     private RspamdReplies() {}
 
     /** Throws {@link IOException} unless the reply is a verdict. */
-    static ScanAnswer parse(byte[] json) throws IOException {
+    static RspamdReply parse(byte[] json) throws IOException {
         JsonNode reply;
         try {
             reply = MAPPER.readTree(json);
@@ -40,27 +34,34 @@ final class RspamdReplies {
             throw new IOException("the reply is not JSON", e);
         }
         String action = reply.path("action").asText();
-        boolean isSpam = SPAM_ACTIONS.contains(action);
-        if (!isSpam && !HAM_ACTIONS.contains(action)) {
+        if (!RspamdReply.SPAM_ACTIONS.contains(action) && !HAM_ACTIONS.contains(action)) {
             throw new IOException("the reply has no verdict; its action is '" + action + "'");
         }
-        StringBuilder fields = new StringBuilder(isSpam ? "X-Spam: Yes\r\n" : "");
+        StringBuilder fields = new StringBuilder();
+        List<String> replacedNames = new ArrayList<>();
         for (Map.Entry<String, JsonNode> added : getProperties(reply.at("/milter/add_headers"))) {
-            if (!isSpam || !added.getKey().equalsIgnoreCase("X-Spam")) {
-                appendFields(added.getKey(), added.getValue(), fields);
-            }
+            appendFields(added.getKey(), added.getValue(), fields);
+            replacedNames.add(added.getKey());
         }
-        ScanAnswer.Builder answer = ScanAnswer.newBuilder().setAddedFields(ByteString.copyFromUtf8(fields.toString()));
         for (Map.Entry<String, JsonNode> removed : getProperties(reply.at("/milter/remove_headers"))) {
             // Zero means every field of the name. Another index names one that the first scan has already removed.
-            if (removed.getValue().asInt(-1) == 0 && !ScannerFields.isScannerField(removed.getKey())) {
-                answer.addRemovedFieldNames(removed.getKey());
+            if (removed.getValue().asInt(-1) == 0) {
+                replacedNames.add(removed.getKey());
             }
         }
-        if (answer.build().getSerializedSize() > MAX_ANSWER_BYTES) {
-            throw new IOException("the reply's header fields exceed " + MAX_ANSWER_BYTES + " bytes");
-        }
-        return answer.build();
+        Map<String, Double> scoresBySymbol = new HashMap<>();
+        reply.path("symbols")
+                .properties()
+                .forEach(symbol -> scoresBySymbol.put(
+                        symbol.getKey(), symbol.getValue().path("score").asDouble()));
+        return new RspamdReply(
+                action,
+                reply.path("score").asDouble(),
+                reply.path("required_score").asDouble(Double.NaN),
+                scoresBySymbol,
+                fields.toString(),
+                replacedNames,
+                action.equals(RspamdReply.REWRITE_SUBJECT) ? foldValue(reply.path("subject")) : "");
     }
 
     private static Set<Map.Entry<String, JsonNode>> getProperties(JsonNode object) throws IOException {
@@ -77,8 +78,11 @@ final class RspamdReplies {
             if (!FIELD_NAME.matcher(name).matches() || !(value.isTextual() || value.isNumber())) {
                 throw new IOException("the reply has an invalid header field");
             }
-            String folded = LINE_BREAK.matcher(value.asText().strip()).replaceAll("\r\n\t");
-            fields.append(name).append(": ").append(folded).append("\r\n");
+            fields.append(name).append(": ").append(foldValue(value)).append("\r\n");
         }
+    }
+
+    private static String foldValue(JsonNode value) {
+        return LINE_BREAK.matcher(value.asText().strip()).replaceAll("\r\n\t");
     }
 }

@@ -7,38 +7,66 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.HeaderField;
 import org.mailrewind.shard.undo.state.ScannerFields;
 
 /**
- * A stored email as the scanner first saw it: without the scanner's fields, and without the trace fields of Mailrewind
- * and of the MTA, which a milter does not get and which would change the score.
+ * A stored email as it left the MTA's milter.
+ *
+ * @param received the MTA's Received field, which identifies the transaction
+ * @param originalRecipients this delivery's recipients before aliases, if the MTA has added a field for them
+ * @param content without the trace fields of Mailrewind and of the MTA, which a milter does not get and which would
+ *     change the score
  */
-record ScanInput(String sender, SmtpClient client, ByteString content) {
+record ScanInput(
+        String sender, SmtpClient client, String received, List<String> originalRecipients, ByteString content) {
+    private static final Pattern FOR_CLAUSE = Pattern.compile("\\sfor\\s+<?([^<>;]{1,1000})>?;[^;]{0,100}$");
+
     /** Takes a header block or a whole email. Returns null if the MTA's client is unknown. */
     static @Nullable ScanInput parse(String sender, byte[] stored) {
         TraceReader trace = new TraceReader();
         ByteArrayOutputStream content = new ByteArrayOutputStream(stored.length);
-        ScannerFields.copyWithout(
-                stored, field -> trace.consume(field) || ScannerFields.isScannerField(field.getName()), content);
-        SmtpClient client = trace.mtaReceived == null ? null : SmtpClient.parse(trace.mtaReceived);
-        return client == null
+        ScannerFields.copyWithout(stored, trace::consume, content);
+        String received = trace.mtaReceived;
+        SmtpClient client = received == null ? null : SmtpClient.parse(received);
+        return received == null || client == null
                 ? null
-                : new ScanInput(sender, client, UnsafeByteOperations.unsafeWrap(content.toByteArray()));
+                : new ScanInput(
+                        sender,
+                        client,
+                        received,
+                        trace.originalRecipients,
+                        UnsafeByteOperations.unsafeWrap(content.toByteArray()));
+    }
+
+    /** Returns the transaction's only recipient, as the client named it, or null if there were several. */
+    @Nullable
+    String findOnlyRecipient() {
+        Matcher clause = FOR_CLAUSE.matcher(received);
+        return clause.find() ? clause.group(1).strip() : null;
+    }
+
+    boolean isSameEmail(ScanInput other) {
+        return sender.equals(other.sender) && received.equals(other.received) && content.equals(other.content);
     }
 
     /** Returns a hash that a sender cannot make collide with that of another's email. */
     long computeHash() {
         MessageDigest digest = DigestUtils.getSha256Digest();
-        digest.update((sender + " " + client.address() + " " + client.helo() + "\n").getBytes(UTF_8));
+        digest.update((sender + " " + received + "\n").getBytes(UTF_8));
         digest.update(content.asReadOnlyByteBuffer());
         return ByteBuffer.wrap(digest.digest()).getLong();
     }
 
     /** Reads down to the MTA's Received field. Those below it come from the sender, and are not trusted. */
     private static final class TraceReader {
+        private final List<String> originalRecipients = new ArrayList<>();
         private @Nullable String mtaReceived;
         private boolean hasOwnReceived;
 
@@ -46,8 +74,12 @@ record ScanInput(String sender, SmtpClient client, ByteString content) {
             if (mtaReceived != null) {
                 return false;
             }
+            if (field.hasName("X-Original-To") || field.hasName("Envelope-to")) {
+                originalRecipients.addAll(ScanRequest.listAddresses(field.parseMailboxes()));
+                return true;
+            }
             if (!field.hasName("Received")) {
-                return field.hasName("Return-Path") || field.hasName("Delivered-To") || field.hasName("X-Original-To");
+                return field.hasName("Return-Path") || field.hasName("Delivered-To") || field.hasName("Delivery-date");
             }
             if (!hasOwnReceived && field.getValue().contains(" (Mailrewind) ")) {
                 hasOwnReceived = true;

@@ -29,9 +29,17 @@ record SmtpClient(String address, String helo, String hostName, String user, boo
                     + " (?:by |\\((?=port=|helo=)(?:port=\\d+ ?)?(?:helo=(?<helo>[^ )]+))?)"));
 
     private static final Pattern USER = Pattern.compile("\\(Authenticated sender: ([^ )]+)\\)");
+
+    /** The protocol names of RFC 3848, and Sendmail's comment. */
+    private static final Pattern AUTHENTICATED =
+            Pattern.compile(" with (?i:(?:E|UTF8)SMTPS?A)\\b| \\((?:authenticated bits=|Authenticated sender: )");
+
     private static final Pattern TLS_PROTOCOL = Pattern.compile(" with (?i:(?:E|UTF8)SMTPSA?)\\b");
 
-    /** Returns null if the field names no client, as for mail that a local program submitted. */
+    /**
+     * Returns null if the field names no client, as for mail that a local program submitted, or omits the login of an
+     * authenticated one.
+     */
     static @Nullable SmtpClient parse(String received) {
         String text = received.substring(0, Math.min(received.length(), MAX_FIELD_LENGTH))
                 .replaceAll("[\\p{Cntrl} ]+", " ");
@@ -40,11 +48,15 @@ record SmtpClient(String address, String helo, String hostName, String user, boo
             if (from.lookingAt() && isIpAddress(from.group("address"))) {
                 String host = Objects.requireNonNullElse(from.group("host"), "");
                 Matcher user = USER.matcher(text);
+                boolean isAuthenticated = AUTHENTICATED.matcher(text).find();
+                if (isAuthenticated && !user.find()) {
+                    return null;
+                }
                 return new SmtpClient(
                         from.group("address"),
                         Objects.requireNonNullElse(from.group("helo"), host),
                         host.equals("unknown") || host.equals("<unknown>") ? "" : host,
-                        user.find() ? user.group(1) : "",
+                        isAuthenticated ? user.group(1) : "",
                         TLS_PROTOCOL.matcher(text).find());
             }
         }

@@ -1,7 +1,6 @@
 package org.mailrewind.shard.undo.rescan;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -11,13 +10,12 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 
 /** One node's access to the spam scanner, and the threads that its shards' rescans share. Thread-safe. */
 public final class SpamScanner implements AutoCloseable {
     /** An answer, and how long its request occupied one of the scanner's slots. */
-    record TimedAnswer(ScanAnswer answer, long durationNanos) {}
+    record TimedAnswer(RspamdReply reply, long durationNanos) {}
 
     private final ScannerOptions options;
     private final @Nullable RspamdClient client;
@@ -62,8 +60,8 @@ public final class SpamScanner implements AutoCloseable {
     }
 
     /** Waits for a slot and scans. Throws {@link CancellationException} if {@code isNeeded} is false by then. */
-    TimedAnswer scan(ScanInput input, List<String> recipients, BooleanSupplier isNeeded)
-            throws IOException, InterruptedException {
+    TimedAnswer scan(ScanRequest request, BooleanSupplier isNeeded)
+            throws IOException, InterruptedException, UnknownInputException {
         if (client == null) {
             throw new IOException("the setting scanner.url is missing");
         }
@@ -73,7 +71,7 @@ public final class SpamScanner implements AutoCloseable {
                 throw new CancellationException("the rescan is stopped or paused");
             }
             long startNanos = System.nanoTime();
-            return new TimedAnswer(client.scan(input, recipients), System.nanoTime() - startNanos);
+            return new TimedAnswer(client.scan(request), System.nanoTime() - startNanos);
         } finally {
             slots.release();
         }

@@ -124,6 +124,38 @@ class RescanTest {
     }
 
     @Test
+    void deliveryWithUnknownInputKeepsItsVerdictAndIsCounted() {
+        deliver(ANN, RECEIVED.replace("(Postfix)", "(Postfix) with ESMTPSA"), "login unknown");
+        deliver(ANN, RECEIVED.replace("(Postfix)", "(Postfix) for <jörg@example.org>; date"), "not ASCII");
+        deliver(ANN, RECEIVED.replace("(Postfix)", "(Postfix) for <abuse@example.org>; date"), "alias");
+        setRepair(createRescan(""));
+
+        UndoProgress progress = commit();
+
+        assertThat(listMoves(progress)).containsExactly("1 from Junk to INBOX");
+        assertThat(progress.getRescan().getSelectedDeliveries()).isEqualTo(1);
+        assertThat(progress.getRescan().getUnknownClientDeliveries()).isEqualTo(2);
+        assertThat(requests).map(request -> request.get("Rcpt")).containsExactly(List.of("abuse@example.org"));
+    }
+
+    @Test
+    void everyOriginalRecipientSharesOneScan() {
+        List<String> aliases = LongStream.range(0, 120)
+                .mapToObj(index -> "alias" + index + "@example.org")
+                .toList();
+        deliver(ANN, "Envelope-to: " + String.join(",\r\n ", aliases) + "\r\nDelivery-date: 1\r\n" + RECEIVED, "same");
+        deliver(BOB, "Envelope-to: " + BOB + "\r\nDelivery-date: 2\r\n" + RECEIVED, "same");
+        setRepair(createRescan(""));
+
+        assertThat(listMoves(commit())).containsExactly("2 from Junk to INBOX");
+        assertThat(requests).hasSize(1);
+        assertThat(requests.getFirst().get("Rcpt"))
+                .hasSize(121)
+                .containsAll(aliases)
+                .contains(BOB);
+    }
+
+    @Test
     void filterInForceAndLatestAnswerDecide() {
         deliver(ANN, RECEIVED, "first");
         activateFilter("Trash");
@@ -177,8 +209,12 @@ class RescanTest {
     void unfinishedReplyTimesOut() {
         isHanging = true;
         try (RspamdClient client = new RspamdClient(getScannerUrl(), Duration.ofMillis(100))) {
-            ScanInput input = ScanInput.parse("jörg@bücher.example", RECEIVED.getBytes(UTF_8));
-            assertThatThrownBy(() -> client.scan(input, List.of(ANN))).hasMessageContaining("no reply within 100 ms");
+            ScanRequest request = new ScanRequest(
+                    "joerg@bücher.example",
+                    new SmtpClient("192.0.2.1", "helo.test", "", "", false),
+                    List.of(ANN),
+                    ByteString.EMPTY);
+            assertThatThrownBy(() -> client.scan(request)).hasMessageContaining("no reply within 100 ms");
         }
     }
 

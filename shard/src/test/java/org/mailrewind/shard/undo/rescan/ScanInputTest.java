@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScanInputTest {
     private static final String OWN_TRACE = """
@@ -34,7 +35,7 @@ class ScanInputTest {
     }
 
     @Test
-    void traceAndScannerFieldsAreRemoved() {
+    void traceAndScannerFieldsAreRemoved() throws UnknownInputException {
         String original = "Received: from a (a [198.51.100.1]) by b\r\nX-Spammer: kept\r\n\r\nX-Spam: in the body\r\n";
         ScanInput input = parse("""
                 x-spam: Yes\r
@@ -42,15 +43,20 @@ class ScanInputTest {
                 \t(Authenticated sender: bob) by mx (Postfix) with ESMTPSA\r
                 X-Spamd-Result: default;\r
                 \tBAD(9.00)[]\r
-                X-Spam-Status: Yes\r
+                X-Spam-Status: Yes, score=9.00\r
                 X-Rspamd-Server: mx\r
                 """ + original);
 
-        assertThat(input)
-                .isEqualTo(new ScanInput(
-                        "s@example.org",
-                        new SmtpClient("192.0.2.1", "helo", "host", "bob", true),
-                        ByteString.copyFromUtf8(original)));
+        assertThat(input.client()).isEqualTo(new SmtpClient("192.0.2.1", "helo", "host", "bob", true));
+        assertThat(OriginalEmail.restore(input.content()).buildContent(_ -> false))
+                .isEqualTo(ByteString.copyFromUtf8(original));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"by mx (Postfix) with ESMTPA", "by mx with esmtpsa (Exim 4.96)", "(authenticated bits=0) by mx"})
+    void authenticatedClientWithoutALoginIsUnknown(String clauses) {
+        assertThat(SmtpClient.parse("from helo (host [192.0.2.1]) " + clauses)).isNull();
     }
 
     @Test

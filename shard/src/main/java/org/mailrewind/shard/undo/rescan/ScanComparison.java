@@ -1,0 +1,100 @@
+package org.mailrewind.shard.undo.rescan;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Detects, by the symbols that describe a scan's input, that a rescan did not get the input of the first scan. */
+final class ScanComparison {
+    private static final String RELAY_COUNT_SYMBOLS = "RCVD_COUNT_\\w+";
+
+    /** A scan has at most one symbol of each pattern: the number of relays, and whether From is the sender. */
+    private static final List<String> EXCLUSIVE_SYMBOLS = List.of(RELAY_COUNT_SYMBOLS, "FROM_N?EQ_ENVFROM");
+
+    private static final List<String> SIGNATURE_PREFIXES = List.of("R_DKIM_", "ARC_");
+    private static final List<String> SIGNATURE_FAILURES =
+            List.of("REJECT", "INVALID", "PERMFAIL", "TEMPFAIL", "DNSFAIL");
+
+    /** rspamd compares the Date field with the time of the scan, which a request cannot set. */
+    private static final List<String> DATE_SYMBOLS = List.of("DATE_IN_PAST", "DATE_IN_FUTURE");
+
+    private final OriginalEmail email;
+    private final FirstScan first;
+    private final RspamdReply reply;
+
+    ScanComparison(OriginalEmail email, RspamdReply reply) {
+        this.email = email;
+        this.first = email.getFirstScan();
+        this.reply = reply;
+    }
+
+    /** Returns the part of the reply's score that is due to the time since the first scan. */
+    double computeDateDrift() {
+        double drift = 0;
+        for (String symbol : DATE_SYMBOLS) {
+            if (!first.scoresBySymbol().containsKey(symbol)
+                    || !reply.scoresBySymbol().containsKey(symbol)) {
+                drift += reply.scoresBySymbol().getOrDefault(symbol, 0.0)
+                        - first.scoresBySymbol().getOrDefault(symbol, 0.0);
+            }
+        }
+        return drift > 0 || isFullScan() ? drift : 0;
+    }
+
+    void checkContent() throws UnknownInputException {
+        for (String pattern : EXCLUSIVE_SYMBOLS) {
+            Set<String> before = selectSymbols(first.scoresBySymbol(), pattern);
+            Set<String> after = selectSymbols(reply.scoresBySymbol(), pattern);
+            if (!before.isEmpty() && !after.isEmpty() && !before.equals(after)) {
+                throw new UnknownInputException("the first scan found " + before + ", and the rescan " + after);
+            }
+        }
+        for (String prefix : SIGNATURE_PREFIXES) {
+            if (!reply.scoresBySymbol().containsKey(prefix + "ALLOW")
+                    && SIGNATURE_FAILURES.stream().anyMatch(failure -> hasSymbol(prefix + failure))
+                    && (first.hasResult()
+                            ? first.scoresBySymbol().containsKey(prefix + "ALLOW")
+                            : email.hasBrokenLine())) {
+                throw new UnknownInputException("its signature no longer gets " + prefix + "ALLOW");
+            }
+        }
+        // A reply has only the highest threshold, so the action for another score is known only above that.
+        double drift = computeDateDrift();
+        if (drift > 0
+                ? reply.isSpam() && !(reply.score() - drift >= reply.requiredScore())
+                : drift < 0 && first.isSpam() && !reply.isSpam()) {
+            throw new UnknownInputException("the age of its Date field can decide the action");
+        }
+    }
+
+    /** Applies to a transaction with several recipients, of which the rescan knows only this shard's, after aliases. */
+    void checkRecipients() throws UnknownInputException {
+        if (!first.hasResult() && !first.isSpam() && reply.isSpam() && reply.replacesField("X-Spamd-Result")) {
+            throw new UnknownInputException("it has no scan result, as if one of its recipients were exempt");
+        }
+        boolean wasForged =
+                !selectSymbols(first.scoresBySymbol(), "FORGED_RECIPIENTS\\w*").isEmpty();
+        boolean isForged =
+                !selectSymbols(reply.scoresBySymbol(), "FORGED_RECIPIENTS\\w*").isEmpty();
+        if (first.hasResult() && (isForged ? !wasForged : wasForged && isFullScan())) {
+            throw new UnknownInputException("only one of the scans found FORGED_RECIPIENTS");
+        }
+    }
+
+    /** An allow list ends a scan early, and then the absence of a symbol says nothing about the input. */
+    private boolean isFullScan() {
+        return !selectSymbols(reply.scoresBySymbol(), RELAY_COUNT_SYMBOLS).isEmpty();
+    }
+
+    private boolean hasSymbol(String symbol) {
+        return reply.scoresBySymbol().containsKey(symbol);
+    }
+
+    private static Set<String> selectSymbols(Map<String, Double> scoresBySymbol, String pattern) {
+        return scoresBySymbol.keySet().stream()
+                .filter(Pattern.compile(pattern).asMatchPredicate())
+                .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,163 @@
+package org.mailrewind.shard.undo.rescan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.shard.undo.state.ScannerFields;
+
+/** In these tests, {@code |} stands for a line ending. */
+class RescannerTest {
+    private static final String HAM = "{'action': 'no action'}";
+    private static final String SPAM = "{'action': 'add header'}";
+    private static final String RESULT = "X-Spamd-Result: default: False [5.50 / 6.00]; ";
+
+    private final List<ScanRequest> requests = new ArrayList<>();
+
+    @ParameterizedTest
+    @CsvSource({"add header,X-Spam: Yes||", "reject,X-Spam: Yes||", "rewrite subject,|", "no action,|", "greylist,|"})
+    void actionDecidesTheSpamField(String action, String expected) throws Exception {
+        assertThat(rescan("X-Spam: Yes||", "{'action': '" + action + "'}")).isEqualTo(expected);
+    }
+
+    @Test
+    void replyReplacesAndRemovesFields() throws Exception {
+        String reply = """
+                {'action': 'no action', 'milter': {'add_headers': {'B': 'new'},
+                  'remove_headers': {'Authentication-Results': 0, 'Received': 1}}}""";
+        assertThat(rescan("b: old|Authentication-Results: x|Received: y|X-Spam: Yes||", reply))
+                .isEqualTo("B: new|Received: y||");
+    }
+
+    @Test
+    void headerWithoutABodyGetsABlankLine() throws Exception {
+        rescan("Subject: alert|", HAM);
+        assertThat(getPostedContent()).isEqualTo("Subject: alert||");
+    }
+
+    @Test
+    void upstreamFieldsReachTheScannerAndTheFilter() throws Exception {
+        String upstream = "X-Spam-Flag: YES|X-Spam-Level: ***|X-Spam-Status: Yes, score=7.1 required=5.0|";
+        assertThat(rescan(upstream + RESULT + "SPAM_FLAG(5.00)[]|X-Spam: Yes||", SPAM))
+                .isEqualTo("X-Spam: Yes|" + upstream + "|");
+        assertThat(getPostedContent()).isEqualTo(upstream + "|");
+    }
+
+    @Test
+    void upstreamFlagThatTheFirstScanRemovedIsRestored() throws Exception {
+        rescan("Subject: a|" + RESULT + "SPAM_FLAG(5.00)[]||text", SPAM);
+        assertThat(getPostedContent()).isEqualTo("Subject: a|X-Spam: Yes||text");
+    }
+
+    @Test
+    void fieldThatTheScannerIsConfiguredToAddIsNotScored() throws Exception {
+        String milter = "'milter': {'remove_headers': {'X-Spam-Flag': 0}}}";
+        assertThat(rescan(
+                        "Subject: a|X-Spam-Flag: YES|X-Spam: Yes||",
+                        _ -> "{'action': '" + (getPostedContent().contains("Flag") ? "add header" : "no action") + "', "
+                                + milter))
+                .isEqualTo("Subject: a||");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"X-Spam-Flag", "X-Junk"})
+    void renamedSpamFieldFollowsTheAction(String name) throws Exception {
+        String stored = "Subject: a|X-Rspamd-Action: add header|" + name + ": Yes||";
+        assertThat(rescan(stored, SPAM)).isEqualTo(name + ": Yes|Subject: a||");
+        assertThat(getPostedContent()).isEqualTo("Subject: a||");
+        assertThat(rescan(stored, HAM)).isEqualTo("Subject: a||");
+    }
+
+    @Test
+    void rewrittenSubjectFollowsTheAction() throws Exception {
+        String stored = "To: b|Subject: *** SPAM *** news|From: a|X-Rspamd-Action: rewrite subject||";
+        assertThat(rescan(stored, HAM)).isEqualTo("Subject: news|To: b|From: a||");
+        assertThat(getPostedContent()).isEqualTo("To: b|Subject: news|From: a||");
+        assertThat(rescan(stored, "{'action': 'rewrite subject', 'subject': '*** SPAM *** news'}"))
+                .isEqualTo("Subject: *** SPAM *** news|To: b|From: a||");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Subject: [SPAM] a|X-Rspamd-Action: rewrite subject||",
+        "Subject: *** SPAM *** =?UTF-8?Q?=C3=A4?=|X-Rspamd-Action: rewrite subject||",
+        "Subject: *** SPAM *** a||",
+        "Subject: a|X-Spam-Flag: Yes||"
+    })
+    void irreversibleChangeIsNotScanned(String stored) {
+        assertThatThrownBy(() -> rescan(stored, HAM)).isInstanceOf(UnknownInputException.class);
+        assertThat(requests).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "R_DKIM_ALLOW,R_DKIM_REJECT",
+        "RCVD_COUNT_ZERO,RCVD_COUNT_ONE",
+        "FROM_EQ_ENVFROM,FROM_NEQ_ENVFROM",
+        "OTHER,FORGED_RECIPIENTS",
+        "OTHER,DATE_IN_PAST"
+    })
+    void symbolOfAnotherInputRejectsTheReply(String firstSymbol, String newSymbol) throws Exception {
+        String reply = "{'action': 'add header', 'score': 6.5, 'required_score': 6, 'symbols': {'" + newSymbol
+                + "': {'score': 1}}}";
+        assertThatThrownBy(() -> rescan(RESULT + firstSymbol + "(0.00)[]||", reply))
+                .isInstanceOf(UnknownInputException.class);
+        assertThat(rescan(RESULT + newSymbol + "(0.00)[]||", reply)).isEqualTo("X-Spam: Yes||");
+    }
+
+    @Test
+    void signatureFailureAfterALineBreakRejectsTheReply() throws Exception {
+        String reply = "{'action': 'add header', 'symbols': {'R_DKIM_REJECT': {'score': 1}}}";
+        assertThatThrownBy(() -> rescan("A: b||" + "x".repeat(998) + "| x|", reply))
+                .isInstanceOf(UnknownInputException.class);
+        assertThat(rescan("A: b||" + "x".repeat(997) + "| x|", reply)).startsWith("X-Spam: Yes|");
+    }
+
+    @Test
+    void ageOfTheEmailIsSubtractedFromTheScore() throws Exception {
+        String reply = """
+                {'action': 'add header', 'score': 9, 'required_score': 6, 'symbols': {'DATE_IN_PAST': {'score': 1}},
+                 'milter': {'add_headers': {'X-Spamd-Result': 'default: False [9.00 / 6.00]'}}}""";
+        assertThat(rescan(RESULT + "||", reply))
+                .isEqualTo("X-Spam: Yes|X-Spamd-Result: default: False [8.00 / 6.00]||");
+    }
+
+    @Test
+    void possiblyExemptRecipientRejectsTheReply() {
+        assertThatThrownBy(() -> rescan(
+                        "Cc: abuse@example.org||",
+                        request -> request.recipients().contains("abuse@example.org") ? HAM : SPAM))
+                .hasMessageContaining("To and Cc");
+        assertThatThrownBy(() -> rescan(
+                        "Subject: a||", "{'action': 'add header', 'milter': {'add_headers': {'X-Spamd-Result': 'x'}}}"))
+                .hasMessageContaining("exempt");
+    }
+
+    private String getPostedContent() {
+        return requests.getLast().content().toStringUtf8().replace("\r\n", "|");
+    }
+
+    private String rescan(String stored, String reply) throws Exception {
+        return rescan(stored, _ -> reply);
+    }
+
+    /** Returns the email as a replay's filter sees it. */
+    private String rescan(String stored, Function<ScanRequest, String> createReply) throws Exception {
+        String content = stored.replace("|", "\r\n");
+        ScanInput input = ScanInput.parse(
+                "s@example.org", ("Received: from a (a [192.0.2.1]) by mx\r\n" + content).getBytes(UTF_8));
+        ScanAnswer answer = Rescanner.rescan(input, List.of("ann@example.org"), request -> {
+            requests.add(request);
+            return RspamdReplies.parse(
+                    createReply.apply(request).replace('\'', '"').getBytes(UTF_8));
+        });
+        return new String(ScannerFields.replace(content.getBytes(UTF_8), answer), UTF_8).replace("\r\n", "|");
+    }
+}
