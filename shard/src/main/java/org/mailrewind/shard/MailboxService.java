@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
@@ -31,11 +32,13 @@ final class MailboxService {
     private final ShardReplica replica;
     private final WorkerPool pool;
     private final EmailIntake emailIntake;
+    private final WriteLimiter writeLimiter;
 
     MailboxService(ShardReplica replica, NodeResources resources) {
         this.replica = replica;
         this.pool = resources.requestPool;
         this.emailIntake = new EmailIntake(replica, resources);
+        this.writeLimiter = new WriteLimiter(pool);
     }
 
     CompletableFuture<MailboxResponse> handle(MailboxId id, MailboxRequest request) {
@@ -163,8 +166,12 @@ final class MailboxService {
         MailboxCommand.Builder command =
                 MailboxCommand.newBuilder().setMailboxId(id.value()).setRequest(request);
         truncateSelection(command);
-        CompletableFuture<Object> result = replica.getProposer()
+        Supplier<CompletableFuture<Object>> proposal = () -> replica.getProposer()
                 .submit(Command.newBuilder().setMailbox(command).build(), priority, id);
+        int permitCount = request.hasRenameFolder() ? WriteLimiter.PERMIT_COUNT : 1;
+        CompletableFuture<Object> result = priority == Priority.ESSENTIAL
+                ? proposal.get()
+                : writeLimiter.submit(id, permitCount, RequestDeadline.of(request), proposal);
         return addChanges(id, request, result.thenApply(MailboxResponse.class::cast));
     }
 

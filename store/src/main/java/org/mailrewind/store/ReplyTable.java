@@ -4,8 +4,8 @@ import static org.mailrewind.store.kv.Family.META;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
@@ -15,8 +15,9 @@ import org.mailrewind.store.kv.Rows;
 /**
  * The replies that clients may still be waiting for, which make a retried write apply once.
  *
- * <p>A client that reports its completed requests is mirrored in the heap, so the table's changes cannot be rolled back:
- * make them last in a command. The other clients, one per admin request, have no bound on their number. Their replies
+ * <p>A client that reports its completed requests has the sequences of its replies mirrored in the heap, so the table's
+ * changes cannot be rolled back: make them last in a command.
+ * The other clients, one per admin request, have no bound on their number. Their replies
  * are only rows, and expire one by one.
  */
 public final class ReplyTable {
@@ -24,7 +25,7 @@ public final class ReplyTable {
     static final int MAX_EXPIRED_REPLY_COUNT = 2048;
 
     private static final class Client {
-        final NavigableMap<Long, byte[]> replies = new TreeMap<>();
+        final LongSortedSet sequences = new LongAVLTreeSet();
         long completedBelow;
         long lastTimeMs;
     }
@@ -52,14 +53,16 @@ public final class ReplyTable {
 
     public byte @Nullable [] findReply(long clientId, long sequence) {
         Client client = clients.get(clientId);
-        return client == null ? rows.get(META, getReplyKey(clientId, sequence)) : client.replies.get(sequence);
+        return client == null || client.sequences.contains(sequence)
+                ? rows.get(META, getReplyKey(clientId, sequence))
+                : null;
     }
 
     /** Stores a reply, and drops those below {@code completedBelow}. */
     public void putReply(long clientId, long sequence, byte[] reply, long completedBelow, long timeMs) {
         rows.put(META, getReplyKey(clientId, sequence), reply);
         Client client = getClient(clientId);
-        client.replies.put(sequence, reply);
+        client.sequences.add(sequence);
         client.completedBelow = Math.max(client.completedBelow, completedBelow);
         client.lastTimeMs = timeMs;
         deleteReplies(clientId, client, client.completedBelow);
@@ -71,7 +74,7 @@ public final class ReplyTable {
     /** Stores the reply to an admin request as a row that expires by {@code timeMs}, without using the heap. */
     public void putAdminReply(long clientId, long sequence, byte[] reply, long timeMs) {
         if (clients.containsKey(clientId)) {
-            // findReply reads only the heap for a mirrored clientId.
+            // findReply knows only the mirrored sequences of a mirrored clientId.
             putReply(clientId, sequence, reply, 0, timeMs);
             return;
         }
@@ -107,9 +110,10 @@ public final class ReplyTable {
     }
 
     private void deleteReplies(long clientId, Client client, long belowSequence) {
-        while (!client.replies.isEmpty() && client.replies.firstKey() < belowSequence) {
-            rows.delete(
-                    META, getReplyKey(clientId, client.replies.pollFirstEntry().getKey()));
+        while (!client.sequences.isEmpty() && client.sequences.firstLong() < belowSequence) {
+            long sequence = client.sequences.firstLong();
+            client.sequences.remove(sequence);
+            rows.delete(META, getReplyKey(clientId, sequence));
         }
     }
 
@@ -122,7 +126,7 @@ public final class ReplyTable {
         byte[] prefix = Keys.of(Keys.REPLY, clientId);
         try (Cursor cursor = rows.scanPrefix(META, prefix)) {
             while (cursor.next()) {
-                client.replies.put(new Decoder(cursor.getKey(), prefix.length).readOrdered(), cursor.getValue());
+                client.sequences.add(new Decoder(cursor.getKey(), prefix.length).readOrdered());
             }
         }
         return client;

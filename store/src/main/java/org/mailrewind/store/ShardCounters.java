@@ -7,10 +7,19 @@ import org.mailrewind.store.kv.Encoder;
 
 /** The shard's scalar state: one row, written with every batch. */
 final class ShardCounters {
+    /**
+     * Starts the row while it describes part of an entry. Earlier releases, which would apply those commands again, read
+     * it as a storage format that they must refuse.
+     */
+    private static final int PARTIAL_ENTRY_MARKER = 1000;
+
     /** Its number is the version of the storage format. */
     FeatureLevel featureLevel = FeatureLevel.RELEASE_0_1;
 
     long appliedIndex;
+    /** How many commands of the entry after {@code appliedIndex} have been applied. */
+    int partialCommandCount;
+
     long position;
     long timeMs;
     /** The time of the latest row of the time index. */
@@ -38,6 +47,10 @@ final class ShardCounters {
         }
         Decoder in = new Decoder(value);
         long formatVersion = in.readVarint();
+        if (formatVersion == PARTIAL_ENTRY_MARKER) {
+            counters.partialCommandCount = in.readInt();
+            formatVersion = in.readVarint();
+        }
         if (formatVersion > FeatureLevel.LATEST.getNumber()) {
             throw new IllegalStateException(
                     "the shard has storage format " + formatVersion + ", but this release reads up to "
@@ -65,8 +78,11 @@ final class ShardCounters {
     }
 
     byte[] encode() {
-        Encoder out = new Encoder(80)
-                .putVarint(featureLevel.getNumber())
+        Encoder out = new Encoder(80);
+        if (partialCommandCount > 0) {
+            out.putVarint(PARTIAL_ENTRY_MARKER).putVarint(partialCommandCount);
+        }
+        out.putVarint(featureLevel.getNumber())
                 .putVarint(appliedIndex)
                 .putVarint(position)
                 .putVarint(timeMs)

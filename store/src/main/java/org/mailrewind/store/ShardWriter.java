@@ -141,9 +141,20 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         return buffer.getSizeBytes();
     }
 
+    /** Returns how many commands of the entry after {@link #getAppliedIndex} the committed rows include. */
+    public int getPartialCommandCount() {
+        return counters.partialCommandCount;
+    }
+
     /** Writes the changes and {@code appliedIndex} atomically. */
     public void commit(long appliedIndex) {
+        commit(appliedIndex, 0);
+    }
+
+    /** Like {@link #commit(long)}, for changes that include the first {@code partialCommandCount} commands of the next entry. */
+    public void commit(long appliedIndex, int partialCommandCount) {
         counters.appliedIndex = appliedIndex;
+        counters.partialCommandCount = partialCommandCount;
         buffer.put(META, COUNTERS_KEY, counters.encode());
         buffer.commit();
     }

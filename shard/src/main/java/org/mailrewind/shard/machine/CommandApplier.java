@@ -202,7 +202,7 @@ final class CommandApplier {
         };
     }
 
-    private static MailboxResponse createFailure(FailureCode code, String message) {
+    static MailboxResponse createFailure(FailureCode code, String message) {
         return MailboxResponse.newBuilder()
                 .setFailure(Failure.newBuilder().setCode(code).setMessage(message))
                 .build();

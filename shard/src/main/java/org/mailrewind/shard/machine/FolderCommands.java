@@ -1,5 +1,7 @@
 package org.mailrewind.shard.machine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.mailrewind.client.RefusedException;
@@ -11,6 +13,7 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.RenameFolderRequest;
 import org.mailrewind.client.proto.SubscribeRequest;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.proto.CreateFolder;
 import org.mailrewind.model.proto.DeleteFolder;
@@ -25,6 +28,12 @@ import org.mailrewind.store.UidIndex;
 
 /** The writes to folders and subscriptions. A refusal may follow verbs, because it rolls the whole command back. */
 final class FolderCommands {
+    /** A RENAME is one command with a verb per folder, and the shard applies nothing else meanwhile. */
+    private static final int MAX_RENAMED_FOLDER_COUNT = 5000;
+
+    /** Counts the old and the new names. */
+    private static final int MAX_RENAMED_NAME_BYTES = 1 << 20;
+
     private final VerbLog log;
     private final FolderTable folders;
 
@@ -68,6 +77,9 @@ final class FolderCommands {
         if (FolderNames.isDescendant(destination, source)) {
             throw new RefusedException(FailureCode.FAILURE_CODE_NOT_PERMITTED, "a folder cannot be moved into itself");
         }
+        if (log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            checkRenameSize(names, source, destination);
+        }
         createAncestors(destination);
         for (String name : names) {
             String newName = FolderNames.validate(destination + name.substring(source.length()));
@@ -76,6 +88,17 @@ final class FolderCommands {
                     .setRenameFolder(RenameFolder.newBuilder().setSource(name).setDestination(newName)));
         }
         return MailboxResponse.getDefaultInstance();
+    }
+
+    private static void checkRenameSize(List<String> names, String source, String destination) {
+        Refusals.checkLimit(names.size(), MAX_RENAMED_FOLDER_COUNT, "folders in one RENAME");
+        long growthBytes = (long) destination.getBytes(UTF_8).length - source.getBytes(UTF_8).length;
+        Refusals.checkLimit(
+                names.stream()
+                        .mapToLong(name -> 2L * name.getBytes(UTF_8).length + growthBytes)
+                        .sum(),
+                MAX_RENAMED_NAME_BYTES,
+                "bytes in the old and new folder names of one RENAME");
     }
 
     /** RFC 9051 6.3.6: INBOX and its children stay, and its messages move. */

@@ -12,7 +12,9 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.CorruptCheckpointException;
 import org.mailrewind.raft.GrowingFiles;
 import org.mailrewind.raft.LogRecords;
@@ -37,8 +39,14 @@ import org.slf4j.LoggerFactory;
 public final class ShardStateMachine implements StateMachine<Entry, List<Object>>, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardStateMachine.class);
 
-    /** Bounds the heap that a long batch uses while a replica catches up. */
+    /** Bounds the heap that a long batch uses while a replica catches up, and that of an entry with large commands. */
     private static final long MAX_UNCOMMITTED_BYTES = 4 << 20;
+
+    /** The responses wait in the heap until their batch ends. The client of a further one asks again. */
+    private static final long MAX_BATCH_RESPONSE_BYTES = 8 << 20;
+
+    /** Smaller responses are covered by the bound on pending commands. */
+    private static final int MIN_COUNTED_RESPONSE_BYTES = 1024;
 
     /** Observes the state machine, on the apply thread. */
     public interface Listener extends ChangeListener {
@@ -81,6 +89,10 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     private final Executor checkpointExecutor;
     private volatile ShardWriter shard;
     private CommandApplier applier;
+    private long batchResponseBytes;
+
+    /** Whether the running checkpoint may hold part of an entry, although a peer may be too old to resume it. */
+    private volatile boolean isCheckpointIncompatible;
 
     public ShardStateMachine(
             Database database, UndoApplier undoApplier, Listener listener, Executor checkpointExecutor) {
@@ -109,12 +121,27 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         shard.advanceTime(entry.getTimeMs());
         List<Object> results = new ArrayList<>(entry.getCommandsCount());
         DigestRange digestRange = null;
+        int appliedCommandCount = index == shard.getAppliedIndex() + 1 ? shard.getPartialCommandCount() : 0;
+        long startBytes = shard.getUncommittedBytes();
+        boolean isResumable = true;
         for (Command command : entry.getCommandsList()) {
             digestRange = command.hasDigestRange() ? command.getDigestRange() : digestRange;
+            if (results.size() < appliedCommandCount) {
+                results.add(createUnknownOutcome("the command was applied before a restart"));
+                continue;
+            }
+            if (isResumable && shard.getUncommittedBytes() - startBytes > MAX_UNCOMMITTED_BYTES) {
+                isCheckpointIncompatible |= !shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
+                shard.commit(index - 1, results.size());
+                startBytes = 0;
+            }
+            // The later commands use the time before the correction for segments, and the rows do not hold that time.
+            isResumable &= !command.hasCorrectTimeMs();
             Object result = applier.apply(command);
             results.add(
-                    attachment != null && command.hasMailbox() && result instanceof MailboxResponse response
-                            ? extendResponse(command.getMailbox(), response)
+                    command.hasMailbox() && result instanceof MailboxResponse response
+                            ? limitResponse(
+                                    attachment != null ? extendResponse(command.getMailbox(), response) : response)
                             : result);
         }
         if (digestRange != null) {
@@ -124,6 +151,22 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
             shard.commit(index);
         }
         return results;
+    }
+
+    private MailboxResponse limitResponse(MailboxResponse response) {
+        int sizeBytes = response.getSerializedSize();
+        if (sizeBytes < MIN_COUNTED_RESPONSE_BYTES) {
+            return response;
+        }
+        if (batchResponseBytes > MAX_BATCH_RESPONSE_BYTES) {
+            return createUnknownOutcome("the shard holds " + batchResponseBytes + " bytes of responses");
+        }
+        batchResponseBytes += sizeBytes;
+        return response;
+    }
+
+    private static MailboxResponse createUnknownOutcome(String cause) {
+        return CommandApplier.createFailure(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, cause);
     }
 
     /** An exception would rebuild this replica, and the client's retries would do the same to each next leader. */
@@ -143,6 +186,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     @Override
     public void endBatch(long lastIndex) {
+        batchResponseBytes = 0;
         shard.commit(lastIndex);
         listener.onCommit(shard);
     }
@@ -159,15 +203,23 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     @Override
     public CompletableFuture<Void> writeCheckpoint(Path directory) {
+        isCheckpointIncompatible =
+                shard.getPartialCommandCount() > 0 && !shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
         return CompletableFuture.runAsync(
-                () -> {
-                    try {
-                        GrowingFiles.writeSizes(directory, database.writeCheckpoint(directory));
-                    } catch (StorageException e) {
-                        throw new UncheckedIOException(toCheckpointFailure(null, e));
+                        () -> {
+                            try {
+                                GrowingFiles.writeSizes(directory, database.writeCheckpoint(directory));
+                            } catch (StorageException e) {
+                                throw new UncheckedIOException(toCheckpointFailure(null, e));
+                            }
+                        },
+                        checkpointExecutor)
+                .thenRun(() -> {
+                    if (isCheckpointIncompatible) {
+                        throw new IllegalStateException(
+                                "the checkpoint may hold part of a log entry, which a node of an earlier release cannot resume");
                     }
-                },
-                checkpointExecutor);
+                });
     }
 
     @Override
