@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
@@ -16,6 +18,7 @@ import org.mailrewind.model.NoChangeReason;
 import org.mailrewind.model.ReplayMarks;
 import org.mailrewind.model.RuleListener;
 import org.mailrewind.model.proto.ChangeReason;
+import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MessageImage;
 import org.mailrewind.model.proto.MessageImages;
@@ -29,12 +32,17 @@ import org.mailrewind.replay.Layout.RepairedFolder;
  * an id that is neither tracked nor in the images exists on neither timeline.
  */
 final class Divergence implements MailboxState, RuleListener {
+    private static final int MIN_COLLECTED_KEYWORD_BYTES = 64 * 1024;
+
     final Layout layout;
     final DiscardTracker discards = new DiscardTracker();
     final ChangedVerdicts changedVerdicts = new ChangedVerdicts();
 
     private final Long2ObjectMap<TrackedMessage> messages = new Long2ObjectOpenHashMap<>(4);
     private final List<TrackedMessage> touchedMessages = new ArrayList<>();
+    private final Map<FlagSet, FlagSet> keywordSets = new HashMap<>(0);
+    private long keywordBytes;
+    private long collectedKeywordBytes;
     private List<String> deliveredFolders = List.of();
     private long lastUndo;
     private boolean countsReasons;
@@ -59,6 +67,7 @@ final class Divergence implements MailboxState, RuleListener {
         isDeletingFolder = record.getVerb().hasDeleteFolder();
         lastUndo = record.getLastUndo();
         touchedMessages.clear();
+        collectKeywordSets();
     }
 
     /** Tracks a message for the current record, starting from its before-image if it is untracked. */
@@ -93,9 +102,38 @@ final class Divergence implements MailboxState, RuleListener {
 
     void setLiveImage(TrackedMessage message, MessageImage image) {
         message.liveFolder = layout.getLiveFolder(image.getFolder());
-        message.liveFlags = Flags.intern(image.getFlags());
+        message.liveFlags = internFlags(image.getFlags());
         message.liveInteractionFlags = image.getInteractionFlags();
         message.isClientObserved |= image.getClientObserved();
+    }
+
+    /** Messages with equal keywords share one set, which can take 64 KiB. */
+    private FlagSet internFlags(FlagSet flags) {
+        if (flags.getKeywordsCount() == 0) {
+            return Flags.intern(flags);
+        }
+        return keywordSets.computeIfAbsent(flags, _ -> {
+            keywordBytes += Flags.estimateKeywordBytes(flags);
+            return flags;
+        });
+    }
+
+    /** Forgets the sets that no message has any more, each time that the sets have doubled. */
+    private void collectKeywordSets() {
+        if (keywordBytes > 2 * collectedKeywordBytes + MIN_COLLECTED_KEYWORD_BYTES + messages.size()) {
+            keywordSets.clear();
+            keywordBytes = 0;
+            for (TrackedMessage message : messages.values()) {
+                message.liveFlags = internFlags(message.liveFlags);
+                message.repairedFlags = internFlags(message.repairedFlags);
+            }
+            collectedKeywordBytes = keywordBytes;
+        }
+    }
+
+    /** Returns an upper bound of the heap that the keywords of the tracked messages take. */
+    long getKeywordBytes() {
+        return keywordBytes;
     }
 
     /** Returns the current record's messages: those of its images first, in order. Some may occur twice. */
@@ -144,7 +182,7 @@ final class Divergence implements MailboxState, RuleListener {
             tracked = track(message.id().value(), message.emailId(), null);
         }
         tracked.setRepairedFolder(layout.getRepairedFolder(message.folder()));
-        tracked.repairedFlags = Flags.intern(message.flags());
+        tracked.repairedFlags = internFlags(message.flags());
         tracked.repairedInteractionFlags = message.interactionFlags();
         touchedMessages.add(tracked);
     }

@@ -86,6 +86,11 @@ public final class MailboxReplay {
         return divergence.getTrackedMessages().size();
     }
 
+    /** Returns an upper bound of the heap that the keywords of the tracked messages take. */
+    public long getKeywordBytes() {
+        return divergence.getKeywordBytes();
+    }
+
     /** Replays the mailbox's next record. Pass every record after the plan's start position, in order. */
     public void accept(RecordOutline outline) {
         long position = outline.getPosition();

@@ -164,7 +164,11 @@ final class CutoverDraft {
             writer.withdrawEffect(effect);
             notice.withdrawChange(effect);
         }
-        MailboxDiff page = source.computeChanges(pages.getMessageIds(pageIndex));
+        long[] messageIds = pages.getMessageIds(pageIndex);
+        MailboxDiff page = source.computeChanges(messageIds);
+        if (messageIds.length > 1 && page.getSerializedSize() > PartBuilder.MAX_PAGE_BYTES) {
+            throw new OversizedPageException();
+        }
         List<ChangeEffect> effects = new ArrayList<>();
         for (ChangeRecord change : listRecords(page)) {
             boolean isHidden = effects.size() < page.getHiddenChangesCount();
@@ -174,6 +178,7 @@ final class CutoverDraft {
         notice.putChangePage(pageIndex, page.getChangesList(), source);
         if (stageId == 0) {
             inlineDiff.addAllChanges(page.getChangesList()).addAllHiddenChanges(page.getHiddenChangesList());
+            queue.addSealBytes(page.getSerializedSize());
             queue.addRows(rows.takeWrites());
             return;
         }
@@ -253,5 +258,10 @@ final class CutoverDraft {
 
     private StagedRecords getStagedRecords(StoredMailbox draft) {
         return new StagedRecords(draft.rows, draft.id, stageId);
+    }
+
+    /** A page of several changes is too large for a row. The draft is unusable afterwards. */
+    static final class OversizedPageException extends RuntimeException {
+        private static final long serialVersionUID = 1;
     }
 }

@@ -2,17 +2,18 @@ package org.mailrewind.store;
 
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.function.Function;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.store.kv.Cursor;
 
 /** A mailbox's history records in log order. */
 public final class HistoryCursor implements Iterator<HistoryRecord>, AutoCloseable {
-    private final HistoryTable table;
+    private final Function<byte[], HistoryRecord> decoder;
     private final Cursor cursor;
     private boolean onUnreadRow;
 
-    HistoryCursor(HistoryTable table, Cursor cursor) {
-        this.table = table;
+    HistoryCursor(Function<byte[], HistoryRecord> decoder, Cursor cursor) {
+        this.decoder = decoder;
         this.cursor = cursor;
     }
 
@@ -28,7 +29,7 @@ public final class HistoryCursor implements Iterator<HistoryRecord>, AutoCloseab
             throw new NoSuchElementException("the history has no further record");
         }
         onUnreadRow = false;
-        return table.decodeRecord(cursor.getValue());
+        return decoder.apply(cursor.getValue());
     }
 
     @Override

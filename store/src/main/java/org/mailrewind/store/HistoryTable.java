@@ -7,10 +7,16 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.HistoryRecorder;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.MemoryMeter;
+import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.LayoutEvent;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -19,6 +25,10 @@ import org.mailrewind.store.kv.Rows;
 /**
  * One mailbox's history. A row also lists the UIDs that its verb changed in each folder, and links to that folder's
  * previous change, so the history serves as MODSEQ index and expunge log without another write per verb.
+ *
+ * <p>A staged Cutover can exceed the heap. A method that returns one whole throws as {@link MemoryMeter#accept} does if
+ * the memory budget cannot hold it, so the apply thread, and any reader that can, must use outlines. An outline is the
+ * record without a staged Cutover's change records, folder records and layout events.
  */
 public final class HistoryTable {
     /** Beyond these bounds, scanning the folder is cheaper than following its links. */
@@ -38,7 +48,12 @@ public final class HistoryTable {
 
     /** Opens the records after {@code position}. */
     public HistoryCursor open(long position) {
-        return new HistoryCursor(this, scanRows(position));
+        return new HistoryCursor(this::decodeRecord, scanRows(position));
+    }
+
+    /** Opens the outlines after {@code position}. */
+    public HistoryCursor openOutlines(long position) {
+        return new HistoryCursor(HistoryTable::decodeOutline, scanRows(position));
     }
 
     private Cursor scanRows(long position) {
@@ -50,25 +65,80 @@ public final class HistoryTable {
         return value == null ? null : decodeRecord(value);
     }
 
-    /** Returns the entries of {@link HistoryRecorder#toLayoutIndexEntry} after {@code position}, in log order. */
-    public List<HistoryRecord> listLayoutEntries(long position) {
-        if (head.lastLayoutPosition <= position) {
-            return List.of();
+    public @Nullable HistoryRecord findOutline(long position) {
+        byte[] value = rows.get(HISTORY, Keys.ofPosition(mailbox, position));
+        return value == null ? null : decodeOutline(value);
+    }
+
+    /** Visits the reported change records of an outline's Cutover, if it is one, in constant memory and any order. */
+    public void visitChanges(HistoryRecord outline, Consumer<ChangeRecord> visitor) {
+        StagedRecords staged = findStagedRecords(outline);
+        if (staged == null) {
+            outline.getVerb().getCutover().getDiff().getChangesList().forEach(visitor);
+        } else {
+            staged.visitChanges(visitor);
         }
+    }
+
+    /** Visits all layout events of an outline's record, in constant memory. */
+    public void visitLayoutEvents(HistoryRecord outline, Consumer<LayoutEvent> visitor) {
+        outline.getLayoutEventsList().forEach(visitor);
+        StagedRecords staged = findStagedRecords(outline);
+        if (staged != null) {
+            staged.visitLayoutEvents(visitor);
+        }
+    }
+
+    private @Nullable StagedRecords findStagedRecords(HistoryRecord outline) {
+        byte[] value = outline.getVerb().hasCutover()
+                ? rows.get(HISTORY, Keys.ofPosition(mailbox, outline.getPosition()))
+                : null;
+        long stageId = value == null ? 0 : readPreamble(new Decoder(value));
+        return stageId == 0 ? null : new StagedRecords(rows, mailbox, stageId);
+    }
+
+    /**
+     * Returns the entries of {@link HistoryRecorder#toLayoutIndexEntry} after {@code position}, in log order. It throws
+     * as {@link MemoryMeter#accept} does if the memory budget cannot hold them.
+     */
+    public List<HistoryRecord> listLayoutEntries(long position) {
         List<HistoryRecord> entries = new ArrayList<>();
+        try (MemoryBudget.Reservation reservation = openReservation()) {
+            MemoryMeter memory = new MemoryMeter(reservation);
+            scanLayoutEntries(position, (entry, staged) -> {
+                memory.accept(StagedRecords.estimateSizeBytes(entry.getLayoutEventsCount(), entry.getSerializedSize()));
+                entries.add(staged == null ? entry : staged.addLayoutEventsTo(entry, memory));
+            });
+        }
+        return entries;
+    }
+
+    /** Like {@link #listLayoutEntries}, in constant memory: it visits each entry's outline and then all of its events. */
+    public void visitLayoutEntries(
+            long position, Consumer<HistoryRecord> outlineVisitor, Consumer<LayoutEvent> eventVisitor) {
+        scanLayoutEntries(position, (entry, staged) -> {
+            outlineVisitor.accept(entry);
+            entry.getLayoutEventsList().forEach(eventVisitor);
+            if (staged != null) {
+                staged.visitLayoutEvents(eventVisitor);
+            }
+        });
+    }
+
+    private void scanLayoutEntries(long position, BiConsumer<HistoryRecord, @Nullable StagedRecords> visitor) {
+        if (head.lastLayoutPosition <= position) {
+            return;
+        }
         try (Cursor cursor =
                 rows.scan(STATE, Keys.of(mailbox, Keys.LAYOUT, position + 1), Keys.of(mailbox, Keys.LAYOUT, -1))) {
             while (cursor.next()) {
-                HistoryRecord entry = new Decoder(cursor.getValue()).readMessage(HistoryRecord.parser());
                 Decoder key = Keys.decode(cursor.getKey());
                 key.readOrdered();
-                entries.add(
-                        key.hasRemaining()
-                                ? new StagedRecords(rows, mailbox, key.readOrdered()).addLayoutEventsTo(entry)
-                                : entry);
+                visitor.accept(
+                        new Decoder(cursor.getValue()).readMessage(HistoryRecord.parser()),
+                        key.hasRemaining() ? new StagedRecords(rows, mailbox, key.readOrdered()) : null);
             }
         }
-        return entries;
     }
 
     /**
@@ -197,10 +267,27 @@ public final class HistoryTable {
         return stageId;
     }
 
-    HistoryRecord decodeRecord(byte[] value) {
+    private HistoryRecord decodeRecord(byte[] value) {
+        try (MemoryBudget.Reservation reservation = openReservation()) {
+            return decodeRecord(value, reservation);
+        }
+    }
+
+    /** Grows {@code reservation} to cover a staged Cutover. */
+    HistoryRecord decodeRecord(byte[] value, MemoryBudget.Reservation reservation) {
+        long stageId = readPreamble(new Decoder(value));
+        return stageId == 0
+                ? decodeOutline(value)
+                : new StagedRecords(rows, mailbox, stageId).addTo(decodeOutline(value), new MemoryMeter(reservation));
+    }
+
+    private static HistoryRecord decodeOutline(byte[] value) {
         Decoder in = new Decoder(value);
-        long stageId = readPreamble(in);
-        HistoryRecord record = in.readMessage(HistoryRecord.parser());
-        return stageId == 0 ? record : new StagedRecords(rows, mailbox, stageId).addTo(record);
+        readPreamble(in);
+        return in.readMessage(HistoryRecord.parser());
+    }
+
+    static MemoryBudget.Reservation openReservation() {
+        return MemoryBudget.PROCESS.openReservation(HistoryTable.class);
     }
 }

@@ -12,6 +12,10 @@ import org.mailrewind.model.proto.NoticeRoot;
  */
 public final class PartBuilder {
     private static final int MAX_PAGE_CHANGE_COUNT = 32;
+
+    /** A page is one row, which no part can split. It is a quarter of the largest log entry. */
+    static final int MAX_PAGE_BYTES = 2 << 20;
+
     private static final int MAX_DIRECT_SIZE_BYTES = 1 << 20;
     private static final int MAX_STAGED_SIZE_BYTES = 512 * 1024;
     private static final int MIN_PART_ROW_COUNT = 32;
@@ -25,6 +29,7 @@ public final class PartBuilder {
     private static final int REWORK_BUDGET_PER_PART = 4;
 
     private final int maxDirectChangeCount;
+    private int pageChangeCount;
     private @Nullable CutoverDraft stage;
     private int stagedPartCount;
     private int stageCount;
@@ -34,6 +39,16 @@ public final class PartBuilder {
     /** @param maxDirectChangeCount a cutover with more changes is staged, in parts of half as many */
     public PartBuilder(int maxDirectChangeCount) {
         this.maxDirectChangeCount = maxDirectChangeCount;
+        pageChangeCount = Math.clamp(maxDirectChangeCount, 1, MAX_PAGE_CHANGE_COUNT);
+    }
+
+    /** Fails a replay with a change record that is too large for a page, while its undo can still be aborted. */
+    public static void checkChangeSize(int sizeBytes) {
+        if (sizeBytes > MAX_PAGE_BYTES) {
+            throw new IllegalStateException(
+                    "the repair would give a message " + sizeBytes + " bytes of keywords; the limit is "
+                            + MAX_PAGE_BYTES + ", so choose a later rewind point or skip the mailbox");
+        }
     }
 
     /** Returns whether live writes invalidate rows so fast that the cutover ends only if they stop. */
@@ -67,6 +82,19 @@ public final class PartBuilder {
      * @param noticeHeader the notice's root without its records, which also gives the undo and the present time
      */
     public EncodedPart buildPart(StoredMailbox mailbox, CutoverSource source, NoticeRoot noticeHeader) {
+        try {
+            return buildDraftPart(mailbox, source, noticeHeader);
+        } catch (CutoverDraft.OversizedPageException _) {
+            // A message stays on its page, so smaller pages need a new attempt.
+            pageChangeCount = Math.max(1, pageChangeCount / 4);
+            stage = null;
+            stageCount = 0;
+            EncodedPart settlement = findSettlement(mailbox);
+            return settlement != null ? settlement : buildPart(mailbox, source, noticeHeader);
+        }
+    }
+
+    private EncodedPart buildDraftPart(StoredMailbox mailbox, CutoverSource source, NoticeRoot noticeHeader) {
         if (stage != null) {
             return buildStagedPart(stage, mailbox, source);
         }
@@ -90,7 +118,7 @@ public final class PartBuilder {
     }
 
     private ChangePages createPages(long[] changedIds) {
-        return new ChangePages(changedIds, Math.clamp(maxDirectChangeCount, 1, MAX_PAGE_CHANGE_COUNT));
+        return new ChangePages(changedIds, pageChangeCount);
     }
 
     private EncodedPart buildStagedPart(CutoverDraft draft, StoredMailbox mailbox, CutoverSource source) {

@@ -32,6 +32,11 @@ final class PartQueue {
                 isStaged ? new Row(OverlayRows.toOverlayKey(row.key()), OverlayRows.toOverlayValue(row.value())) : row);
     }
 
+    /** Counts bytes that the only part of a direct cutover carries in its seal. */
+    void addSealBytes(int byteCount) {
+        sizeBytes += byteCount;
+    }
+
     void addRows(List<Row> addedRows) {
         for (Row row : addedRows) {
             addRow(row);

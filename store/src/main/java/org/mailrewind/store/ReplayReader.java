@@ -5,6 +5,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.EmailSource;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.segment.FieldSet;
 import org.mailrewind.store.segment.SegmentEntry;
@@ -66,10 +67,12 @@ public final class ReplayReader implements AutoCloseable {
         if (HistoryTable.readPreamble(in) == 0) {
             visitor.visitRecord(bytes, in.getOffset(), end);
         } else {
-            byte[] completed = mailbox.history
-                    .decodeRecord(Arrays.copyOfRange(bytes, start, end))
-                    .toByteArray();
-            visitor.visitRecord(completed, 0, completed.length);
+            try (MemoryBudget.Reservation memory = HistoryTable.openReservation()) {
+                byte[] completed = mailbox.history
+                        .decodeRecord(Arrays.copyOfRange(bytes, start, end), memory)
+                        .toByteArray();
+                visitor.visitRecord(completed, 0, completed.length);
+            }
         }
     }
 

@@ -2,17 +2,31 @@ package org.mailrewind.store;
 
 import static org.mailrewind.store.kv.Family.STATE;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.LayoutEvent;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Rows;
+import org.mailrewind.store.kv.StorageException;
 
 /**
  * A stage's records, which become the body of its Cutover in the history. A value is the shard's
@@ -27,6 +41,12 @@ record StagedRecords(Rows rows, MailboxId mailbox, long stageId) {
     private static final int LAYOUT_EVENTS = 3;
 
     private static final int PIECE_SIZE_BYTES = 32 * 1024;
+
+    /** A parsed record, its images and a message that a replay tracks for it, without the strings. */
+    private static final int RECORD_OVERHEAD_BYTES = 512;
+
+    /** A replay holds a record's bytes beside its strings, which can take two bytes per character. */
+    private static final int MEMORY_PER_SERIALIZED_BYTE = 3;
 
     @Nullable
     MailboxDiff find(int kind, long id) {
@@ -52,37 +72,122 @@ record StagedRecords(Rows rows, MailboxId mailbox, long stageId) {
         rows.delete(STATE, getKey(kind, id));
     }
 
-    /** Returns a Cutover's history record with the staged records and layout events. */
-    HistoryRecord addTo(HistoryRecord cutover) {
-        HistoryRecord.Builder record = addLayoutEventsTo(cutover).toBuilder();
+    /**
+     * Returns a Cutover's history record with the staged records and layout events.
+     *
+     * @param memory gets an upper bound of the result's size, bit by bit as it grows
+     */
+    HistoryRecord addTo(HistoryRecord cutover, LongConsumer memory) {
+        HistoryRecord.Builder record = addLayoutEventsTo(cutover, memory).toBuilder();
         MailboxDiff.Builder diff = record.getVerbBuilder().getCutoverBuilder().getDiffBuilder();
-        MailboxDiff staged = joinPieces(MESSAGE, LAYOUT_DIFF).readMessage(MailboxDiff.parser());
         boolean deleted = diff.getDeleted();
-        diff.mergeFrom(staged)
-                .setDeleted(deleted)
-                .clearChanges()
-                .addAllChanges(staged.getChangesList().stream()
-                        .sorted(Comparator.comparingLong(ChangeRecord::getMessageId))
-                        .toList());
+        List<ChangeRecord> changes = new ArrayList<>();
+        visitFields(MESSAGE, LAYOUT_DIFF, MailboxDiff.parser(), piece -> {
+            memory.accept(estimateSizeBytes(piece));
+            changes.addAll(piece.getChangesList());
+            diff.mergeFrom(piece).clearChanges();
+        });
+        changes.sort(Comparator.comparingLong(ChangeRecord::getMessageId));
+        diff.setDeleted(deleted).clearChanges().addAllChanges(changes);
         return record.build();
     }
 
-    HistoryRecord addLayoutEventsTo(HistoryRecord cutover) {
-        return cutover.toBuilder()
-                .mergeFrom(joinPieces(LAYOUT_EVENTS, LAYOUT_EVENTS).readMessage(HistoryRecord.parser()))
-                .build();
+    HistoryRecord addLayoutEventsTo(HistoryRecord cutover, LongConsumer memory) {
+        HistoryRecord.Builder record = cutover.toBuilder();
+        visitLayoutEvents(event -> {
+            memory.accept(estimateSizeBytes(1, event.getSerializedSize()));
+            record.addLayoutEvents(event);
+        });
+        return record.build();
     }
 
-    private Decoder joinPieces(int firstKind, int lastKind) {
-        Encoder joined = new Encoder();
+    /** Visits the reported change records, holding one row at a time. They are not sorted. */
+    void visitChanges(Consumer<ChangeRecord> visitor) {
+        visitFields(
+                MESSAGE,
+                LAYOUT_DIFF,
+                MailboxDiff.parser(),
+                piece -> piece.getChangesList().forEach(visitor));
+    }
+
+    void visitLayoutEvents(Consumer<LayoutEvent> visitor) {
+        visitFields(
+                LAYOUT_EVENTS,
+                LAYOUT_EVENTS,
+                HistoryRecord.parser(),
+                piece -> piece.getLayoutEventsList().forEach(visitor));
+    }
+
+    /** Returns an upper bound of the heap that {@code recordCount} parsed records without keywords take. */
+    static long estimateSizeBytes(int recordCount, int serializedBytes) {
+        return (long) RECORD_OVERHEAD_BYTES * recordCount + (long) MEMORY_PER_SERIALIZED_BYTE * serializedBytes;
+    }
+
+    private static long estimateSizeBytes(MailboxDiff piece) {
+        return estimateSizeBytes(1, piece.getSerializedSize())
+                + Stream.concat(piece.getChangesList().stream(), piece.getHiddenChangesList().stream())
+                        .mapToLong(change -> Flags.estimateKeywordBytes(
+                                        change.getBefore().getFlags())
+                                + Flags.estimateKeywordBytes(change.getAfter().getFlags()))
+                        .sum();
+    }
+
+    /** Passes each serialized field of the message that the pieces add up to, as a message that has only that field. */
+    private <T> void visitFields(int firstKind, int lastKind, Parser<T> parser, Consumer<T> visitor) {
         try (Cursor cursor = rows.scan(STATE, getKey(firstKind, 0), getKey(lastKind + 1, 0))) {
-            while (cursor.next()) {
-                Decoder in = new Decoder(cursor.getValue());
-                in.readVarint();
-                joined.putRaw(in.readRemaining());
+            CodedInputStream in = CodedInputStream.newInstance(new PieceStream(cursor));
+            for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+                Encoder field = new Encoder().putVarint(tag);
+                if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_VARINT) {
+                    field.putVarint(in.readUInt64());
+                } else {
+                    field.putBytes(in.readByteArray());
+                }
+                in.resetSizeCounter();
+                visitor.accept(parser.parseFrom(field.build()));
             }
+        } catch (IOException e) {
+            throw new StorageException(
+                    StorageException.Kind.CORRUPT, "stage " + stageId + " of " + mailbox + " is unreadable", e);
         }
-        return new Decoder(joined.build());
+    }
+
+    /** The pieces under a cursor, one after the other. */
+    private static final class PieceStream extends InputStream {
+        private final Cursor cursor;
+        private ByteBuffer piece = ByteBuffer.allocate(0);
+        private boolean hasEnded;
+
+        PieceStream(Cursor cursor) {
+            this.cursor = cursor;
+        }
+
+        @Override
+        public int read() {
+            return fillPiece() ? piece.get() & 0xFF : -1;
+        }
+
+        @Override
+        public int read(byte[] target, int offset, int maxLength) {
+            if (!fillPiece()) {
+                return -1;
+            }
+            int length = Math.min(maxLength, piece.remaining());
+            piece.get(target, offset, length);
+            return length;
+        }
+
+        private boolean fillPiece() {
+            while (!piece.hasRemaining() && !hasEnded) {
+                hasEnded = !cursor.next();
+                if (!hasEnded) {
+                    Decoder in = new Decoder(cursor.getValue());
+                    in.readVarint();
+                    piece = ByteBuffer.wrap(in.readRemaining());
+                }
+            }
+            return piece.hasRemaining();
+        }
     }
 
     private void putPieces(int kind, byte[] bytes, long position) {

@@ -165,7 +165,7 @@ final class ControlCommands {
             return false;
         }
         if (mailbox.isDeleted()) {
-            HistoryRecord last = mailbox.getHistory().find(mailbox.getVersion());
+            HistoryRecord last = mailbox.getHistory().findOutline(mailbox.getVersion());
             return last != null && last.getOperationId() == request.getOperationId();
         }
         new VerbLog(shard, mailbox, ByteString.EMPTY, request.getOperationId())

@@ -118,7 +118,7 @@ public final class ControlQueries {
                 address,
                 page,
                 (_, mailbox, offset) -> scan.visitHistory(mailbox, offset, record -> {
-                    response.addHistory(HistoryEntries.toEntry(record));
+                    response.addHistory(HistoryEntries.toEntry(record, mailbox.getHistory()));
                     scan.charge(HISTORY_ENTRY_COST_ROWS + record.getImagesCount());
                 }));
         return response.setNextPage(nextPage).build();

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.query;
 
-import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.Diffs;
+import org.mailrewind.store.HistoryTable;
 
 /** Describes history records for an operator. */
 final class HistoryEntries {
@@ -30,34 +30,39 @@ final class HistoryEntries {
 
     private HistoryEntries() {}
 
-    static HistoryEntry toEntry(HistoryRecord record) {
-        HistoryEntry.Builder entry = HistoryEntry.newBuilder()
+    /** @param record an outline from {@code history} */
+    static HistoryEntry toEntry(HistoryRecord record, HistoryTable history) {
+        // The emails that the verb named, created or changed.
+        LongSet emailIds = new LongLinkedOpenHashSet(record.getImagesCount() + 1);
+        Verb verb = record.getVerb();
+        if (verb.hasDeliver()) {
+            emailIds.add(
+                    Verbs.getEmailId(record.getPosition(), verb.getDeliver()).value());
+        }
+        record.getImagesList().forEach(images -> addEmailId(emailIds, images.getEmailId()));
+        int[] changeCount = {0};
+        history.visitChanges(record, change -> {
+            changeCount[0]++;
+            addEmailId(emailIds, change.getEmailId());
+        });
+        return HistoryEntry.newBuilder()
                 .setPosition(record.getPosition())
                 .setTimeMs(record.getTimeMs())
-                .setVerb(Verbs.getName(record.getVerb()))
+                .setVerb(Verbs.getName(verb))
                 .setClientAddress(ClientAddresses.format(record.getClientAddress()))
                 .setOperationId(record.getOperationId())
-                .setDescription(describe(record.getVerb()));
-        LongIterator emailIds = listEmailIds(record).iterator();
-        while (emailIds.hasNext() && entry.getEmailIdsCount() < MAX_LISTED_EMAIL_COUNT) {
-            entry.addEmailIds(emailIds.nextLong());
-        }
-        return entry.build();
+                .setDescription(describe(verb, changeCount[0]))
+                .addAllEmailIds(emailIds)
+                .build();
     }
 
-    /** Returns the emails that the verb named, created or changed. */
-    private static LongSet listEmailIds(HistoryRecord record) {
-        Verb verb = record.getVerb();
-        LongSet ids = new LongLinkedOpenHashSet(record.getImagesCount() + 1);
-        if (verb.hasDeliver()) {
-            ids.add(Verbs.getEmailId(record.getPosition(), verb.getDeliver()).value());
+    private static void addEmailId(LongSet emailIds, long emailId) {
+        if (emailIds.size() < MAX_LISTED_EMAIL_COUNT) {
+            emailIds.add(emailId);
         }
-        record.getImagesList().forEach(images -> ids.add(images.getEmailId()));
-        verb.getCutover().getDiff().getChangesList().forEach(change -> ids.add(change.getEmailId()));
-        return ids;
     }
 
-    private static String describe(Verb verb) {
+    private static String describe(Verb verb, int changeCount) {
         return switch (verb.getActionCase()) {
             case DELIVER -> describeDelivery(verb.getDeliver());
             case APPEND -> "to " + verb.getAppend().getFolder();
@@ -81,7 +86,7 @@ final class HistoryEntries {
                         + verb.getSubscribe().getName();
             case CUTOVER ->
                 "undo " + Diffs.formatUndoId(verb.getCutover().getUndo()) + ": "
-                        + formatCount(verb.getCutover().getDiff().getChangesCount(), "changed message");
+                        + formatCount(changeCount, "changed message");
             case FOLLOW_UP ->
                 "notice for undo " + Diffs.formatUndoId(verb.getFollowUp().getUndo());
             case DELETE_MAILBOX -> "the mailbox and all its messages";
@@ -89,10 +94,25 @@ final class HistoryEntries {
         };
     }
 
-    /** Describes what a cutover did to one email's messages, and why. */
-    static String describeChanges(long undo, List<ChangeRecord> changes) {
-        return "undo " + Diffs.formatUndoId(undo) + ": "
-                + changes.stream().map(HistoryEntries::describeChange).collect(Collectors.joining("; "));
+    /** Describes what a cutover did to the messages of one email, which can have any number of them. */
+    static final class ChangeList {
+        private static final int MAX_DESCRIPTION_CHARS = 2000;
+
+        private final StringJoiner descriptions = new StringJoiner("; ");
+        private int omittedCount;
+
+        void addChange(ChangeRecord change) {
+            if (descriptions.length() < MAX_DESCRIPTION_CHARS) {
+                descriptions.add(describeChange(change));
+            } else {
+                omittedCount++;
+            }
+        }
+
+        String describeChanges(long undo) {
+            return "undo " + Diffs.formatUndoId(undo) + ": " + descriptions
+                    + (omittedCount == 0 ? "" : "; and " + formatCount(omittedCount, "further change"));
+        }
     }
 
     private static String describeChange(ChangeRecord change) {

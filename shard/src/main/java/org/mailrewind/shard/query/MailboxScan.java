@@ -69,12 +69,12 @@ public final class MailboxScan {
                 : new PageToken(accounts.getLast().id(), PageToken.MAILBOX_END).toBytes();
     }
 
-    /** Visits the records after {@code position} while the budget lasts, and returns the next offset. */
+    /** Visits the outlines of the records after {@code position} while the budget lasts, and returns the next offset. */
     long visitHistory(StoredMailbox mailbox, long position, Consumer<HistoryRecord> visitor) {
         if (mailbox.getVersion() <= position) {
             return PageToken.MAILBOX_END;
         }
-        try (HistoryCursor history = mailbox.getHistory().open(position)) {
+        try (HistoryCursor history = mailbox.getHistory().openOutlines(position)) {
             while (history.hasNext()) {
                 HistoryRecord record = history.next();
                 visitor.accept(record);

@@ -1,19 +1,21 @@
 package org.mailrewind.shard.query;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.LayoutEvent;
 import org.mailrewind.model.proto.LayoutEventKind;
-import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.shard.machine.Points;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.HistoryCursor;
+import org.mailrewind.store.HistoryTable;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
@@ -39,16 +41,27 @@ final class PurgeBounds {
     Predicate<StoredMessage> createPredicate(StoredMailbox mailbox, Folder folder, MailboxScan scan) {
         LongSet laterIds = new LongOpenHashSet();
         if (mailbox.getVersion() > lastPosition) {
-            List<HistoryRecord> layoutEntries = mailbox.getHistory().listLayoutEntries(lastPosition);
-            scan.charge(layoutEntries.size());
-            if (layoutEntries.stream().anyMatch(entry -> bringsWholeFolder(entry, folder))) {
+            HistoryTable history = mailbox.getHistory();
+            LongList cutoverPositions = new LongArrayList();
+            boolean[] isWholeFolderLater = {false};
+            history.visitLayoutEntries(
+                    lastPosition,
+                    entry -> {
+                        scan.charge(1);
+                        if (entry.getVerb().hasCutover()) {
+                            cutoverPositions.add(entry.getPosition());
+                        }
+                    },
+                    event -> isWholeFolderLater[0] |= bringsWholeFolder(event, folder));
+            if (isWholeFolderLater[0]) {
                 return _ -> false;
             }
             // The rows of a cutover are computed before the position at which they appear.
-            layoutEntries.stream()
-                    .filter(entry -> entry.getVerb().hasCutover())
-                    .flatMap(entry -> Stream.ofNullable(mailbox.getHistory().find(entry.getPosition())))
-                    .forEach(cutover -> addArrivedIds(cutover, laterIds, scan));
+            cutoverPositions
+                    .longStream()
+                    .boxed()
+                    .flatMap(position -> Stream.ofNullable(history.findOutline(position)))
+                    .forEach(cutover -> addArrivedIds(history, cutover, laterIds, scan));
             addUntrackedArrivals(mailbox, laterIds, scan);
         }
         boolean untrackedArrivalsKnown = lastTimeMs
@@ -62,36 +75,37 @@ final class PurgeBounds {
     }
 
     /** Renaming a folder and restoring a mailbox change no message row. */
-    private static boolean bringsWholeFolder(HistoryRecord entry, Folder folder) {
-        return entry.getLayoutEventsList().stream()
-                .anyMatch(event -> event.getKind() == LayoutEventKind.LAYOUT_EVENT_KIND_MAILBOX_RESTORED
-                        || event.getNewName().equals(folder.getName()));
+    private static boolean bringsWholeFolder(LayoutEvent event, Folder folder) {
+        return event.getKind() == LayoutEventKind.LAYOUT_EVENT_KIND_MAILBOX_RESTORED
+                || event.getNewName().equals(folder.getName());
     }
 
     /** The rows that release 0.1.0 wrote have no arrival, but the retained history shows the recent ones. */
     private void addUntrackedArrivals(StoredMailbox mailbox, LongSet ids, MailboxScan scan) {
-        try (HistoryCursor history = mailbox.getHistory().open(lastPosition)) {
+        try (HistoryCursor history = mailbox.getHistory().openOutlines(lastPosition)) {
             while (history.hasNext()) {
                 HistoryRecord record = history.next();
                 if (record.getPosition() > shard.getLastUntrackedArrival().position()) {
                     return;
                 }
-                addArrivedIds(record, ids, scan);
+                addArrivedIds(mailbox.getHistory(), record, ids, scan);
             }
         }
     }
 
-    private static void addArrivedIds(HistoryRecord record, LongSet ids, MailboxScan scan) {
+    private static void addArrivedIds(HistoryTable history, HistoryRecord record, LongSet ids, MailboxScan scan) {
         for (MessageImages images : record.getImagesList()) {
             if (images.hasAfter()
                     && !images.getAfter().getFolder().equals(images.getBefore().getFolder())) {
                 ids.add(images.getMessageId());
             }
         }
-        MailboxDiff diff = record.getVerb().getCutover().getDiff();
-        diff.getChangesList().stream()
-                .filter(change -> change.hasAfter() && change.getKind() != ChangeKind.CHANGE_KIND_FLAGS)
-                .forEach(change -> ids.add(change.getMessageId()));
-        scan.charge(1L + record.getImagesCount() + diff.getChangesCount());
+        history.visitChanges(record, change -> {
+            scan.charge(1);
+            if (change.hasAfter() && change.getKind() != ChangeKind.CHANGE_KIND_FLAGS) {
+                ids.add(change.getMessageId());
+            }
+        });
+        scan.charge(1L + record.getImagesCount());
     }
 }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +25,6 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.Verbs;
-import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.LayoutEvent;
@@ -32,6 +32,7 @@ import org.mailrewind.model.proto.LayoutEventKind;
 import org.mailrewind.model.proto.MessageImage;
 import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.replay.ChangesJson;
+import org.mailrewind.shard.query.HistoryEntries.ChangeList;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredMailbox;
@@ -88,7 +89,7 @@ final class TraceQuery {
         }
         // An email's id is the position of its first delivery, which created its messages.
         long firstEmailId = emailsById.keySet().longStream().min().orElseThrow();
-        try (HistoryCursor history = mailbox.getHistory().open(Math.max(horizonPosition, firstEmailId - 1))) {
+        try (HistoryCursor history = mailbox.getHistory().openOutlines(Math.max(horizonPosition, firstEmailId - 1))) {
             history.forEachRemaining(this::visitRecord);
         }
         for (TracedEmail email : emailsById.values()) {
@@ -99,7 +100,7 @@ final class TraceQuery {
     }
 
     private void startTrace(DeliveryKey key) {
-        HistoryRecord record = mailbox.getHistory().find(key.getPosition());
+        HistoryRecord record = mailbox.getHistory().findOutline(key.getPosition());
         if (record == null || !record.getVerb().hasDeliver()) {
             return;
         }
@@ -137,23 +138,26 @@ final class TraceQuery {
                     record,
                     Verbs.getEmailId(record.getPosition(), record.getVerb().getDeliver())
                             .value(),
-                    List.of());
+                    null);
         }
-        record.getVerb().getCutover().getDiff().getChangesList().stream()
-                .filter(change -> emailsById.containsKey(change.getEmailId()))
-                .collect(Collectors.groupingBy(ChangeRecord::getEmailId))
-                .forEach((emailId, changes) -> {
-                    changes.forEach(change -> setFolder(emailId, change.getMessageId(), change.getAfter()));
-                    addEvent(record, emailId, changes);
-                });
+        Map<Long, ChangeList> changesByEmail = new HashMap<>();
+        mailbox.getHistory().visitChanges(record, change -> {
+            if (emailsById.containsKey(change.getEmailId())) {
+                setFolder(change.getEmailId(), change.getMessageId(), change.getAfter());
+                changesByEmail
+                        .computeIfAbsent(change.getEmailId(), _ -> new ChangeList())
+                        .addChange(change);
+            }
+        });
+        changesByEmail.forEach((emailId, changes) -> addEvent(record, emailId, changes));
         for (MessageImages images : record.getImagesList()) {
             setFolder(
                     images.getEmailId(),
                     images.getMessageId(),
                     images.getUnchanged() ? images.getBefore() : images.getAfter());
-            addEvent(record, images.getEmailId(), List.of());
+            addEvent(record, images.getEmailId(), null);
         }
-        record.getLayoutEventsList().forEach(event -> visitLayoutEvent(record, event));
+        mailbox.getHistory().visitLayoutEvents(record, event -> visitLayoutEvent(record, event));
     }
 
     /** Renaming a folder and deleting the mailbox affect messages without naming them. */
@@ -163,10 +167,10 @@ final class TraceQuery {
             if (event.getKind() == LayoutEventKind.LAYOUT_EVENT_KIND_FOLDER_RENAMED
                     && folders.containsValue(event.getName())) {
                 folders.replaceAll((_, folder) -> folder.equals(event.getName()) ? event.getNewName() : folder);
-                addEvent(record, entry.getLongKey(), List.of());
+                addEvent(record, entry.getLongKey(), null);
             } else if (event.getKind() == LayoutEventKind.LAYOUT_EVENT_KIND_MAILBOX_DELETED
                     && !folders.values().stream().allMatch(String::isEmpty)) {
-                addEvent(record, entry.getLongKey(), List.of());
+                addEvent(record, entry.getLongKey(), null);
             }
         }
     }
@@ -178,21 +182,22 @@ final class TraceQuery {
         }
     }
 
-    /** @param changes what a cutover did to this email, or empty for any other verb */
-    private void addEvent(HistoryRecord record, long emailId, List<ChangeRecord> changes) {
+    /** @param changes what a cutover did to this email, or null for any other verb */
+    private void addEvent(HistoryRecord record, long emailId, @Nullable ChangeList changes) {
         TracedEmail email = emailsById.get(emailId);
         if (email == null || record.getPosition() <= email.lastEventPosition) {
             return;
         }
         // Describing a record costs as much as its messages, so all of its emails share one description.
         if (lastEvent == null || lastEvent.getPosition() != record.getPosition()) {
-            lastEvent =
-                    HistoryEntries.toEntry(record).toBuilder().clearEmailIds().build();
+            lastEvent = HistoryEntries.toEntry(record, mailbox.getHistory()).toBuilder()
+                    .clearEmailIds()
+                    .build();
         }
         HistoryEntry.Builder event = lastEvent.toBuilder().addEmailIds(emailId);
-        if (!changes.isEmpty()) {
+        if (changes != null) {
             event.setDescription(
-                    HistoryEntries.describeChanges(record.getVerb().getCutover().getUndo(), changes));
+                    changes.describeChanges(record.getVerb().getCutover().getUndo()));
         }
         if (email.events.size() == maxEventCount) {
             email.events.remove(IntStream.range(0, maxEventCount)

@@ -113,7 +113,15 @@ class CutoverProgressTest extends ShardFixture {
                 .mapToObj(index -> TestShard.prepare(Requests.append(names.get(index), "m" + index))
                         .build())
                 .toList());
-        shard.write(Requests.renameFolder("Old", "New").setClientAddress(ManualCommit.CANCELLED_CLIENT));
+        // One RENAME of all these folders would exceed its limit.
+        shard.applyAll(names.stream()
+                .map(name -> Requests.renameFolder(name, name.replace("Old", "New")))
+                .map(request -> TestShard.prepare(request.setClientAddress(ManualCommit.CANCELLED_CLIENT))
+                        .build())
+                .toList());
+        assertThat(shard.<List<String>>readMailbox(
+                        mailbox -> mailbox.getFolders().listDescendantNames("New")))
+                .hasSameSizeAs(names);
 
         Run run = runCommit(DEFAULT_PART_CHANGE_COUNT, step -> shard.write(Requests.createFolder("Folder" + step)));
 

@@ -19,7 +19,7 @@ public final class DormantMailboxes {
         if (mailbox.getVersion() <= state.getCommitPosition()) {
             return mailbox.getVersion() <= plan.getStartPosition();
         }
-        try (HistoryCursor history = mailbox.getHistory().open(plan.getStartPosition())) {
+        try (HistoryCursor history = mailbox.getHistory().openOutlines(plan.getStartPosition())) {
             return !history.hasNext() || history.next().getPosition() > state.getCommitPosition();
         }
     }

@@ -86,7 +86,7 @@ public final class ReleasedCutoverApplier {
     private static boolean hasConflict(MailboxCutover cutover, StoredMailbox mailbox, ShardTransaction transaction) {
         LongSet changedIds = new LongOpenHashSet();
         cutover.getDiff().getChangesList().forEach(change -> changedIds.add(change.getMessageId()));
-        try (HistoryCursor newer = mailbox.getHistory().open(cutover.getVersion())) {
+        try (HistoryCursor newer = mailbox.getHistory().openOutlines(cutover.getVersion())) {
             for (int count = 0; newer.hasNext(); count++) {
                 Verb verb = newer.next().getVerb();
                 if (!verb.hasFetch() || count == MAX_NEWER_VERB_COUNT) {

@@ -5,7 +5,6 @@ import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
-import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoState;
@@ -39,12 +38,17 @@ record InspectedUndo(UndoState state, ResolvedRepair repair, boolean isOpen, Sha
 
     /** Returns the position of the mailbox's Cutover for this undo, or zero. */
     long findCutoverPosition(StoredMailbox mailbox) {
-        for (HistoryRecord entry : mailbox.getHistory().listLayoutEntries(repair.getRewindPosition())) {
-            if (entry.getVerb().getCutover().getUndo() == repair.getUndo()) {
-                return entry.getPosition();
-            }
-        }
-        return 0;
+        long[] position = {0};
+        mailbox.getHistory()
+                .visitLayoutEntries(
+                        repair.getRewindPosition(),
+                        entry -> {
+                            if (entry.getVerb().getCutover().getUndo() == repair.getUndo()) {
+                                position[0] = entry.getPosition();
+                            }
+                        },
+                        _ -> {});
+        return position[0];
     }
 
     /** Returns whether the undo will cut over a mailbox that it has not reached yet. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UndoTotalsBuilder;
 import org.mailrewind.client.proto.MailboxTotal;
@@ -21,6 +22,7 @@ import org.mailrewind.model.Address;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
@@ -80,6 +82,7 @@ public final class MailboxReplayer {
     private long readBytes;
     private long checkedBytes;
     private long verbCount;
+    private int maxChangeBytes;
     private long version;
 
     /** The last result of {@link #computeTotals}, until another verb is replayed. Serialized, it takes less memory. */
@@ -189,15 +192,25 @@ public final class MailboxReplayer {
     public UndoTotals computeTotals(StoredMailbox mailbox) {
         ChangeTally changes = new ChangeTally();
         long[] ids = replay.listChangedIds(new LiveMailboxAdapter(mailbox));
+        maxChangeBytes = 0;
         for (int start = 0; start < ids.length; start += CHANGES_PER_PAGE) {
             long[] page = Arrays.copyOfRange(ids, start, Math.min(ids.length, start + CHANGES_PER_PAGE));
-            replay.computeChanges(page).getChangesList().forEach(changes::add);
+            MailboxDiff diff = replay.computeChanges(page);
+            diff.getChangesList().forEach(changes::add);
+            maxChangeBytes = Stream.concat(diff.getChangesList().stream(), diff.getHiddenChangesList().stream())
+                    .mapToInt(ChangeRecord::getSerializedSize)
+                    .reduce(maxChangeBytes, Math::max);
         }
         UndoTotals totals = UndoTotalsBuilder.limitRows(getTotals(
                 changes,
                 replay.computeLayoutDiff(new LiveMailboxAdapter(mailbox)).getFoldersCount()));
         serializedTotals = totals.toByteString();
         return totals;
+    }
+
+    /** Returns the size of the largest change record at the last {@link #computeTotals}. */
+    int getMaxChangeBytes() {
+        return maxChangeBytes;
     }
 
     /** Like {@link #computeTotals}, but reuses its last result if the mailbox has had no verb since. */
@@ -261,7 +274,8 @@ public final class MailboxReplayer {
                 + trackedIdBytes
                 + variableSizeBytes
                 + (serializedTotals == null ? 0 : serializedTotals.size())
-                + (long) TRACKED_MESSAGE_SIZE_BYTES * replay.getTrackedMessageCount();
+                + (long) TRACKED_MESSAGE_SIZE_BYTES * replay.getTrackedMessageCount()
+                + replay.getKeywordBytes();
     }
 
     public static String readSubject(StoredMailbox mailbox, EmailId emailId) {

@@ -22,6 +22,7 @@ import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.pacing.PacedTask;
 import org.mailrewind.shard.undo.state.DormantMailboxes;
 import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.store.PartBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 import org.slf4j.Logger;
@@ -175,6 +176,9 @@ public final class StepWorker {
             resources.replayedVerbs().increment((double) verbCount);
             UndoTotals mailboxTotals = work.replayer.computeTotals(mailbox);
             work.lease.growTo(work.replayer.estimateSizeBytes(), maxBytes);
+            if (state.getStep() == UndoStep.UNDO_STEP_REPLAY) {
+                PartBuilder.checkChangeSize(work.replayer.getMaxChangeBytes());
+            }
             totals.add(mailboxTotals);
             mailboxCount++;
             if (state.getStep() == UndoStep.UNDO_STEP_REPLAY && work.lease.tryEnterCache()) {
