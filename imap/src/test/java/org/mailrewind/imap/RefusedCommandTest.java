@@ -54,6 +54,16 @@ class RefusedCommandTest {
         assertThat(client.run("SEARCH $")).startsWith("* SEARCH");
     }
 
+    @Test
+    void searchTextWithInvalidUtf8MatchesNoOtherText() throws IOException {
+        client.append("INBOX", "Subject: \u00C1\r\n\r\n".getBytes(ISO_8859_1));
+
+        client.send("t SEARCH RETURN (SAVE) SUBJECT \"\u00D0\"\r\n".getBytes(ISO_8859_1));
+
+        assertThat(client.readResponses().getLast()).startsWith("t NO [BADCHARSET");
+        assertThat(client.run("SEARCH $")).startsWith("* SEARCH");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"CREATE", "DELETE", "SELECT", "SUBSCRIBE", "RENAME INBOX", "COPY 1", "UID MOVE 1"})
     void folderNameWithInvalidUtf8NamesNoFolder(String prefix) throws IOException {

@@ -179,6 +179,7 @@ class StaleSessionTest {
                 "SELECT INBOX; UID STORE 1:3 +FLAGS \\Deleted",
                 "SELECT INBOX; UID STORE 1:3 FLAGS Red",
                 "SELECT INBOX; UID STORE 1:9 +FLAGS Red",
+                "SELECT INBOX; UID FETCH 1:* FLAGS; UID MOVE 2:3 Sent",
                 "UID COPY 1 Sent; UID COPY 2:3 Sent"
             })
     void followUpListsARetiredUidThatARangeMayHaveMeant(String commands) throws IOException {

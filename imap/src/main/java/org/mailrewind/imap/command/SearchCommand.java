@@ -54,10 +54,11 @@ record SearchCommand(
         }
         SearchKeyParser parser = new SearchKeyParser(reader, charset == null ? UTF_8 : charset);
         List<SearchKey> keys = parser.parseKeys();
-        if (charset == null) {
+        if (charset == null || parser.hasInvalidText()) {
+            String problem = charset == null ? "Unknown charset" : "A search text is not valid " + charset;
             return session -> {
                 clearSavedResult(session, options);
-                throw ImapException.no("[BADCHARSET (UTF-8 US-ASCII)] Unknown charset");
+                throw ImapException.no("[BADCHARSET (UTF-8 US-ASCII)] " + problem);
             };
         }
         return new SearchCommand(

@@ -1,5 +1,7 @@
 package org.mailrewind.imap.search;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -32,6 +34,7 @@ public final class SearchKeyParser {
     private int keyCount;
     private boolean usesModseq;
     private boolean usesSequenceNumbers;
+    private boolean hasInvalidText;
 
     public SearchKeyParser(CommandReader reader, Charset charset) {
         this.reader = reader;
@@ -53,6 +56,11 @@ public final class SearchKeyParser {
 
     public boolean usesSequenceNumbers() {
         return usesSequenceNumbers;
+    }
+
+    /** Whether a text is not valid in the charset. With replacement characters it would match other texts. */
+    public boolean hasInvalidText() {
+        return hasInvalidText;
     }
 
     private SearchKey parseKey(int depth) {
@@ -157,7 +165,14 @@ public final class SearchKeyParser {
     }
 
     private TextMatcher parseText() {
-        return new TextMatcher(new String(reader.readStringBytes(), charset));
+        try {
+            return new TextMatcher(charset.newDecoder()
+                    .decode(ByteBuffer.wrap(reader.readStringBytes()))
+                    .toString());
+        } catch (CharacterCodingException _) {
+            hasInvalidText = true;
+            return new TextMatcher("");
+        }
     }
 
     private static SearchKey matchFlag(String name) {

@@ -1,5 +1,6 @@
 package org.mailrewind.imap.session;
 
+import java.util.function.LongPredicate;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.OpenedFolder;
 import org.mailrewind.imap.syntax.ImapException;
@@ -137,21 +138,19 @@ public final class FolderView {
         return result.build();
     }
 
-    /** Returns the UIDs of {@code ranges} that the view lacks, less those that it never held and a read has shown absent. */
+    /**
+     * Returns the UIDs of {@code ranges} that the view lacks. It leaves out those that the view never held and a read has
+     * shown absent, unless their range begins or ends with an absent UID, as one from an offline queue can.
+     */
     public UidSet findSpannedUids(UidSet ranges) {
         UidSet absentUids = ranges.subtract(uids.intersect(ranges));
-        return absentUids.subtract(listedRange).union(expungedUids.intersect(absentUids));
+        UidSet staleRanges = findRangesWithBound(ranges, uid -> uid < uidNext && !uids.contains(uid));
+        return absentUids.subtract(listedRange.subtract(staleRanges)).union(expungedUids.intersect(absentUids));
     }
 
     /** Returns the reported expunges in those of {@code ranges} that begin or end with one, which the client has not read. */
     public UidSet findUnreadExpunges(UidSet ranges) {
-        UidSet.Builder staleRanges = new UidSet.Builder();
-        for (int i = 0; i < ranges.getRangeCount(); i++) {
-            if (expungedUids.contains(ranges.getFirst(i)) || expungedUids.contains(ranges.getLast(i))) {
-                staleRanges.addRange(ranges.getFirst(i), ranges.getLast(i));
-            }
-        }
-        return expungedUids.intersect(staleRanges.build());
+        return expungedUids.intersect(findRangesWithBound(ranges, expungedUids::contains));
     }
 
     /** Returns the UIDs whose presence or absence follows from those of the messages with the numbers {@code set}. */
@@ -178,6 +177,16 @@ public final class FolderView {
         uids.removeAll(removed);
         recentUids.removeAll(removed);
         expungedUids.addAll(removed);
+    }
+
+    private static UidSet findRangesWithBound(UidSet ranges, LongPredicate boundTest) {
+        UidSet.Builder result = new UidSet.Builder();
+        for (int i = 0; i < ranges.getRangeCount(); i++) {
+            if (boundTest.test(ranges.getFirst(i)) || boundTest.test(ranges.getLast(i))) {
+                result.addRange(ranges.getFirst(i), ranges.getLast(i));
+            }
+        }
+        return result.build();
     }
 
     private UidSet resolve(SequenceSet set, boolean byUid) {
