@@ -1,5 +1,6 @@
 package org.mailrewind.smtp;
 
+import java.util.HashSet;
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.util.NetUtil;
@@ -66,6 +67,7 @@ final class Delivery {
     private static final class Copy {
         final Recipient recipient;
         final Set<String> tags = new LinkedHashSet<>();
+        final Set<String> envelopeAddresses = new LinkedHashSet<>();
         DeliveryOutcome outcome = DeliveryOutcome.NOT_STORED;
         long emailId;
 
@@ -91,7 +93,13 @@ final class Delivery {
     /** One element per RCPT; the recipients that name one mailbox share their copy. */
     private final List<Copy> copiesByRecipient = new ArrayList<>();
 
+    /** Whether each copy's fingerprint covers its recipients. All front-ends start that at the same feature level. */
+    private final boolean hashesRecipients;
+
     private boolean hasFailed;
+
+    /** LMTP replies to no recipient from this index on. */
+    private int replyEndIndex;
 
     /**
      * The transaction must stay open until the future of {@link #run} completes.
@@ -111,11 +119,14 @@ final class Delivery {
         traceHeaders = new TraceHeaders(server, connection, clientName, transaction);
         content = transaction.getContent();
         identity = transaction.computeIdentity();
+        hashesRecipients =
+                identity.anonymous() && server.client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
         this.inputExhausted = inputExhausted;
         Map<String, Copy> copiesByMailbox = new LinkedHashMap<>();
         for (Recipient recipient : transaction.getRecipients()) {
             copiesByRecipient.add(copiesByMailbox.computeIfAbsent(recipient.mailbox(), _ -> new Copy(recipient)));
             copiesByRecipient.getLast().tags.add(recipient.getTag());
+            copiesByRecipient.getLast().envelopeAddresses.add(recipient.envelopeAddress());
         }
         copies = List.copyOf(copiesByMailbox.values());
     }
@@ -169,7 +180,7 @@ final class Delivery {
         return sendCopy(
                 copy,
                 DeliverEmail.newBuilder()
-                        .setFingerprint(identity.exactFingerprint())
+                        .setFingerprint(getIdentity(copy).exactFingerprint())
                         .setAnonymous(identity.anonymous())
                         .setIdentity(describeIdentity(copy)));
     }
@@ -222,6 +233,7 @@ final class Delivery {
 
     /** Lists the copies of mail without a Received field that are about to get a 250. */
     private List<Copy> listCopiesToComplete() {
+        replyEndIndex = findReplyEndIndex();
         if (identity.anonymous() && inputExhausted.getAsBoolean()) {
             // The sender has probably given up, and after a completion its retry would be stored again.
             channel.close();
@@ -230,10 +242,32 @@ final class Delivery {
         if (identity.relayed() || isAbandoned()) {
             return List.of();
         }
-        return copies.stream()
-                .takeWhile(copy -> copy.outcome != DeliveryOutcome.UNKNOWN)
+        return copiesByRecipient.subList(0, replyEndIndex).stream()
+                .distinct()
                 .filter(copy -> copy.outcome.isDurable())
                 .toList();
+    }
+
+    /**
+     * Returns the index of the first recipient whose outcome is unknown. For anonymous mail it is lower if a stored copy
+     * has recipients on both sides: the retry for the later ones would not be recognized as a repeat.
+     */
+    private int findReplyEndIndex() {
+        int endIndex = (int) copiesByRecipient.stream()
+                .takeWhile(copy -> copy.outcome != DeliveryOutcome.UNKNOWN)
+                .count();
+        if (!identity.anonymous()) {
+            return endIndex;
+        }
+        Set<Copy> retriedCopies = new HashSet<>(copiesByRecipient.subList(endIndex, copiesByRecipient.size()));
+        for (int index = endIndex - 1; index >= 0; index--) {
+            Copy copy = copiesByRecipient.get(index);
+            if (copy.outcome.isDurable() && retriedCopies.contains(copy)) {
+                retriedCopies.addAll(copiesByRecipient.subList(index, endIndex));
+                endIndex = index;
+            }
+        }
+        return endIndex;
     }
 
     /** Without a confirmed completion, a 250 could make the shard drop a later, intended repeat. */
@@ -241,7 +275,7 @@ final class Delivery {
         CompleteDelivery.Builder completion =
                 CompleteDelivery.newBuilder().setEmailId(copy.emailId).setIdentity(describeIdentity(copy));
         if (identity.anonymous()) {
-            completion.setFingerprint(identity.exactFingerprint());
+            completion.setFingerprint(getIdentity(copy).exactFingerprint());
         } else {
             completion.setIdentifiedFingerprint(identity.exactFingerprint());
         }
@@ -273,7 +307,7 @@ final class Delivery {
     }
 
     private Result decideLmtpReplies() {
-        List<Reply> replies = copiesByRecipient.stream()
+        List<Reply> replies = copiesByRecipient.subList(0, replyEndIndex).stream()
                 .takeWhile(copy -> copy.outcome != DeliveryOutcome.UNKNOWN)
                 .map(copy -> copy.outcome.isDurable() ? createAcceptance(copy) : Reply.UNAVAILABLE)
                 .toList();
@@ -286,11 +320,20 @@ final class Delivery {
     }
 
     private DeliveryIdentity describeIdentity(Copy copy) {
-        DeliveryIdentity.Builder description = DeliveryIdentity.newBuilder().addAllTags(copy.tags);
+        DeliveryIdentity.Builder description =
+                DeliveryIdentity.newBuilder().addAllTags(hashesRecipients ? Set.of() : copy.tags);
         if (!identity.stableFingerprint().equals(identity.exactFingerprint())) {
-            description.setStableFingerprint(identity.stableFingerprint());
+            description.setStableFingerprint(getIdentity(copy).stableFingerprint());
         }
         return description.build();
+    }
+
+    /**
+     * Whichever of two concurrent transactions with the same anonymous email completes first claims the stored one. That
+     * is right only if they are interchangeable, so they must also name the mailbox alike.
+     */
+    private EmailIdentity getIdentity(Copy copy) {
+        return hashesRecipients ? identity.withRecipients(copy.envelopeAddresses) : identity;
     }
 
     private MailboxRequest.Builder createRequest(Copy copy) {

@@ -1,5 +1,6 @@
 package org.mailrewind.smtp;
 
+import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -54,6 +55,20 @@ record EmailIdentity(ByteString exactFingerprint, ByteString stableFingerprint, 
         }
         return new EmailIdentity(
                 exactFingerprint, stableFingerprint, relayed, !relayed && headers.findMessageId() == null);
+    }
+
+    /** Returns the identity whose fingerprints also cover {@code envelopeAddresses}, in their order. */
+    EmailIdentity withRecipients(Collection<String> envelopeAddresses) {
+        ByteString recipients = ByteString.copyFromUtf8(String.join("\0", envelopeAddresses));
+        return new EmailIdentity(
+                computeHash(exactFingerprint.concat(recipients)),
+                computeHash(stableFingerprint.concat(recipients)),
+                relayed,
+                anonymous);
+    }
+
+    private static ByteString computeHash(ByteString bytes) {
+        return ByteString.copyFrom(DigestUtils.sha256(bytes.toByteArray()));
     }
 
     private static boolean isPerAttemptField(HeaderCursor cursor) {

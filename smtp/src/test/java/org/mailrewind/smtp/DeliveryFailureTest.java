@@ -85,6 +85,34 @@ class DeliveryFailureTest extends SmtpFixture {
     }
 
     @Test
+    void lmtpWithholdsEveryReplyOfAMailboxThatIsAlsoNamedAfterAnUnknownOutcome() throws Exception {
+        startData(openSession(LMTP), "a", "c", "b", "c+tag", "unknown", "b+tag")
+                .send(ANONYMOUS_EMAIL, ".")
+                .expect("250")
+                .expectClose();
+        assertThat(shards.listRequests(COMPLETE_DELIVERY))
+                .map(MailboxRequest::getAddress)
+                .containsExactly("a@example.com");
+    }
+
+    @Test
+    void anonymousTransactionsShareOneRecordOnlyIfTheyNameTheMailboxAlike() throws Exception {
+        SmtpTestClient client = openSession(SMTP);
+        for (String localParts : List.of("bob", "bob bob+pager", "bob+pager bob", "bob bob+pager")) {
+            startData(client, localParts.split(" ")).send(ANONYMOUS_EMAIL, ".").expect("250");
+        }
+
+        List<ByteString> fingerprints =
+                listDeliveries().stream().map(DeliverEmail::getFingerprint).toList();
+        assertThat(fingerprints.subList(0, 3)).doesNotHaveDuplicates();
+        assertThat(fingerprints.get(3)).isEqualTo(fingerprints.get(1));
+        assertThat(listDeliveries()).allMatch(delivery -> delivery.getIdentity().getTagsCount() == 0);
+        assertThat(shards.listRequests(COMPLETE_DELIVERY))
+                .map(request -> request.getCompleteDelivery().getFingerprint())
+                .isEqualTo(fingerprints);
+    }
+
+    @Test
     void onlyEmailWithoutReceivedFieldIsCompleted() throws Exception {
         SmtpTestClient client = openSession(SMTP);
         for (String email : List.of(EMAIL, "received: by relay\r\n", ANONYMOUS_EMAIL)) {
