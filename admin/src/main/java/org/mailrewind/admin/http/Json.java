@@ -1,5 +1,7 @@
 package org.mailrewind.admin.http;
 
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -35,6 +37,7 @@ public final class Json {
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
 
+    private static final ObjectMapper UNLIMITED_MAPPER = new ObjectMapper();
     private static final ByteString LINE_END = ByteString.copyFromUtf8("\n");
 
     private Json() {}
@@ -84,6 +87,31 @@ public final class Json {
     /** Returns a bound on the heap that the nodes of a parsed body take, without the text in them. */
     static long estimateTreeBytes(long bodyBytes) {
         return Math.min(bodyBytes, MAX_TOKEN_COUNT) * TREE_BYTES_PER_TOKEN;
+    }
+
+    /**
+     * Returns a JSON object that a shard has rendered. Its arrays stay text, so a large one is neither subject to the
+     * limits of a request body nor expanded into a tree.
+     */
+    public static ObjectNode embedObject(ByteString text) {
+        ObjectNode object = createObject();
+        try (JsonParser parser = UNLIMITED_MAPPER.createParser(text.newInput())) {
+            parser.nextToken();
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                if (parser.nextToken() == JsonToken.START_ARRAY) {
+                    int start = Math.toIntExact(parser.currentTokenLocation().getByteOffset());
+                    int end = Math.toIntExact(parser.skipChildren().currentLocation().getByteOffset());
+                    // The rendered text has line breaks only between tokens, and a response is one line.
+                    String array = text.substring(start, end).toStringUtf8().replaceAll("[\\r\\n]", "");
+                    object.putRawValue(name, new RawValue(array));
+                } else {
+                    object.set(name, parser.readValueAsTree());
+                }
+            }
+            return object;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public static ObjectNode parseObject(ByteString text) {

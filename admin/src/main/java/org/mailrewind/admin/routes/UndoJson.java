@@ -152,7 +152,7 @@ final class UndoJson {
     }
 
     static ObjectNode describeMailbox(UndoMailboxView view) {
-        return Json.parseObject(view.getChangesJsonBytes())
+        return Json.embedObject(view.getChangesJsonBytes())
                 .set("unchanged", Json.toArray(view.getUnchangedList(), UnchangedVerdicts::describeEmail));
     }
 

@@ -102,20 +102,22 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
     }
 
     private JsonNode replay(Request request) throws InterruptedException {
-        return change(request, parsePhase(request.readFields("skip"), UndoAction.UNDO_ACTION_REPLAY), 0);
+        return change(request, parsePhase(request, request.readFields("skip"), UndoAction.UNDO_ACTION_REPLAY), 0);
     }
 
     private JsonNode commit(Request request) throws InterruptedException {
         Fields fields = request.readFields("skip", "repair_revision");
-        ChangeUndo.Builder commit = parsePhase(fields, UndoAction.UNDO_ACTION_COMMIT);
+        ChangeUndo.Builder commit = parsePhase(request, fields, UndoAction.UNDO_ACTION_COMMIT);
         fields.findCount("repair_revision").ifPresent(commit::setRepairRevision);
         return change(request, commit, 0);
     }
 
-    private ChangeUndo.Builder parsePhase(Fields fields, UndoAction action) {
-        return ChangeUndo.newBuilder()
-                .setAction(action)
-                .addAllSkippedAddresses(parseList(fields, "skip", text -> MailboxRoutes.resolveAddress(backend, text)));
+    private ChangeUndo.Builder parsePhase(Request request, Fields fields, UndoAction action) throws InterruptedException {
+        List<String> skipped = parseList(fields, "skip", text -> MailboxRoutes.resolveAddress(backend, text));
+        // An alias or a mistyped address would skip nothing, and the intended mailbox would be cut over.
+        backend.checkPrecondition(
+                request, () -> skipped.forEach(address -> MailboxRoutes.checkMailbox(backend, address)));
+        return ChangeUndo.newBuilder().setAction(action).addAllSkippedAddresses(skipped);
     }
 
     private JsonNode act(Request request, UndoAction action) throws InterruptedException {

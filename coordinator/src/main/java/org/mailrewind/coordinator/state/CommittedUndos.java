@@ -1,5 +1,7 @@
 package org.mailrewind.coordinator.state;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,12 +13,13 @@ import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoState;
 
 /**
- * Tells which committed repairs are in force. A repair is in force for a mailbox in its scope, unless a repair that is
+ * Tells which committed repairs are in force. A repair is in force for a mailbox in its scope that it did not skip, unless a repair that is
  * in force for that mailbox reverts it.
  */
 public final class CommittedUndos {
     private final List<Undo> undos;
     private final List<Undo> revertingUndosLatestFirst;
+    private final Map<Long, Set<String>> skippedAddressesByUndo = new HashMap<>();
 
     /** @param allUndos the undos in any state, oldest first */
     public CommittedUndos(List<Undo> allUndos) {
@@ -32,7 +35,7 @@ public final class CommittedUndos {
     public boolean isInForce(Undo undo) {
         return undo.getState() == UndoState.UNDO_STATE_COMMITTED
                 && Stream.concat(Stream.of(undo), revertingUndosLatestFirst.stream())
-                        .flatMap(scoped -> listSampleAddresses(scoped.getScope()))
+                        .flatMap(scoped -> Stream.concat(listSampleAddresses(scoped.getScope()), getSkippedAddresses(scoped).stream()))
                         .anyMatch(address -> isInForce(undo, address));
     }
 
@@ -44,11 +47,25 @@ public final class CommittedUndos {
     private boolean isInForce(Undo undo, String address) {
         Set<Long> revertedIds = new HashSet<>();
         for (Undo reverting : revertingUndosLatestFirst) {
-            if (!revertedIds.contains(reverting.getId()) && UndoScopes.contains(reverting.getScope(), address)) {
+            if (!revertedIds.contains(reverting.getId()) && hasReached(reverting, address)) {
                 revertedIds.addAll(reverting.getRepair().getRevertedUndosList());
             }
         }
-        return UndoScopes.contains(undo.getScope(), address) && !revertedIds.contains(undo.getId());
+        return hasReached(undo, address) && !revertedIds.contains(undo.getId());
+    }
+
+    private boolean hasReached(Undo undo, String address) {
+        return UndoScopes.contains(undo.getScope(), address)
+                && !getSkippedAddresses(undo).contains(address);
+    }
+
+    /** Leaves out the mailboxes that were cut over before their skip arrived. */
+    private Set<String> getSkippedAddresses(Undo undo) {
+        return skippedAddressesByUndo.computeIfAbsent(undo.getId(), _ -> {
+            Set<String> addresses = new HashSet<>(undo.getSkippedAddressesList());
+            undo.getSummary().getLateSkipAddressesList().forEach(addresses::remove);
+            return addresses;
+        });
     }
 
     /** Returns the ids of the undos in force that revert {@code reverted}, for all of its mailboxes or for some. */

@@ -39,6 +39,25 @@ class CommittedUndosTest {
     }
 
     @Test
+    void repairIsNotInForceForASkippedMailboxUnlessTheSkipCameLate() {
+        Undo.Builder skipping = cancellation.toBuilder().addAllSkippedAddresses(List.of("ann@a.example", "bob@a.example"));
+        skipping.getSummaryBuilder().addLateSkipAddresses("bob@a.example");
+        undos.set(0, skipping.build());
+
+        assertThat(listCancellingIds("ann@a.example")).isEmpty();
+        assertThat(listCancellingIds("bob@a.example")).containsExactly(1L);
+    }
+
+    @Test
+    void repairStaysInForceForAMailboxThatItsRevertSkipped() {
+        Undo revert = addUndo(Repair.newBuilder().addRevertedUndos(1), UndoScope.newBuilder());
+        undos.set(1, revert.toBuilder().addSkippedAddresses("ann@a.example").build());
+
+        assertThat(listCancellingIds("ann@a.example")).containsExactly(1L);
+        assertThat(new CommittedUndos(undos).isInForce(cancellation)).isTrue();
+    }
+
+    @Test
     void abortedRevertHasNoEffect() {
         Undo revert = addUndo(Repair.newBuilder().addRevertedUndos(1), UndoScope.newBuilder());
         undos.set(1, revert.toBuilder().setState(UndoState.UNDO_STATE_ABORTED).build());

@@ -117,6 +117,19 @@ class UndoCommandsIT extends UserFixture {
     }
 
     @Test
+    void skipRefusesAnAliasAndAnUnknownAddress() throws Exception {
+        CLUSTER.run("alias", "add", "alias-" + address, address);
+        CLUSTER.run("undo", "rewind", "--to", CLUSTER.createSnapshot());
+        try {
+            checkRefusal("is an alias", "undo", "replay", "--skip", "alias-" + address);
+            CLUSTER.run("undo", "replay");
+            checkRefusal("mistyped-" + address, "undo", "commit", "--skip", "mistyped-" + address);
+        } finally {
+            CLUSTER.execute("undo", "abort");
+        }
+    }
+
+    @Test
     void sinceAndUntilBoundTheFilterAndLeaveTheActiveOne() throws Exception {
         String point = operator.setFilter(JUNK);
         deliverAll("early");

@@ -103,7 +103,7 @@ public final class UndoInspector {
         HistoryRecord cutover =
                 cutoverPosition == 0 ? null : mailbox.getHistory().find(cutoverPosition);
         MailboxDiff diff = cutover == null
-                ? MailboxDiff.getDefaultInstance()
+                ? MailboxDiff.newBuilder().setDeleted(mailbox.isDeleted()).build()
                 : cutover.getVerb().getCutover().getDiff();
         UndoMailboxView.Builder result = UndoMailboxView.newBuilder();
         if (cutover == null
