@@ -23,6 +23,7 @@ final class Protection {
 
     // Of the current verb.
     private long timeMs;
+    private RulesVersion version = RulesVersion.LATEST;
     private boolean isVersion1;
 
     Protection(UndoRules rules, MailboxState state, RuleListener listener, Map<MessageId, String> returnFolders) {
@@ -32,8 +33,9 @@ final class Protection {
         this.returnFolders = returnFolders;
     }
 
-    void beginVerb(long verbTimeMs, RulesVersion version) {
+    void beginVerb(long verbTimeMs, RulesVersion verbVersion) {
         timeMs = verbTimeMs;
+        version = verbVersion;
         isVersion1 = version == RulesVersion.V1;
     }
 
@@ -52,9 +54,10 @@ final class Protection {
 
     /** Rules 4 and 5: gives message {@code id} the return folder that moving {@code source} to {@code destination} gives. */
     void assignReturnFolder(MessageId id, Message source, NamedMessage named, String destination) {
-        String returnFolder = !isVersion1 && !FolderNames.isJunkOrTrash(destination) && isProtected(source, named)
-                ? rules.chooseReturnFolder(source, named, returnFolders.get(source.id()), destination)
-                : null;
+        String returnFolder =
+                !isVersion1 && isProtected(source, named) && !DisposalFolders.contains(destination, version)
+                        ? rules.chooseReturnFolder(source, named, returnFolders.get(source.id()), destination)
+                        : null;
         if (returnFolder == null) {
             returnFolders.remove(id);
         } else {
@@ -71,7 +74,7 @@ final class Protection {
     }
 
     Message recordCopy(Message source, NamedMessage named, String destination) {
-        return isDisplaced(source, named) && !FolderNames.isJunkOrTrash(destination)
+        return isDisplaced(source, named) && !DisposalFolders.contains(destination, version)
                 ? markHandled(source, COPIED)
                 : source;
     }

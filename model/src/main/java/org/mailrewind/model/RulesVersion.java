@@ -12,7 +12,7 @@ public enum RulesVersion {
 
     public static final RulesVersion LATEST = V3;
 
-    /** The version under which verbs run live, at every feature level. Later versions differ from it only in replays. */
+    /** The version under which a verb runs live unless it is forwarded. For such a verb later versions give the same result. */
     public static final RulesVersion LIVE = V2;
 
     /**
@@ -61,7 +61,7 @@ public enum RulesVersion {
         for (int index = 0; index < verb.getMessagesCount(); index++) {
             NamedMessage named = verb.getMessages(index);
             if (named.getForwarded()) {
-                return LIVE;
+                return named.getUnderVersion3() ? V3 : V2;
             }
             if (!named.getObservedFolder().equals(liveFolderById.apply(named.getMessageId()))) {
                 return V1;

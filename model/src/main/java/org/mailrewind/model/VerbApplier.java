@@ -1,10 +1,12 @@
 package org.mailrewind.model;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.DeleteFolder;
 import org.mailrewind.model.proto.Deliver;
@@ -38,7 +40,7 @@ public final class VerbApplier {
     private final ReplayMarks marks = new ReplayMarks();
     private final Protection protection;
 
-    /** The emails with surplus messages on which a deletion by the current verb has taken effect. */
+    /** The emails with surplus or fallback messages on which a deletion by the current verb has taken effect. */
     private final List<EmailId> deletedEmailIds = new ArrayList<>();
 
     // Of the current verb.
@@ -59,6 +61,10 @@ public final class VerbApplier {
     /** Applies the verb of {@code record}. A Cutover's diff is not part of this: see {@link DiffApplier}. */
     public void apply(HistoryRecordOrBuilder record, RulesVersion rulesVersion) {
         beginVerb(record, rulesVersion);
+        for (NamedMessage named : record.getVerb().getMessagesList()) {
+            marks.removeSpare(new MessageId(named.getMessageId()));
+            marks.removeFallback(new MessageId(named.getMessageId()));
+        }
         VerbDefinition.of(record.getVerb().getActionCase()).effect.accept(this, record.getVerb());
         reinstateSurplusMessages();
     }
@@ -67,6 +73,23 @@ public final class VerbApplier {
     public void applyDelivery(HistoryRecordOrBuilder record, Verdict verdict, RulesVersion rulesVersion) {
         beginVerb(record, rulesVersion);
         deliver(record.getVerb().getDeliver(), verdict);
+    }
+
+    /**
+     * Rule 2: marks the messages that {@code cutover} placed live and this timeline lacks, since the user may rely on them.
+     * It must follow each replayed Cutover whose next verb has rules version 3.
+     */
+    public void markFallbacks(Cutover cutover) {
+        for (ChangeRecord change : cutover.getDiff().getChangesList()) {
+            MessageId id = new MessageId(change.getMessageId());
+            if (change.hasAfter()
+                    && id.getPosition() == change.getEmailId()
+                    && state.getMessage(id) == null
+                    && !marks.isSurplus(id)
+                    && !state.isDiscarded(new EmailId(change.getEmailId()))) {
+                marks.addFallback(id, change.getAfter().getFolder());
+            }
+        }
     }
 
     /** Returns the message that the Cutover or FollowUp at {@code position} creates. */
@@ -109,11 +132,17 @@ public final class VerbApplier {
                 flags.set(index, targetFlags);
             }
         }
-        int[] ordinals = rules.assignOrdinals(folders, deliver.getFoldersList());
+        boolean hasSpares = version.isAtLeast(RulesVersion.V3) && folders.size() > 1;
+        List<String> orderedFolders = hasSpares ? sortInboxFirst(folders) : folders;
+        int[] ordinals = rules.assignOrdinals(orderedFolders, deliver.getFoldersList());
         for (int index = 0; index < ordinals.length; index++) {
-            ensureFolder(folders.get(index));
-            MessageId id = MessageId.of(emailId.value(), ordinals[index]);
-            state.putMessage(new Message(id, emailId, folders.get(index), flags.get(index), false, 0));
+            String folder = folders.get(index);
+            ensureFolder(folder);
+            MessageId id = MessageId.of(emailId.value(), ordinals[orderedFolders.indexOf(folder)]);
+            state.putMessage(new Message(id, emailId, folder, flags.get(index), false, 0));
+            if (hasSpares && !deliver.getFoldersList().contains(folder)) {
+                marks.addSpare(id);
+            }
         }
         if (!folders.isEmpty() && folders.size() < deliver.getFoldersCount()) {
             markSurplusMessages(emailId, deliver);
@@ -124,6 +153,34 @@ public final class VerbApplier {
         listener.onDelivered(folders);
     }
 
+    /** Rule 1: what a user did with a misfiled message concerns the one in INBOX, and not a filter's side copy. */
+    private static List<String> sortInboxFirst(List<String> folders) {
+        return folders.stream()
+                .sorted(Comparator.comparing(folder -> !folder.equals(FolderNames.INBOX)))
+                .toList();
+    }
+
+    /**
+     * Rule 4: a displaced message that is about to join a spare message of its email trades folders with it, or the
+     * destination would hold the email twice. The caller stores the result.
+     */
+    private Message swapWithSpare(Message message, NamedMessage named, String destination) {
+        if (!UndoRules.isOutsideObservedFolder(message, named)
+                || named.getForwarded()
+                || message.folder().equals(destination)
+                || DisposalFolders.contains(destination, version)) {
+            return message;
+        }
+        for (MessageId id : marks.listSpares(message.emailId())) {
+            Message spare = state.getMessage(id);
+            if (spare != null && spare.folder().equals(destination)) {
+                state.putMessage(spare.withFolder(message.folder()));
+                return message.withFolder(destination);
+            }
+        }
+        return message;
+    }
+
     /** Rule 1: the messages that {@code deliver} records and this timeline lacks are surplus. */
     private void markSurplusMessages(EmailId emailId, Deliver deliver) {
         if (version == RulesVersion.V1) {
@@ -132,6 +189,7 @@ public final class VerbApplier {
         for (int ordinal = 0; ordinal < deliver.getFoldersCount(); ordinal++) {
             MessageId id = MessageId.of(emailId.value(), ordinal);
             if (state.getMessage(id) == null) {
+                marks.removeFallback(id);
                 marks.addSurplus(id, deliver.getFolders(ordinal));
             }
         }
@@ -232,7 +290,7 @@ public final class VerbApplier {
 
     /** Rule 5: stores the source, and returns {@code copy} with what it inherits. */
     private Message useAsCopySource(Message loaded, NamedMessage named, Message copy) {
-        Message source = protection.decideOpening(loaded, named);
+        Message source = protection.decideOpening(swapWithSpare(loaded, named, copy.folder()), named);
         Message result = protection.inheritFromSource(copy, source, named);
         source = protection.recordCopy(source, named, copy.folder());
         if (rules.returnsAfterCopy(source, named, copy.folder())) {
@@ -244,13 +302,13 @@ public final class VerbApplier {
 
     void move(Verb verb) {
         String destination = verb.getMove().getDestination();
-        boolean isDeletion = FolderNames.isJunkOrTrash(destination);
+        boolean isDeletion = DisposalFolders.contains(destination, version);
         for (NamedMessage named : verb.getMessagesList()) {
             Message message = loadOrReinstate(named);
             if (message == null) {
                 continue;
             }
-            message = protection.decideOpening(message, named);
+            message = protection.decideOpening(swapWithSpare(message, named, destination), named);
             if (isDeletion && protection.skipsDeletion(message, named)) {
                 state.putMessage(keepFromDeletion(message));
                 continue;
@@ -309,6 +367,7 @@ public final class VerbApplier {
     void cutOver(Verb verb) {
         Cutover cutover = verb.getCutover();
         state.setLastUndo(cutover.getUndo());
+        marks.clearSpares();
         if (RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()) == RulesVersion.V1) {
             marks.returnFolders.clear();
         }
@@ -378,7 +437,7 @@ public final class VerbApplier {
     }
 
     private void recordDeletion(Message message) {
-        if (marks.hasSurplus(message.emailId())) {
+        if (marks.hasReinstatable(message.emailId())) {
             deletedEmailIds.add(message.emailId());
         }
     }
@@ -388,13 +447,17 @@ public final class VerbApplier {
         for (EmailId emailId : deletedEmailIds) {
             for (ReplayMarks.Surplus surplus : marks.removeAllSurplus(emailId)) {
                 if (!surplus.isAbsentLive()) {
-                    state.putMessage(new Message(
-                            surplus.id(), emailId, prepareDestination(surplus.folder()), Flags.NONE, false, 0));
-                    listener.onReinstated(surplus.id());
+                    reinstateUnnamed(surplus.id(), emailId, surplus.folder());
                 }
             }
+            marks.removeAllFallbacks(emailId).forEach((id, folder) -> reinstateUnnamed(id, emailId, folder));
         }
         deletedEmailIds.clear();
+    }
+
+    private void reinstateUnnamed(MessageId id, EmailId emailId, String folder) {
+        state.putMessage(new Message(id, emailId, prepareDestination(folder), Flags.NONE, false, 0));
+        listener.onReinstated(id);
     }
 
     /** Rules 6, 7 and 10: reverses the steps that led up to a deletion which does not take effect. */

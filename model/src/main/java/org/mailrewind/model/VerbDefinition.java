@@ -45,12 +45,12 @@ public final class VerbDefinition {
                         SURPLUS_MESSAGES,
                         TARGET_FOLDERS,
                         DISCARD_MARK);
-            case APPEND -> new VerbDefinition(VerbApplier::append, OWN_MESSAGES, DESTINATION_FOLDERS);
+            case APPEND -> new VerbDefinition(VerbApplier::append, OWN_MESSAGES, DESTINATION_FOLDERS, SURPLUS_MESSAGES);
             case FETCH -> new VerbDefinition(VerbApplier::fetch, OWN_MESSAGES);
             case SET_FLAGS ->
                 new VerbDefinition(VerbApplier::setFlags, OWN_MESSAGES, DESTINATION_FOLDERS, SURPLUS_MESSAGES);
             case CONFIRM_SEEN -> new VerbDefinition(VerbApplier::confirmSeen, WHOLE_MAILBOX);
-            case COPY -> new VerbDefinition(VerbApplier::copy, OWN_MESSAGES, DESTINATION_FOLDERS);
+            case COPY -> new VerbDefinition(VerbApplier::copy, OWN_MESSAGES, DESTINATION_FOLDERS, SURPLUS_MESSAGES);
             case MOVE -> new VerbDefinition(VerbApplier::move, OWN_MESSAGES, DESTINATION_FOLDERS, SURPLUS_MESSAGES);
             case EXPUNGE ->
                 new VerbDefinition(VerbApplier::expunge, OWN_MESSAGES, DESTINATION_FOLDERS, SURPLUS_MESSAGES);

@@ -11,7 +11,7 @@ public enum VerbInput {
     /** The existence of the folders into which the verb puts its own messages. Each is in an after-image. */
     DESTINATION_FOLDERS,
 
-    /** The surplus messages of the emails of the verb's own messages. They have no image in its record. */
+    /** The surplus, spare and fallback messages of the emails of the verb's own messages. They have no image in its record. A spare one is read only for a displaced message, so it needs no check of its own. */
     SURPLUS_MESSAGES,
 
     /** The existence of each folder that a verdict targets. */

@@ -14,8 +14,11 @@ import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.NoChangeReason;
 import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeReason;
+import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
@@ -23,7 +26,7 @@ import org.mailrewind.model.proto.Verdict;
 /** Follows the emails whose verdict the open repair changes, to explain those that end without a change record. */
 final class ChangedVerdicts {
     static final class Entry {
-        private final String oldFolder;
+        private String oldFolder;
         private final String newFolder;
         private final List<TrackedMessage> messages = new ArrayList<>(1);
         private boolean isOpened;
@@ -93,6 +96,24 @@ final class ChangedVerdicts {
                 case CUTOVER -> NoChangeReason.EARLIER_UNDO;
                 default -> message.noChangeReason;
             };
+        }
+    }
+
+    /** An earlier undo has replaced the recorded verdicts, so an email's old folder is where that undo put it. */
+    void observeCutover(MailboxDiff diff) {
+        for (ChangeRecord change : diff.getChangesList()) {
+            Entry entry = entriesByEmailId.get(change.getEmailId());
+            if (entry != null
+                    && !diff.getDeleted()
+                    && change.getMessageId()
+                            == MessageId.of(change.getEmailId(), 0).value()
+                    && change.getKind() != ChangeKind.CHANGE_KIND_FLAGS
+                    && change.getReason() != ChangeReason.CHANGE_REASON_KEPT_SEEN
+                    && change.getReason() != ChangeReason.CHANGE_REASON_FOLDER_DELETED
+                    // The row of a change that the earlier undo has already made shows that change.
+                    && !change.getAfter().getFolder().equals(entry.newFolder)) {
+                entry.oldFolder = change.getAfter().getFolder();
+            }
         }
     }
 

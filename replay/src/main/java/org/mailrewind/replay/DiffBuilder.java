@@ -25,7 +25,7 @@ import org.mailrewind.model.proto.MessageImage;
 import org.mailrewind.replay.Layout.LiveFolder;
 import org.mailrewind.replay.Layout.RepairedFolder;
 
-/** Turns a {@link Divergence} into change records and folder records. A deleted mailbox compares as having nothing. */
+/** Turns a {@link Divergence} into change records and folder records. A deleted mailbox compares as having nothing, except for what its restoration removes. */
 final class DiffBuilder {
     private final Divergence divergence;
     private final Layout layout;
@@ -108,6 +108,11 @@ final class DiffBuilder {
         return layout.liveDeleted && !layout.repairedDeleted;
     }
 
+    /** Returns whether the diff reports what a restored mailbox had stored and loses. Earlier versions hide that. */
+    private boolean reportsStoredContents() {
+        return rulesVersion.isAtLeast(RulesVersion.V3);
+    }
+
     private boolean isStoredInRestoredMailbox(TrackedMessage message) {
         return restoresMailbox() && message.liveFolder != null;
     }
@@ -122,13 +127,9 @@ final class DiffBuilder {
         addDifference(subscriptionsAfter, subscriptionsBefore, FOLDER_CHANGE_KIND_SUBSCRIBED, diff::addFolders);
         addDifference(subscriptionsBefore, subscriptionsAfter, FOLDER_CHANGE_KIND_UNSUBSCRIBED, diff::addFolders);
         if (restoresMailbox()) {
-            addDifference(
-                    layout.liveFolders.keySet(), foldersAfter, FOLDER_CHANGE_KIND_REMOVED, diff::addHiddenFolders);
-            addDifference(
-                    layout.liveSubscriptions,
-                    subscriptionsAfter,
-                    FOLDER_CHANGE_KIND_UNSUBSCRIBED,
-                    diff::addHiddenFolders);
+            Consumer<FolderRecord> output = reportsStoredContents() ? diff::addFolders : diff::addHiddenFolders;
+            addDifference(layout.liveFolders.keySet(), foldersAfter, FOLDER_CHANGE_KIND_REMOVED, output);
+            addDifference(layout.liveSubscriptions, subscriptionsAfter, FOLDER_CHANGE_KIND_UNSUBSCRIBED, output);
         }
         if (!layout.repairedDeleted) {
             divergence.discards.addDifferences(diff);
@@ -145,7 +146,12 @@ final class DiffBuilder {
         LiveFolder before = layout.liveDeleted ? null : message.liveFolder;
         RepairedFolder after = layout.repairedDeleted ? null : message.resolveRepairedFolder();
         if (before == null) {
-            return after == null ? null : ChangeKind.CHANGE_KIND_RESTORED;
+            if (after != null) {
+                return ChangeKind.CHANGE_KIND_RESTORED;
+            }
+            return reportsStoredContents() && isStoredInRestoredMailbox(message)
+                    ? ChangeKind.CHANGE_KIND_REMOVED
+                    : null;
         }
         if (after == null) {
             return ChangeKind.CHANGE_KIND_REMOVED;

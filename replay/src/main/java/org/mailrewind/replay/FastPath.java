@@ -40,7 +40,7 @@ final class FastPath {
             boolean isEqual = switch (inputs.get(index)) {
                 case OWN_MESSAGES -> areFoldersAligned && !hasTrackedMessage(outline);
                 case DESTINATION_FOLDERS -> areFoldersAligned;
-                case SURPLUS_MESSAGES -> !marks.hasAnySurplus() || !hasEmailWithSurplus(outline);
+                case SURPLUS_MESSAGES -> !marks.hasAnyReinstatable() || !hasEmailWithSurplus(outline);
                 case TARGET_FOLDERS ->
                     layout.isAligned()
                             || haveTargetsEqualExistence(
@@ -66,7 +66,7 @@ final class FastPath {
 
     private boolean hasEmailWithSurplus(RecordOutline outline) {
         for (int index = 0; index < outline.getMessageCount(); index++) {
-            if (marks.hasSurplus(new EmailId(outline.getEmailId(index)))) {
+            if (marks.hasReinstatable(new EmailId(outline.getEmailId(index)))) {
                 return true;
             }
         }

@@ -282,10 +282,16 @@ public final class MailboxReplay {
             dirtyIds = null;
         }
         advanceLiveTimeline(record, images);
+        if (verb.hasCutover()) {
+            divergence.changedVerdicts.observeCutover(verb.getCutover().getDiff());
+            divergence.discards.applyLiveDiff(verb.getCutover().getDiff());
+            if (repairs.getRulesVersion(record.getPosition() + 1).isAtLeast(RulesVersion.V3)) {
+                applier.markFallbacks(verb.getCutover());
+            }
+        }
         divergence.endRecord(applier.getMarks());
         if (verb.hasCutover()) {
             applier.getMarks().recordLiveMessages(id -> divergence.getTracked(id).liveFolder != null);
-            divergence.discards.applyLiveDiff(verb.getCutover().getDiff());
             for (TrackedMessage message : divergence.getTrackedMessages()) {
                 message.adoptLiveSpelling();
                 message.delivered = null;

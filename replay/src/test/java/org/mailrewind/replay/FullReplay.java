@@ -99,6 +99,9 @@ final class FullReplay implements RuleListener {
             } else {
                 applier.apply(record, version);
             }
+            if (verb.hasCutover() && findRulesVersion(mailbox, position + 1).isAtLeast(RulesVersion.V3)) {
+                applier.markFallbacks(verb.getCutover());
+            }
             inputs.checkDeclared(record, state);
             if (verb.hasCutover()) {
                 applier.getMarks().recordLiveMessages(id -> liveFolders.containsKey(id.value()));

@@ -27,9 +27,21 @@ record MailboxContents(Map<MessageId, Placement> messages, Set<String> folders, 
     }
 
     static MailboxContents of(InMemoryMailbox mailbox) {
-        if (mailbox.isDeleted()) {
-            return new MailboxContents(Map.of(), Set.of(), Set.of());
-        }
+        return mailbox.isDeleted() ? new MailboxContents(Map.of(), Set.of(), Set.of()) : ofStored(mailbox);
+    }
+
+    /** Returns the messages, folders and subscriptions that {@code other} lacks. */
+    MailboxContents subtract(MailboxContents other) {
+        MailboxContents difference =
+                new MailboxContents(new TreeMap<>(messages), new TreeSet<>(folders), new TreeSet<>(subscriptions));
+        difference.messages.keySet().removeAll(other.messages.keySet());
+        difference.folders.removeAll(other.folders);
+        difference.subscriptions.removeAll(other.subscriptions);
+        return difference;
+    }
+
+    /** Includes the hidden contents of a deleted mailbox. */
+    static MailboxContents ofStored(InMemoryMailbox mailbox) {
         Map<MessageId, Placement> messages = new TreeMap<>();
         for (Message message : mailbox.listMessages()) {
             messages.put(message.id(), Placement.of(message.emailId(), message.folder(), message.flags()));

@@ -227,6 +227,8 @@ final class RandomHistory {
 
     private void checkCutover(Repair repair) {
         MailboxContents before = MailboxContents.of(mailbox.state);
+        MailboxContents stored = MailboxContents.ofStored(mailbox.state);
+        boolean wasDeleted = mailbox.isDeleted();
         FullReplay expected = new FullReplay(mailbox, repair);
         MailboxDiff diff = mailbox.runUndo(repair);
         traffic.onCutover(diff);
@@ -240,7 +242,8 @@ final class RandomHistory {
             checkShownMessagesSurvive(expected.appliedRecords);
             checkMessageCounts();
         }
-        checkDiffListsEveryDifference(before, after, diff);
+        boolean reportsStored = wasDeleted && !mailbox.isDeleted() && mailbox.rulesVersion.isAtLeast(RulesVersion.V3);
+        checkDiffListsEveryDifference(reportsStored ? stored.subtract(after) : before, after, diff);
         assertEquals(MailboxContents.of(expected.state), after, "contents of a full replay");
         for (ChangeRecord change : diff.getChangesList()) {
             MessageId id = new MessageId(change.getMessageId());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.mailrewind.replay.TestVerbs.addFlags;
 import static org.mailrewind.replay.TestVerbs.append;
+import static org.mailrewind.replay.TestVerbs.copyTo;
 import static org.mailrewind.replay.TestVerbs.createFolder;
 import static org.mailrewind.replay.TestVerbs.deleteMailbox;
 import static org.mailrewind.replay.TestVerbs.expunge;
@@ -18,8 +19,13 @@ import static org.mailrewind.replay.TestVerbs.subscribe;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.RulesVersion;
+import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
@@ -85,6 +91,64 @@ class RuleDetailsTest extends ReplayScenario {
         deleteMessage(id);
         assertRecords(repairFilter("INBOX"));
         assertMessages("INBOX \\Seen");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"INBOX, Archive, INBOX", "Archive, Archive, INBOX", "Archive, Work, Archive", "Work, Work, Archive"})
+    void rescuedMessageDoesNotJoinASecondOneOfItsEmail(String destination, String firstTarget, String secondTarget) {
+        MessageId moved = mailbox.deliver("Junk");
+        mailbox.log(moveTo(destination), moved);
+        MessageId copied = mailbox.deliver("Junk");
+        mailbox.log(copyTo(destination), copied);
+        deleteMessage(copied);
+
+        repairFilter(firstTarget, secondTarget);
+
+        assertMessages(firstTarget, secondTarget, firstTarget, secondTarget);
+    }
+
+    @Test
+    void flagsOfAMisfiledMessageGoToInboxAndNotToASideCopy() {
+        mailbox.log(addFlags("\\Flagged"), mailbox.deliver("Junk"));
+        repairFilter("Archive", "INBOX");
+        assertMessages("Archive", "INBOX \\Flagged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Deleted Items", "deleted messages", "INBOX/Trash", "Gelöschte Elemente"})
+    void movingUnreadMisfiledMailToAProgramsOwnTrashIsADeletion(String trash) {
+        mailbox.log(TestVerbs.createFolder(trash));
+        mailbox.log(moveTo(trash), mailbox.deliver("Junk"));
+        MessageId copied = mailbox.deliver("Junk");
+        mailbox.log(copyTo(trash), copied);
+        deleteMessage(copied);
+
+        assertRecords(repairFilter("INBOX"), "moved delete-overridden (c)", "restored delete-overridden (c)");
+        assertMessages("INBOX", "INBOX", trash);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyThatAnEarlierRepairCreatedStaysOnceTheOtherIsDeleted(boolean reverts) {
+        MessageId id = mailbox.deliver("Junk");
+        repairFilter("INBOX", "Archive");
+        openMessage(id);
+        deleteMessage(id);
+
+        assertRecords(reverts ? mailbox.runUndo(mailbox.createRevertRepair(1)) : repairFilter("INBOX"));
+        assertMessages("Archive");
+    }
+
+    @Test
+    void restoredMailboxReportsWhatTheRepairRemovesFromIt() {
+        mailbox.deliver("INBOX");
+        HistoryRecord deletion = mailbox.log(deleteMailbox());
+        repairFilter();
+
+        MailboxDiff diff = mailbox.runUndo(mailbox.createCancelRepair(deletion.getPosition() - 1, deletion));
+
+        assertThat(diff.getChangesList()).map(ChangeRecord::getKind).containsExactly(ChangeKind.CHANGE_KIND_REMOVED);
+        assertMessages();
     }
 
     @Test

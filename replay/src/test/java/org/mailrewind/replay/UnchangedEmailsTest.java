@@ -63,6 +63,17 @@ class UnchangedEmailsTest extends ReplayScenario {
         assertThat(describeUnchanged("INBOX :create")).containsExactly("mailbox-deleted []");
     }
 
+    @Test
+    void oldFolderIsWhereAnEarlierUndoPutTheEmail() {
+        MessageId id = mailbox.deliver();
+        repairFilter("INBOX");
+        mailbox.log(addFlags("\\Flagged"), id);
+
+        assertThat(mailbox.replay(mailbox.createFilterRepair(start, "Trash")).listUnchangedEmails())
+                .map(UnchangedEmail::oldFolder)
+                .containsExactly("INBOX");
+    }
+
     private List<String> describeUnchanged(String... targets) {
         return mailbox.replay(mailbox.createFilterRepair(start, targets)).listUnchangedEmails().stream()
                 .map(email -> email.reason().getName() + " " + email.folders())

@@ -1,12 +1,12 @@
 package org.mailrewind.smtp;
 
-import java.util.HashSet;
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.util.NetUtil;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -1,11 +1,11 @@
 package org.mailrewind.smtp;
 
-import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.Collection;
 import java.util.List;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.mailrewind.mime.HeaderBlock;

@@ -1,10 +1,9 @@
 package org.mailrewind.admin.http;
 
-import com.fasterxml.jackson.databind.util.RawValue;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -12,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -100,7 +100,8 @@ public final class Json {
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                 if (parser.nextToken() == JsonToken.START_ARRAY) {
                     int start = Math.toIntExact(parser.currentTokenLocation().getByteOffset());
-                    int end = Math.toIntExact(parser.skipChildren().currentLocation().getByteOffset());
+                    int end = Math.toIntExact(
+                            parser.skipChildren().currentLocation().getByteOffset());
                     // The rendered text has line breaks only between tokens, and a response is one line.
                     String array = text.substring(start, end).toStringUtf8().replaceAll("[\\r\\n]", "");
                     object.putRawValue(name, new RawValue(array));

@@ -112,7 +112,8 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
         return change(request, commit, 0);
     }
 
-    private ChangeUndo.Builder parsePhase(Request request, Fields fields, UndoAction action) throws InterruptedException {
+    private ChangeUndo.Builder parsePhase(Request request, Fields fields, UndoAction action)
+            throws InterruptedException {
         List<String> skipped = parseList(fields, "skip", text -> MailboxRoutes.resolveAddress(backend, text));
         // An alias or a mistyped address would skip nothing, and the intended mailbox would be cut over.
         backend.checkPrecondition(

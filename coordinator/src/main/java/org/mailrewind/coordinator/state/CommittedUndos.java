@@ -1,9 +1,9 @@
 package org.mailrewind.coordinator.state;
 
 import java.util.HashMap;
-import java.util.Map;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.mailrewind.client.UndoScopes;
@@ -35,7 +35,8 @@ public final class CommittedUndos {
     public boolean isInForce(Undo undo) {
         return undo.getState() == UndoState.UNDO_STATE_COMMITTED
                 && Stream.concat(Stream.of(undo), revertingUndosLatestFirst.stream())
-                        .flatMap(scoped -> Stream.concat(listSampleAddresses(scoped.getScope()), getSkippedAddresses(scoped).stream()))
+                        .flatMap(scoped -> Stream.concat(
+                                listSampleAddresses(scoped.getScope()), getSkippedAddresses(scoped).stream()))
                         .anyMatch(address -> isInForce(undo, address));
     }
 

@@ -40,7 +40,8 @@ class CommittedUndosTest {
 
     @Test
     void repairIsNotInForceForASkippedMailboxUnlessTheSkipCameLate() {
-        Undo.Builder skipping = cancellation.toBuilder().addAllSkippedAddresses(List.of("ann@a.example", "bob@a.example"));
+        Undo.Builder skipping =
+                cancellation.toBuilder().addAllSkippedAddresses(List.of("ann@a.example", "bob@a.example"));
         skipping.getSummaryBuilder().addLateSkipAddresses("bob@a.example");
         undos.set(0, skipping.build());
 

@@ -37,6 +37,7 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                 named = named.toBuilder()
                         .setObservedFolder(selected.observedFolder())
                         .setForwarded(shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2))
+                        .setUnderVersion3(isAtLevel3())
                         .setSkipped(selected.skipsDeletion())
                         .build();
             }

@@ -13,10 +13,10 @@ import org.mailrewind.systemtests.reference.Filter;
 final class Choices {
     static final int CATEGORY_COUNT = 3;
     static final List<String> CLIENTS = List.of("192.0.2.1", "192.0.2.2", "2001:db8:0:0:0:0:0:3");
-    static final List<String> USER_FOLDERS = List.of("Work", "Old", "Held");
+    static final List<String> USER_FOLDERS = List.of("Work", "Old", "Held", "Bin");
 
     private static final List<String> FOLDERS =
-            List.of("INBOX", "INBOX", "Junk", "Junk", "Trash", "Work", "Work", "Old", "Held", "Archive");
+            List.of("INBOX", "INBOX", "Junk", "Junk", "Trash", "Work", "Work", "Old", "Held", "Archive", "Bin");
     private static final List<String> FLAGS =
             List.of("\\Seen", "\\Deleted", "\\Flagged", "\\Answered", "$Junk", "$JUNK");
 

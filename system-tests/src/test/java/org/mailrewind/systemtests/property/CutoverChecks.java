@@ -39,6 +39,7 @@ final class CutoverChecks {
     static NoticeRecords checkCutover(MailboxUnderTest mailbox, Repair repair) {
         Observation before = mailbox.getObservation();
         Observation knownToClients = mailbox.uidChecker.getLastUndeleted();
+        boolean wasDeleted = mailbox.model.isDeleted();
         List<Outcome> outcomes = new ArrayList<>();
         mailbox.compareAfter(() -> outcomes.add(mailbox.model.cutOver(repair)));
         Outcome outcome = outcomes.getFirst();
@@ -48,7 +49,10 @@ final class CutoverChecks {
         NoticeRecords notice = outcome.needsNotice()
                 ? mailbox.readNotice(cutoverPosition)
                 : NoticeRecords.of(repair.undo(), List.of(), List.of());
-        checkNoticeListsEveryDifference(notice, before.contents(), after.contents(), cutoverPosition);
+        // What a deleted mailbox had is lost if it does not return with the mailbox.
+        boolean isRestored = wasDeleted && !mailbox.model.isDeleted() && mailbox.model.getRulesVersion() >= 3;
+        Contents expectedBefore = isRestored ? knownToClients.contents().subtract(after.contents()) : before.contents();
+        checkNoticeListsEveryDifference(notice, expectedBefore, after.contents(), cutoverPosition);
         notice.checkEqualsModel(repair.undo(), outcome, "the notice");
         UidChecker.checkCutover(before, after);
         if (!mailbox.model.isDeleted()) {

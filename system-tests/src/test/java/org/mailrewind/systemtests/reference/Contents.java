@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Everything that an undo can change in a mailbox. */
@@ -27,6 +28,16 @@ public record Contents(Map<MessageKey, Placement> messages, Set<String> folders,
         addMissing(after.subscriptions, subscriptions, "subscribed", changes);
         addMissing(subscriptions, after.subscriptions, "unsubscribed", changes);
         return changes.stream().sorted().toList();
+    }
+
+    /** Returns the messages, folders and subscriptions that {@code other} lacks. */
+    public Contents subtract(Contents other) {
+        Contents difference =
+                new Contents(new TreeMap<>(messages), new TreeSet<>(folders), new TreeSet<>(subscriptions));
+        difference.messages.keySet().removeAll(other.messages.keySet());
+        difference.folders.removeAll(other.folders);
+        difference.subscriptions.removeAll(other.subscriptions);
+        return difference;
     }
 
     private static void addMissing(Set<String> names, Set<String> others, String change, List<String> changes) {

@@ -27,6 +27,8 @@ public record Filter(List<Branch> branches) {
     public record Header(int category, int thread) {}
 
     /**
+     * The outcome of one run.
+     *
      * @param tracksThread a {@code duplicate} test did not find the thread, and tracks it
      * @param testedFolder the argument of the {@code mailboxexists} test that ran, if any
      */

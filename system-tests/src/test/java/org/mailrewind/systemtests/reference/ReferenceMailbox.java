@@ -47,7 +47,7 @@ public final class ReferenceMailbox {
     private final Map<Integer, Long> lastCutoverPositions = new HashMap<>();
 
     /** What the store holds while the mailbox is deleted, which no cutover changes. */
-    private Set<MessageKey> hiddenMessages = Set.of();
+    private Contents hiddenContents = Contents.DELETED;
 
     /**
      * @param stampSource gives the position and time of each new verb; positions ascend
@@ -120,7 +120,7 @@ public final class ReferenceMailbox {
         rulesVersion = version;
     }
 
-    /** Rule 12: version 3 differs from version 2 only in replays. */
+    /** Rule 12: the version of a live verb that is not forwarded. */
     private int getLiveVersion() {
         return Math.min(rulesVersion, 2);
     }
@@ -138,7 +138,7 @@ public final class ReferenceMailbox {
                 live.messages.get(key).emailId(),
                 observedFolder,
                 bodyShown.contains(key),
-                forwarded && isRecognized ? getLiveVersion() : 0);
+                forwarded && isRecognized ? rulesVersion : 0);
     }
 
     public Named nameMessage(MessageKey key) {
@@ -154,6 +154,7 @@ public final class ReferenceMailbox {
         var verb = new Verb.Deliver(
                 firstEmailId, header, filterVersion, filter, result, Set.copyOf(live.folders), new HashMap<>());
         long position = addEntry(null, 0, verb, List.of()).position();
+        live.rulesVersion = getLiveVersion();
         verb.liveOrdinals().putAll(applyDelivery(live, position, verb, result));
         return firstEmailId != 0 ? firstEmailId : position;
     }
@@ -196,7 +197,7 @@ public final class ReferenceMailbox {
     public void logOperatorVerb(long operationId, Verb verb, List<Named> messages) {
         applyLive(addEntry(null, operationId, verb, messages));
         if (verb instanceof Verb.DeleteMailbox) {
-            hiddenMessages = Set.copyOf(live.messages.keySet());
+            hiddenContents = live.getStoredContents();
         }
     }
 
@@ -221,7 +222,7 @@ public final class ReferenceMailbox {
             }
         });
         if (repaired.deleted && !live.deleted) {
-            hiddenMessages = Set.copyOf(live.messages.keySet());
+            hiddenContents = live.getStoredContents();
         }
         if (disabledRules.contains(Rule.RULE_1_CUTOVER_ADOPTS_TRACKED_IDS)) {
             repaired.trackedThreads.clear();
@@ -233,7 +234,11 @@ public final class ReferenceMailbox {
                 outcome.needsNotice(),
                 rulesVersion,
                 Set.copyOf(repaired.returnFolders.keySet()),
-                repaired.deleted ? hiddenMessages : Set.copyOf(repaired.messages.keySet()));
+                Set.copyOf((repaired.deleted ? hiddenContents.messages() : repaired.messages).keySet()),
+                outcome.changes().entrySet().stream()
+                        .filter(change -> change.getValue().to() != null)
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, change -> change.getValue().to())));
         Entry entry = applyLive(addEntry(null, 0, cutover, List.of()));
         if (!disabledRules.contains(Rule.RULE_12_VERSIONS)) {
             lastCutoverPositions.put(rulesVersion, entry.position());
@@ -287,9 +292,7 @@ public final class ReferenceMailbox {
             if (isCancelled(entry, repairs) || (enforcesQuota && entry.verb() instanceof Verb.Copy)) {
                 continue;
             }
-            int version = lastCutoverPositions.keySet().stream()
-                    .filter(candidate -> entry.position() <= lastCutoverPositions.get(candidate))
-                    .reduce(rulesVersion, Math::min);
+            int version = findRulesVersion(entry.position());
             timeline.rulesVersion =
                     disabledRules.contains(Rule.RULE_12_FORWARDED_VERBS) ? version : entry.getRulesVersion(version);
             if (entry.verb() instanceof Verb.Deliver deliver) {
@@ -301,8 +304,18 @@ public final class ReferenceMailbox {
             } else {
                 timeline.applyVerb(entry);
             }
+            if (entry.verb() instanceof Verb.Cutover cutover && findRulesVersion(entry.position() + 1) >= 3) {
+                timeline.markFallbacks(cutover);
+            }
         }
         return timeline;
+    }
+
+    /** Rule 12. */
+    private int findRulesVersion(long position) {
+        return lastCutoverPositions.keySet().stream()
+                .filter(candidate -> position <= lastCutoverPositions.get(candidate))
+                .reduce(rulesVersion, Math::min);
     }
 
     /** Rule 1. */
@@ -350,7 +363,8 @@ public final class ReferenceMailbox {
     }
 
     private Outcome compareWithLive(Repair repair, Timeline repaired) {
-        Contents before = live.getContents();
+        boolean reportsHiddenContents = live.deleted && !repaired.deleted && rulesVersion >= 3;
+        Contents before = reportsHiddenContents ? hiddenContents.subtract(repaired.getContents()) : live.getContents();
         Contents after = repaired.getContents();
         List<Entry> cancelled = history.stream().filter(repair::cancelsVerb).toList();
         long firstEventPosition = Math.min(

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -46,6 +47,11 @@ final class Timeline {
     /** Each surplus message, and the folder that its delivery records. */
     private final Map<MessageKey, String> surplus = new TreeMap<>();
 
+    private final Set<MessageKey> spares = new TreeSet<>();
+
+    /** Each fallback message, and its folder in the live mailbox. */
+    private final Map<MessageKey, String> fallbacks = new TreeMap<>();
+
     private final Set<MessageKey> surplusAbsentLive = new HashSet<>();
 
     /** The emails on which a deletion by the current verb has taken effect. */
@@ -61,9 +67,11 @@ final class Timeline {
     }
 
     Contents getContents() {
-        return deleted
-                ? Contents.DELETED
-                : new Contents(new TreeMap<>(messages), new TreeSet<>(folders), new TreeSet<>(subscriptions));
+        return deleted ? Contents.DELETED : getStoredContents();
+    }
+
+    Contents getStoredContents() {
+        return new Contents(new TreeMap<>(messages), new TreeSet<>(folders), new TreeSet<>(subscriptions));
     }
 
     /** Rule 1. Returns the ordinal that each folder got. */
@@ -84,7 +92,7 @@ final class Timeline {
             discardedEmails.remove(emailId);
         }
         verdict.stream().filter(Target::create).forEach(target -> folders.add(target.folder()));
-        Map<String, Set<String>> flagsByFolder = new LinkedHashMap<>();
+        SequencedMap<String, Set<String>> flagsByFolder = new LinkedHashMap<>();
         for (Target target : verdict) {
             Set<String> flags = Placement.normalizeFlags(target.flags());
             flags.remove(NOTICE);
@@ -95,6 +103,9 @@ final class Timeline {
             ordinals.putAll(deliver.liveOrdinals());
             ordinals.keySet().retainAll(flagsByFolder.keySet());
         }
+        if (rulesVersion >= 3 && flagsByFolder.containsKey(INBOX) && isEnabled(Rule.RULE_1_INBOX_FIRST)) {
+            flagsByFolder.putFirst(INBOX, flagsByFolder.get(INBOX));
+        }
         flagsByFolder.forEach((folder, flags) -> {
             for (int ordinal = 0; !ordinals.containsKey(folder); ordinal++) {
                 if (!ordinals.containsValue(ordinal)) {
@@ -102,6 +113,11 @@ final class Timeline {
                 }
             }
             messages.put(new MessageKey(emailId, ordinals.get(folder)), new Placement(emailId, folder, flags));
+            if (rulesVersion >= 3
+                    && flagsByFolder.size() > 1
+                    && !deliver.liveOrdinals().containsKey(folder)) {
+                spares.add(new MessageKey(emailId, ordinals.get(folder)));
+            }
         });
         if (!verdict.isEmpty()) {
             markSurplus(emailId, deliver);
@@ -113,6 +129,7 @@ final class Timeline {
         deliver.liveOrdinals().forEach((folder, ordinal) -> {
             MessageKey key = new MessageKey(emailId, ordinal);
             if (!messages.containsKey(key) && rulesVersion >= 2 && isEnabled(Rule.RULE_1_SURPLUS)) {
+                fallbacks.remove(key);
                 surplus.put(key, folder);
                 surplusAbsentLive.remove(key);
             }
@@ -123,6 +140,8 @@ final class Timeline {
     Set<MessageKey> applyVerb(Entry entry) {
         List<Named> named = entry.messages();
         Set<MessageKey> skipped = new TreeSet<>();
+        named.forEach(message -> spares.remove(message.key()));
+        named.forEach(message -> fallbacks.remove(message.key()));
         switch (entry.verb()) {
             case Verb.Deliver _ -> throw new IllegalArgumentException("a Deliver needs applyDelivery");
             case Verb.Append(String folder, Set<String> flags) -> {
@@ -146,8 +165,9 @@ final class Timeline {
             }
             case Verb.Move(String destination) -> {
                 for (Named message : reinstateMissing(entry)) {
+                    swapWithSpare(message, destination);
                     decideOpening(entry, message);
-                    boolean isSkipped = DISPOSAL_FOLDERS.contains(destination) && skipDeletion(entry, message, skipped);
+                    boolean isSkipped = isDisposalFolder(destination) && skipDeletion(entry, message, skipped);
                     if (!isSkipped && (isEnabled(Rule.RULE_4_MOVING) || !isDisplaced(message))) {
                         setReturnFolder(message.key(), message, destination);
                         moveMessage(message.key(), destination);
@@ -203,11 +223,51 @@ final class Timeline {
         } else if (isEnabled(Rule.RULE_4_CUTOVER_CLEARS_LISTED)) {
             returnFolders.keySet().removeAll(cutover.returningMessages());
         }
+        spares.clear();
+        fallbacks.keySet().retainAll(cutover.liveMessages());
         surplusAbsentLive.addAll(surplus.keySet());
         surplusAbsentLive.removeAll(cutover.liveMessages());
         if (cutover.hasNotice()) {
             addNotice(position);
         }
+    }
+
+    /** Rule 2, after a Cutover whose next verb has version 3. */
+    void markFallbacks(Verb.Cutover cutover) {
+        cutover.placedMessages().forEach((key, placement) -> {
+            if (key.position() == placement.emailId()
+                    && !messages.containsKey(key)
+                    && !surplus.containsKey(key)
+                    && !discardedEmails.contains(placement.emailId())
+                    && isEnabled(Rule.RULE_2_DELETION_REINSTATES_FALLBACK)) {
+                fallbacks.put(key, placement.folder());
+            }
+        });
+    }
+
+    /** Rule 4. */
+    private void swapWithSpare(Named message, String destination) {
+        Placement placement = getPlacement(message);
+        if (placement.folder().equals(message.observedFolder())
+                || message.forwardingVersion() != 0
+                || isDisposalFolder(destination)
+                || !isEnabled(Rule.RULE_4_SWAP_WITH_SPARE)) {
+            return;
+        }
+        spares.stream()
+                .filter(key -> key.position() == placement.emailId()
+                        && messages.get(key).folder().equals(destination))
+                .findFirst()
+                .ifPresent(key -> {
+                    messages.put(key, messages.get(key).withFolder(placement.folder()));
+                    messages.put(message.key(), placement.withFolder(destination));
+                });
+    }
+
+    /** Of the further names in rule 6, the histories use one. */
+    private boolean isDisposalFolder(String destination) {
+        return DISPOSAL_FOLDERS.contains(destination)
+                || (destination.equals("Bin") && rulesVersion >= 3 && isEnabled(Rule.RULE_6_DISPOSAL_FOLDER_NAMES));
     }
 
     private List<Set<MessageKey>> listExpiringMarks() {
@@ -250,6 +310,11 @@ final class Timeline {
                 if (!surplusAbsentLive.contains(key) || !isEnabled(Rule.RULE_2_REMOVED_SURPLUS_STAYS_REMOVED)) {
                     reinstateMessage(entry, key, key.position(), folder);
                 }
+            }
+        }
+        for (MessageKey key : List.copyOf(fallbacks.keySet())) {
+            if (deletedEmails.contains(key.position())) {
+                reinstateMessage(entry, key, key.position(), fallbacks.remove(key));
             }
         }
         deletedEmails.clear();
@@ -345,12 +410,13 @@ final class Timeline {
 
     /** Rule 4: gives {@code key} the return folder that results from moving {@code source} to {@code destination}. */
     private void setReturnFolder(MessageKey key, Named source, String destination) {
-        boolean setsNone = source.forwardingVersion() == 2 && isEnabled(Rule.FORWARDED_MOVE_SETS_NO_RETURN_FOLDER);
+        boolean setsNone = source.forwardingVersion() >= 2 && isEnabled(Rule.FORWARDED_MOVE_SETS_NO_RETURN_FOLDER);
         String folder = returnFolders.getOrDefault(
                 source.key(), setsNone ? null : getPlacement(source).folder());
         if (folder != null
                 && rulesVersion >= 2
                 && isProtected(source)
+                && !isDisposalFolder(destination)
                 && !endsReturnFolder(folder, destination)
                 && isEnabled(Rule.RULE_4_RETURN_FOLDER)) {
             returnFolders.put(key, folder);
@@ -367,6 +433,7 @@ final class Timeline {
     /** Rule 5, and the marks that rule 6 reads. */
     private void applyToCopySource(Entry entry, Named source, MessageKey copyKey) {
         Placement copy = messages.get(copyKey);
+        swapWithSpare(source, copy.folder());
         decideOpening(entry, source);
         if (gainedSeen.contains(source.key()) && copy.flags().contains(SEEN) && rulesVersion >= 2) {
             gainedSeen.add(copyKey);
@@ -374,13 +441,13 @@ final class Timeline {
         if (!isDisplaced(source)) {
             return;
         }
-        if (!DISPOSAL_FOLDERS.contains(copy.folder())) {
+        if (!isDisposalFolder(copy.folder())) {
             if (isEnabled(Rule.RULE_5_COPY_RETURN_FOLDER)) {
                 setReturnFolder(copyKey, source, copy.folder());
             }
             markHandled(source.key(), copiedWhileDisplaced);
         }
-        boolean stays = source.forwardingVersion() == 2 && isEnabled(Rule.FORWARDED_COPY_LEAVES_SOURCE);
+        boolean stays = source.forwardingVersion() >= 2 && isEnabled(Rule.FORWARDED_COPY_LEAVES_SOURCE);
         if (getPlacement(source).folder().equals(copy.folder()) && !stays && isEnabled(Rule.RULE_5_COPY_SOURCE)) {
             moveMessage(source.key(), source.observedFolder());
         }

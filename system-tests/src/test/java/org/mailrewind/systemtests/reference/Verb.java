@@ -58,13 +58,15 @@ public sealed interface Verb {
      *
      * @param returningMessages those with a return folder on the repaired timeline
      * @param liveMessages those that the live mailbox had afterwards
+     * @param placedMessages those with a change record that does not remove them
      */
     record Cutover(
             long undo,
             boolean hasNotice,
             int rulesVersion,
             Set<MessageKey> returningMessages,
-            Set<MessageKey> liveMessages)
+            Set<MessageKey> liveMessages,
+            Map<MessageKey, Placement> placedMessages)
             implements Verb {}
 
     record FollowUp(@Nullable MessageKey previousNotice) implements Verb {}
