@@ -55,6 +55,13 @@ public final class ByteRange {
         return end - start;
     }
 
+    /** Returns the range without leading and trailing whitespace. */
+    public ByteRange trim() {
+        int from = Bytes.skipWhitespace(array, start, end);
+        int to = Bytes.skipTrailingWhitespace(array, from, end);
+        return to - from == getLength() ? this : new ByteRange(array, from, to);
+    }
+
     public byte[] toByteArray() {
         return Arrays.copyOfRange(array, start, end);
     }

@@ -20,20 +20,36 @@ final class Charsets {
     /** {@link Charset#forName} searches the class path, under a lock, for every unknown name; a table does not. */
     private static final Map<String, Charset> BY_NAME = indexCharsets();
 
+    /** The labels of mail programs that the JDK lacks, or takes for an IBM code page or a subset. */
+    private static final Map<String, String> JDK_NAMES_BY_LABEL = Map.ofEntries(
+            Map.entry("cp874", "x-windows-874"),
+            Map.entry("cp932", "windows-31j"),
+            Map.entry("cp949", "x-windows-949"),
+            Map.entry("cp950", "x-windows-950"),
+            Map.entry("csmacintosh", "x-macroman"),
+            Map.entry("iso-8859-8-i", "iso-8859-8"),
+            Map.entry("ks_c_5601-1987", "x-windows-949"),
+            Map.entry("mac", "x-macroman"),
+            Map.entry("macintosh", "x-macroman"),
+            Map.entry("x-gbk", "gbk"),
+            Map.entry("x-mac-roman", "x-macroman"));
+
     /** A conversion through a String is faster, but needs up to seven times the size of the text. */
     private static final int MAX_STRING_CONVERSION_BYTES = 32 * 1024;
 
     private Charsets() {}
 
     /** An absent or unknown charset counts as UTF-8, and so does its subset US-ASCII. */
-    static Charset resolveName(@Nullable String charsetName) {
-        Charset charset = charsetName == null ? null : BY_NAME.get(charsetName.toLowerCase(Locale.ROOT));
+    static Charset resolveName(@Nullable String charsetName, DecodingVersion version) {
+        String name = charsetName == null ? "" : charsetName.toLowerCase(Locale.ROOT);
+        Charset charset = BY_NAME.get(
+                version.isAtLeast(DecodingVersion.RELEASE_0_3) ? JDK_NAMES_BY_LABEL.getOrDefault(name, name) : name);
         return charset == null || charset.equals(US_ASCII) ? UTF_8 : charset;
     }
 
     /** Text in an absent or unknown charset is returned unchanged, so its ASCII and UTF-8 content stays searchable. */
-    static ByteRange convertToUtf8(ByteRange text, @Nullable String charsetName) {
-        return convertToUtf8(text, resolveName(charsetName), _ -> {});
+    static ByteRange convertToUtf8(ByteRange text, @Nullable String charsetName, DecodingVersion version) {
+        return convertToUtf8(text, resolveName(charsetName, version), _ -> {});
     }
 
     /** {@code memory} gets the size of the result if that is a new array; for a large one, before it is allocated. */

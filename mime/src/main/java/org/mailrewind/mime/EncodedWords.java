@@ -12,16 +12,12 @@ final class EncodedWords {
     private EncodedWords() {}
 
     /** Returns UTF-8; a value without encoded words is returned without copying. */
-    static ByteRange decode(ByteRange value) {
-        return decode(value, true);
-    }
-
-    static ByteRange decode(ByteRange value, boolean decodesUtf7) {
+    static ByteRange decode(ByteRange value, DecodingVersion version) {
         Word word = findWord(value.getArray(), value.getStart(), value.getEnd());
-        return word == null ? value : decodeFrom(word, value, decodesUtf7);
+        return word == null ? value : decodeFrom(word, value, version);
     }
 
-    private static ByteRange decodeFrom(Word firstWord, ByteRange value, boolean decodesUtf7) {
+    private static ByteRange decodeFrom(Word firstWord, ByteRange value, DecodingVersion version) {
         byte[] input = value.getArray();
         Word word = firstWord;
         ByteArrayOutputStream output = new ByteArrayOutputStream(value.getLength());
@@ -39,9 +35,9 @@ final class EncodedWords {
                 ByteRange text = ByteRange.of(run.toByteArray());
                 append(
                         output,
-                        isUtf7 && decodesUtf7
+                        isUtf7 && version.isAtLeast(DecodingVersion.RELEASE_0_2)
                                 ? Utf7.convertToUtf8(text)
-                                : Charsets.convertToUtf8(text, word.charset()));
+                                : Charsets.convertToUtf8(text, word.charset(), version));
                 run.reset();
             }
             if (!adjacent) {

@@ -41,6 +41,16 @@ public final class HeaderBlock {
         return limit;
     }
 
+    /** Returns whether a blank line ends the header block. Otherwise the email has no body, not even an empty one. */
+    public static boolean hasBody(ByteBuffer email) {
+        int lineFeed = findEnd(email) - 1;
+        if (lineFeed < email.position() || email.get(lineFeed) != '\n') {
+            return false;
+        }
+        int lineStart = lineFeed > email.position() && email.get(lineFeed - 1) == '\r' ? lineFeed - 1 : lineFeed;
+        return lineStart == email.position() || email.get(lineStart - 1) == '\n';
+    }
+
     static boolean isBlankLine(ByteBuffer email, int lineStart, int lineFeed) {
         return lineFeed == lineStart || (lineFeed == lineStart + 1 && email.get(lineStart) == '\r');
     }

@@ -87,7 +87,11 @@ public final class HeaderField {
 
     /** Returns the unfolded value as UTF-8 with RFC 2047 encoded words decoded. */
     public ByteRange decodeValue() {
-        return EncodedWords.decode(unfoldValue());
+        return decodeValue(DecodingVersion.LATEST);
+    }
+
+    public ByteRange decodeValue(DecodingVersion version) {
+        return EncodedWords.decode(unfoldValue(), version);
     }
 
     /** Returns the unfolded value with RFC 2047 encoded words decoded. */
@@ -97,7 +101,7 @@ public final class HeaderField {
 
     /** Like {@link #decodeText}, but UTF-7 counts as an unknown charset, as it does in release 0.1.0. */
     public String decodeTextWithoutUtf7() {
-        return EncodedWords.decode(unfoldValue(), false).toString();
+        return decodeValue(DecodingVersion.RELEASE_0_1).toString();
     }
 
     /** The stream is lazy. */

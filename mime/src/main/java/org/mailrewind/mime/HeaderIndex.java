@@ -62,10 +62,10 @@ public final class HeaderIndex {
     }
 
     /** Returns {@link HeaderField#decodeValue} of the slot's fields, in order. */
-    public ByteRange[] decodeValues(int slot) {
+    public ByteRange[] decodeValues(int slot, DecodingVersion version) {
         ByteRange[] values = unfoldValues(slot);
         for (int index = 0; index < values.length; index++) {
-            values[index] = EncodedWords.decode(values[index]);
+            values[index] = EncodedWords.decode(values[index], version);
         }
         return values;
     }

@@ -26,6 +26,7 @@ public final class HtmlText {
 
     private final byte[] input;
     private final int end;
+    private final boolean skipsZeros;
     private int index;
 
     /** Overwrites the input that has been read: every reference is at least as long as its UTF-8 encoding. */
@@ -33,7 +34,8 @@ public final class HtmlText {
 
     private int length;
 
-    private HtmlText(ByteRange html) {
+    private HtmlText(ByteRange html, DecodingVersion version) {
+        skipsZeros = version.isAtLeast(DecodingVersion.RELEASE_0_3);
         input = html.getArray();
         index = html.getStart();
         end = html.getEnd();
@@ -42,12 +44,12 @@ public final class HtmlText {
 
     /** Both the input and the result are UTF-8. */
     public static ByteRange extract(ByteRange html) {
-        return extractInPlace(ByteRange.of(html.toByteArray()));
+        return extractInPlace(ByteRange.of(html.toByteArray()), DecodingVersion.LATEST);
     }
 
     /** Like {@link #extract}, but overwrites the array of {@code html}. */
-    static ByteRange extractInPlace(ByteRange html) {
-        return new HtmlText(html).extractText();
+    static ByteRange extractInPlace(ByteRange html, DecodingVersion version) {
+        return new HtmlText(html, version).extractText();
     }
 
     private ByteRange extractText() {
@@ -122,11 +124,21 @@ public final class HtmlText {
     }
 
     private void decodeReference() {
-        int limit = Math.min(end, index + MAX_REFERENCE_LENGTH_BYTES);
-        int semicolon = Bytes.find(input, index, limit, ';');
+        int zerosStart = index + (hasText(index, "&#x") ? 3 : hasText(index, "&#") ? 2 : 1);
+        int zerosEnd = zerosStart;
+        while (skipsZeros
+                && zerosStart > index + 1
+                && zerosEnd + 1 < end
+                && input[zerosEnd] == '0'
+                && input[zerosEnd + 1] != ';') {
+            zerosEnd++;
+        }
+        int limit = Math.min(end, index + MAX_REFERENCE_LENGTH_BYTES + zerosEnd - zerosStart);
+        int semicolon = Bytes.find(input, zerosEnd, limit, ';');
         int codePoint = semicolon == limit
                 ? -1
-                : resolveReference(new String(input, index + 1, semicolon - index - 1, ISO_8859_1));
+                : resolveReference(new String(input, index + 1, zerosStart - index - 1, ISO_8859_1)
+                        + new String(input, zerosEnd, semicolon - zerosEnd, ISO_8859_1));
         if (!Character.isValidCodePoint(codePoint)) {
             output[length++] = input[index++];
             return;

@@ -2,9 +2,12 @@ package org.mailrewind.mime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,12 +56,19 @@ public final class MimePart {
 
     /** Scans the remaining bytes of {@code email} once. Bodies are not copied, and the position does not change. */
     public static MimePart parse(ByteBuffer email) {
-        return parse(email, _ -> {});
+        return parse(email, DecodingVersion.LATEST, _ -> {}, () -> {});
     }
 
-    /** Like {@link #parse(ByteBuffer)}. {@code headerListener} gets the size of each header block before it is parsed. */
-    public static MimePart parse(ByteBuffer email, IntConsumer headerListener) {
-        return new MimeScanner(email.duplicate(), headerListener).scanEmail();
+    /**
+     * Like {@link #parse(ByteBuffer)}.
+     *
+     * @param headerListener gets the size of each header block before it is parsed
+     * @param progressListener runs between the parts and the lines that are compared with boundaries, of which a large
+     *     email can have seconds' worth
+     */
+    public static MimePart parse(
+            ByteBuffer email, DecodingVersion version, IntConsumer headerListener, Runnable progressListener) {
+        return new MimeScanner(email.duplicate(), version, headerListener, progressListener).scanEmail();
     }
 
     public Kind getKind() {
@@ -167,7 +177,7 @@ public final class MimePart {
 
     /** Streams the characters of {@link #decodeText} in constant memory. */
     public Reader openText() {
-        return new InputStreamReader(openContent(), header.charset());
+        return new InputStreamReader(header.isUtf7() ? Utf7.openUtf8(openContent()) : openContent(), header.charset());
     }
 
     /** Streams the characters of a preamble or an epilogue. */
@@ -185,22 +195,38 @@ public final class MimePart {
      * @param memory gets the size of each array that the decoding allocates
      */
     public ByteRange decodeText(LongConsumer memory) {
+        if (header.isUtf7()) {
+            return decodeUtf7(memory);
+        }
         if (!email.hasArray() || isTransferEncoded()) {
             memory.accept(end - getBodyStart());
         }
         return Charsets.convertToUtf8(ByteRange.of(decodeContent()), header.charset(), memory);
     }
 
+    private ByteRange decodeUtf7(LongConsumer memory) {
+        try {
+            int sizeBytes = Math.toIntExact(Utf7.openUtf8(openContent()).transferTo(OutputStream.nullOutputStream()));
+            memory.accept(sizeBytes);
+            byte[] text = new byte[sizeBytes];
+            return new ByteRange(text, 0, Utf7.openUtf8(openContent()).readNBytes(text, 0, sizeBytes));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Returns {@link #decodeText} without its markup; see {@link HtmlText}. */
     public ByteRange decodeHtmlText(LongConsumer memory) {
         ByteRange html = decodeText(memory);
-        boolean isView =
-                email.hasArray() && !isTransferEncoded() && header.charset().equals(UTF_8);
+        boolean isView = email.hasArray()
+                && !isTransferEncoded()
+                && !header.isUtf7()
+                && header.charset().equals(UTF_8);
         if (isView) {
             memory.accept(html.getLength());
             html = ByteRange.of(html.toByteArray());
         }
-        return HtmlText.extractInPlace(html);
+        return HtmlText.extractInPlace(html, header.version());
     }
 
     private boolean isTransferEncoded() {

@@ -13,10 +13,14 @@ import java.util.function.IntConsumer;
  */
 final class MimeScanner {
     private static final int NO_DELIMITER = -1;
+    private static final int LINES_PER_PROGRESS_CALL = 64;
 
     private final ByteBuffer email;
     private final int limit;
+    private final DecodingVersion version;
     private final IntConsumer headerListener;
+    private final Runnable progressListener;
+    private int comparedLineCount;
 
     /** The boundaries of the open multiparts, outermost first. */
     private final List<byte[]> boundaries = new ArrayList<>();
@@ -29,7 +33,9 @@ final class MimeScanner {
     /** The index in {@code boundaries} of the delimiter at {@code stopIndex}, or {@link #NO_DELIMITER}. */
     private int stopLevel = NO_DELIMITER;
 
-    MimeScanner(ByteBuffer email, IntConsumer headerListener) {
+    MimeScanner(ByteBuffer email, DecodingVersion version, IntConsumer headerListener, Runnable progressListener) {
+        this.version = version;
+        this.progressListener = progressListener;
         this.headerListener = headerListener;
         this.email = email;
         this.limit = email.limit();
@@ -44,7 +50,8 @@ final class MimeScanner {
         boolean mayNest = depth < MimePart.MAX_DEPTH && partCount < MimePart.MAX_PART_COUNT;
         int headerEnd = findHeaderEnd(start);
         headerListener.accept(headerEnd - start);
-        PartHeader header = PartHeader.parse(email, start, headerEnd, inDigest, mayNest);
+        progressListener.run();
+        PartHeader header = PartHeader.parse(email, start, headerEnd, inDigest, mayNest, version);
         return switch (header.kind()) {
             case MULTIPART -> scanMultipart(header, depth);
             case MESSAGE -> {
@@ -69,7 +76,8 @@ final class MimeScanner {
         }
         boundaries.subList(level, boundaries.size()).clear();
         if (children.isEmpty()) {
-            children.add(createLeaf(PartHeader.parse(email, preambleEnd, preambleEnd, false, false), preambleEnd));
+            children.add(
+                    createLeaf(PartHeader.parse(email, preambleEnd, preambleEnd, false, false, version), preambleEnd));
         }
         int end = children.getLast().getEnd();
         int epilogueStart = end;
@@ -131,6 +139,9 @@ final class MimeScanner {
 
     /** Returns the level of the longest boundary that the line starts with; the innermost wins a tie. */
     private int matchDelimiter(int lineStart) {
+        if (++comparedLineCount % LINES_PER_PROGRESS_CALL == 0) {
+            progressListener.run();
+        }
         int bestLevel = NO_DELIMITER;
         if (partCount < MimePart.MAX_PART_COUNT && hasTwoHyphens(lineStart)) {
             int bestLength = 0;

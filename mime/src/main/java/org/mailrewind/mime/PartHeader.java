@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param contentType the field that holds the parameters, if any applies
  * @param boundary of a multipart
+ * @param isUtf7 whether {@link Utf7} turns the content into {@code charset}
  */
 record PartHeader(
         HeaderBlock fields,
@@ -23,6 +24,8 @@ record PartHeader(
         @Nullable HeaderField contentType,
         @Nullable String boundary,
         Charset charset,
+        boolean isUtf7,
+        DecodingVersion version,
         String transferEncoding) {
     private static final ParameterizedValue TEXT = new ParameterizedValue("text/plain", List.of());
     private static final ParameterizedValue MESSAGE = new ParameterizedValue("message/rfc822", List.of());
@@ -34,7 +37,8 @@ record PartHeader(
      * @param inDigest whether the parent is a multipart/digest, whose parts are emails by default
      * @param mayNest false if a limit is reached, which turns a container into an opaque leaf
      */
-    static PartHeader parse(ByteBuffer email, int start, int end, boolean inDigest, boolean mayNest) {
+    static PartHeader parse(
+            ByteBuffer email, int start, int end, boolean inDigest, boolean mayNest, DecodingVersion version) {
         HeaderBlock fields = HeaderBlock.of(email.slice(start, end - start));
         HeaderField field = null;
         String encoding = "";
@@ -58,6 +62,7 @@ record PartHeader(
             contentType = OPAQUE;
             mediaType = OPAQUE.value();
         }
+        String charset = contentType.findParameter("charset", version);
         int slash = mediaType.indexOf('/');
         return new PartHeader(
                 fields,
@@ -67,8 +72,10 @@ record PartHeader(
                 mediaType.substring(0, slash),
                 mediaType.substring(slash + 1),
                 field,
-                kind == MimePart.Kind.MULTIPART ? contentType.findParameter("boundary") : null,
-                Charsets.resolveName(contentType.findParameter("charset")),
+                kind == MimePart.Kind.MULTIPART ? contentType.findParameter("boundary", version) : null,
+                Charsets.resolveName(charset, version),
+                charset != null && Utf7.hasName(charset) && version.isAtLeast(DecodingVersion.RELEASE_0_3),
+                version,
                 encoding.isEmpty() ? "7bit" : encoding);
     }
 

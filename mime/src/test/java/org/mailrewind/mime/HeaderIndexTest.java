@@ -46,7 +46,7 @@ final class HeaderIndexTest {
             for (int slot = 0; slot < NAMES.size(); slot++) {
                 List<HeaderField> fields = block.streamFields(NAMES.get(slot)).toList();
                 assertThat(index.getFieldCount(slot)).isEqualTo(fields.size());
-                ByteRange[] values = index.decodeValues(slot);
+                ByteRange[] values = index.decodeValues(slot, DecodingVersion.LATEST);
                 assertThat(index.parseMailboxes(slot))
                         .isEqualTo(fields.stream()
                                 .flatMap(HeaderField::parseMailboxes)

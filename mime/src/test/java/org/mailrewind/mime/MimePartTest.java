@@ -3,6 +3,7 @@ package org.mailrewind.mime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
@@ -123,5 +124,40 @@ class MimePartTest {
         String email = "Content-Transfer-Encoding: quoted-printable\r\n\r\na \t\r\nb=20 \nc =\r\nd";
         ByteBuffer decoded = MimePart.parse(UTF_8.encode(email)).decodeContent();
         assertThat(UTF_8.decode(decoded).toString()).isEqualTo("a\r\nb \nc d");
+    }
+
+    @Test
+    void encodedBoundaryWithCharsetAndLanguageDelimitsParts() {
+        MimePart root = MimePart.parse(
+                UTF_8.encode(
+                        "Content-Type: multipart/mixed; boundary*=us-ascii'en'a%3Db\r\n\r\n--a=b\r\n\r\n1\r\n--a=b\r\n\r\n2\r\n--a=b--"));
+
+        assertThat(root.getChildren()).hasSize(2);
+    }
+
+    @Test
+    void utf7StreamEqualsTheWholeConversion() throws IOException {
+        Random random = new Random(1);
+        StringBuilder text = new StringBuilder("+" + "AGEAYgDp".repeat(10_000) + "-");
+        for (int index = 0; index < 300_000; index++) {
+            text.append("+-A Ok".charAt(random.nextInt(6)));
+        }
+        ByteBuffer email = UTF_8.encode("Content-Type: text/plain; charset=UTF-7\r\n\r\n" + text);
+        String expected = Utf7.convertToUtf8(ByteRange.of(text.toString())).toString();
+
+        assertThat(expected).startsWith("abéabé");
+        assertThat(MimePart.parse(email).openText().readAllAsString().equals(expected))
+                .isTrue();
+    }
+
+    @Test
+    void scanOfManyHyphenLinesReportsItsProgress() {
+        ByteBuffer email =
+                UTF_8.encode("Content-Type: multipart/mixed; boundary=b\r\n\r\n--b\r\n\r\n" + "--a\r\n".repeat(10_000));
+        int[] callCount = {0};
+
+        MimePart.parse(email, DecodingVersion.LATEST, _ -> {}, () -> callCount[0]++);
+
+        assertThat(callCount[0]).isGreaterThan(100);
     }
 }

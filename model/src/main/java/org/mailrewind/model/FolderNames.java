@@ -25,6 +25,12 @@ public final class FolderNames {
     /** Bounds the folders, and the subscriptions, that clients can create in one mailbox. Replay ignores it. */
     public static final int MAX_FOLDER_COUNT = 20_000;
 
+    /**
+     * A filter creates no folder in a mailbox that has this many, because a sender may choose the names. The rest is for
+     * one verdict's folders with their ancestors, and for the user.
+     */
+    public static final int FILTER_FOLDER_LIMIT = 17_000;
+
     private FolderNames() {}
 
     public static boolean isPermanent(String name) {

@@ -38,6 +38,18 @@ public class UndoRules {
         return FolderNames.INBOX;
     }
 
+    /** Returns a new verdict, without {@code :create} for missing folders if the mailbox has too many. */
+    public static Verdict limitFolderCreation(Verdict verdict, long folderCount, Predicate<String> folderExists) {
+        if (folderCount < FolderNames.FILTER_FOLDER_LIMIT) {
+            return verdict;
+        }
+        Verdict.Builder limited = verdict.toBuilder();
+        for (Target.Builder target : limited.getTargetsBuilderList()) {
+            target.setCreate(target.getCreate() && folderExists.test(FolderNames.normalize(target.getFolder())));
+        }
+        return limited.build();
+    }
+
     /**
      * Rule 1: a folder that got a message live keeps its ordinal, so that later verbs name the same message. The
      * others take the lowest free ordinals.

@@ -12,6 +12,7 @@ import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.HistoryRecorder;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.RulesVersion;
+import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.VerbApplier;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Deliver;
@@ -215,9 +216,14 @@ public final class MailboxReplay {
             } else if (isVersion3 && !layout.isAligned()) {
                 verdict = filter.evaluateIfFoldersDiffer(delivery, folderExists, liveFolderExists);
             }
+            long decidingUndo = Math.max(filterUndo, rescanned == null ? 0 : rescanned.undo());
+            if (layout.repairedFolders.size() >= FolderNames.FILTER_FOLDER_LIMIT
+                    && (decidingUndo == 0 || repairs.hasVersion3(decidingUndo))
+                    && !verdict.equals(delivery.getVerdict())) {
+                verdict = UndoRules.limitFolderCreation(verdict, layout.repairedFolders.size(), folderExists);
+            }
             Repair replaced = isVersion3 ? null : repairs.findVersion2Filtering(position);
-            if (replaced != null
-                    && repairs.hasVersion3(Math.max(filterUndo, rescanned == null ? 0 : rescanned.undo()))) {
+            if (replaced != null && repairs.hasVersion3(decidingUndo)) {
                 filter.trackReplacedDelivery(replaced.undo(), delivery, folderExists);
             }
             isFilteredNow = filterUndo == open.undo() || (rescanned != null && rescanned.undo() == open.undo());

@@ -14,7 +14,9 @@ interface BodySource extends ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
             ByteBuffer email = evaluation.getWholeEmail().slice();
-            return new ByteRange[] {ByteRange.of(email.position(HeaderBlock.findEnd(email)))};
+            return evaluation.lacksBody(email)
+                    ? new ByteRange[0]
+                    : new ByteRange[] {ByteRange.of(email.position(HeaderBlock.findEnd(email)))};
         }
     }
 
@@ -23,7 +25,7 @@ interface BodySource extends ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
             List<ByteRange> values = new ArrayList<>();
-            for (MimePart part : evaluation.getParts(Text::isSearched)) {
+            for (MimePart part : evaluation.getBodyParts(Text::isSearched)) {
                 if (isSearched(part)) {
                     evaluation.addMemory(Evaluation.VALUE_OVERHEAD_BYTES);
                     values.add(isHtml(part) ? part.decodeHtmlText(evaluation::addMemory) : evaluation.getText(part));
@@ -46,7 +48,7 @@ interface BodySource extends ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
             List<ByteRange> values = new ArrayList<>();
-            for (MimePart part : evaluation.getParts(this::isSearched)) {
+            for (MimePart part : evaluation.getBodyParts(this::isSearched)) {
                 if (!isSearched(part)) {
                     continue;
                 }

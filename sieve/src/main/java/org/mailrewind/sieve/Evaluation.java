@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.AbridgedEmail;
 import org.mailrewind.mime.ByteRange;
+import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderField;
 import org.mailrewind.mime.HeaderIndex;
@@ -34,6 +35,7 @@ final class Evaluation {
 
     private final ScanPlan plan;
     private final SieveInput input;
+    private final DecodingVersion version;
     private final LongConsumer memory;
     private long memoryBytes;
 
@@ -51,7 +53,8 @@ final class Evaluation {
     private FlagSet flags = Flags.NONE;
     private boolean implicitKeep = true;
 
-    Evaluation(ScanPlan plan, SieveInput input, LongConsumer memory) {
+    Evaluation(ScanPlan plan, SieveInput input, DecodingVersion version, LongConsumer memory) {
+        this.version = version;
         this.plan = plan;
         this.input = input;
         this.memory = memory;
@@ -78,7 +81,14 @@ final class Evaluation {
             addTarget(FolderNames.INBOX, flags, false);
         }
         // A runtime error: RFC 5228 2.10.6 cancels the script's actions and keeps the email.
-        return targets.size() > SieveScript.MAX_TARGET_COUNT ? KEEP_IN_INBOX : List.copyOf(targets);
+        return targets.size() > SieveScript.MAX_TARGET_COUNT || targets.stream().anyMatch(Evaluation::hasExcessKeywords)
+                ? KEEP_IN_INBOX
+                : List.copyOf(targets);
+    }
+
+    private static boolean hasExcessKeywords(SieveTarget target) {
+        return target.flags().size() > Flags.MAX_KEYWORD_COUNT
+                && target.flags().stream().filter(Flags::isValidKeyword).count() > Flags.MAX_KEYWORD_COUNT;
     }
 
     /** Returns false once the script has stopped. */
@@ -184,7 +194,25 @@ final class Evaluation {
     }
 
     Stream<ByteRange> decodeFields(List<String> names) {
-        return streamFields(names).map(HeaderField::decodeValue);
+        return streamFields(names).map(field -> trimDecodedValue(field.decodeValue(version)));
+    }
+
+    /** RFC 5228 5.7 ignores surrounding whitespace, which an encoded word can hold too. */
+    ByteRange trimDecodedValue(ByteRange value) {
+        return hasVersion3() ? value.trim() : value;
+    }
+
+    DecodingVersion getVersion() {
+        return version;
+    }
+
+    boolean hasVersion3() {
+        return version.isAtLeast(DecodingVersion.RELEASE_0_3);
+    }
+
+    /** RFC 5173 section 4: no body test holds for an email without the blank line after its header. */
+    boolean lacksBody(ByteBuffer email) {
+        return hasVersion3() && !HeaderBlock.hasBody(email);
     }
 
     private HeaderBlock getHeaderBlock() {
@@ -211,7 +239,12 @@ final class Evaluation {
     }
 
     /** Returns the email's MIME parts. Only the leaves for which {@code isNeeded} is true are sure to have their bodies. */
-    List<MimePart> getParts(Predicate<MimePart> isNeeded) {
+    List<MimePart> getBodyParts(Predicate<MimePart> isNeeded) {
+        List<MimePart> parts = getParts(isNeeded);
+        return lacksBody(parts.getFirst().getHeaderBytes()) ? List.of() : parts;
+    }
+
+    private List<MimePart> getParts(Predicate<MimePart> isNeeded) {
         if (wholeParts != null) {
             return wholeParts;
         }
@@ -241,10 +274,15 @@ final class Evaluation {
     }
 
     private MimePart parseEmail(ByteBuffer email) {
-        return MimePart.parse(email, headerBytes -> {
-            addMemory(MimePart.estimateRetainedBytes(headerBytes) + MimePart.estimateTransientBytes(headerBytes));
-            addMemory(-MimePart.estimateTransientBytes(headerBytes));
-        });
+        return MimePart.parse(
+                email,
+                version,
+                headerBytes -> {
+                    addMemory(
+                            MimePart.estimateRetainedBytes(headerBytes) + MimePart.estimateTransientBytes(headerBytes));
+                    addMemory(-MimePart.estimateTransientBytes(headerBytes));
+                },
+                () -> {});
     }
 
     /** Body transforms that select the same part share one copy of its text. */

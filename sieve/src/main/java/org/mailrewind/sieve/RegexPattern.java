@@ -89,6 +89,16 @@ final class RegexPattern {
         return result;
     }
 
+    /** Returns whether {@code key} has an escape that is an angle bracket here, but a word boundary in GNU's syntax. */
+    static boolean hasAngleBracketEscape(String key) {
+        for (Matcher element = ELEMENT.matcher(key); element.find(); ) {
+            if (element.group().equals("\\<") || element.group().equals("\\>")) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private static long countUnicodeClasses(String key) {
         return IntStream.range(0, key.length())
                 .filter(index -> key.regionMatches(true, index, "\\p", 0, 2))

@@ -78,6 +78,7 @@ final class ScanPlan {
         private final List<PendingSearch> searches = new ArrayList<>();
         private final Map<Scope, PendingSearch> latestSearches = new HashMap<>();
         private final LongConsumer memory;
+        private boolean isNewScript;
         private long substringBytes;
         private long prefilterBytes;
         private boolean readsFolders;
@@ -130,6 +131,15 @@ final class ScanPlan {
         /** The size of the substring keys so far, counted once for each source that they are searched in. */
         long getSubstringBytes() {
             return substringBytes;
+        }
+
+        /** A new script may be refused for what a stored one must go on doing. */
+        void markNewScript() {
+            isNewScript = true;
+        }
+
+        boolean isNewScript() {
+            return isNewScript;
         }
 
         void markReadsFolders() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.model.FeatureLevel;
 
 /**
@@ -48,14 +49,25 @@ public final class SieveScript {
     private final boolean readsBody;
     private final FeatureLevel requiredLevel;
     private final boolean readsEnvelope;
+    private final DecodingVersion version;
 
     private SieveScript(List<Command> commands, ScanPlan plan, FeatureLevel requiredLevel) {
+        this.version = DecodingVersion.LATEST;
         this.requiredLevel = requiredLevel;
         this.commands = commands;
         this.plan = plan;
         this.readsBody = plan.readsBody();
         this.readsEnvelope = requiredLevel != FeatureLevel.RELEASE_0_1
                 || plan.getSources().stream().anyMatch(ValueSource.Envelope.class::isInstance);
+    }
+
+    private SieveScript(SieveScript script, DecodingVersion version) {
+        this.version = version;
+        requiredLevel = script.requiredLevel;
+        commands = script.commands;
+        plan = script.plan;
+        readsBody = script.readsBody;
+        readsEnvelope = script.readsEnvelope;
     }
 
     /** Compiles a script that has been accepted before, or reports its first error, unsupported feature or exceeded limit. */
@@ -93,6 +105,7 @@ public final class SieveScript {
             }
             memory.accept(sizeBytes);
         });
+        plan.markNewScript();
         try {
             plan.addMemory((long) source.length() * MEMORY_PER_SOURCE_CHARACTER);
             return compiler.compile(reader, plan);
@@ -133,6 +146,11 @@ public final class SieveScript {
                     1, 1, "the script has " + sizeBytes + " bytes; the limit is " + MAX_SOURCE_BYTES);
         }
         return new TokenReader(source);
+    }
+
+    /** Returns this script as that version evaluates it. A compiled script has the latest one. */
+    public SieveScript withVersion(DecodingVersion newVersion) {
+        return newVersion == version ? this : new SieveScript(this, newVersion);
     }
 
     /** Whether the script has a {@code body} test. If not, {@link SieveInput#email} is never called. */
@@ -180,6 +198,6 @@ public final class SieveScript {
      *     each release as a negative size. Its exceptions propagate.
      */
     public List<SieveTarget> evaluate(SieveInput input, LongConsumer memory) {
-        return new Evaluation(plan, input, memory).computeVerdict(commands);
+        return new Evaluation(plan, input, version, memory).computeVerdict(commands);
     }
 }

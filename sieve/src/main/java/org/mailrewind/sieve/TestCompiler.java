@@ -119,6 +119,7 @@ final class TestCompiler {
                     readsText
                             ? evaluation -> evaluation.decodeFields(names.apply(evaluation))
                             : evaluation -> ValueSource.extractParts(
+                                    evaluation,
                                     options.getAddressPart(),
                                     evaluation
                                             .streamFields(names.apply(evaluation))
@@ -145,7 +146,8 @@ final class TestCompiler {
             if (!isSender && !part.text().equalsIgnoreCase("to")) {
                 throw part.createError("expected \"from\" or \"to\", found " + part.describe());
             }
-            sources.add(new ValueSource.Envelope(isSender, options.getAddressPart()));
+            sources.add(new ValueSource.Envelope(
+                    isSender, options.getAddressPart(), options.getMatchType() == MatchType.COUNT));
         }
         return compileKeys(sources, options);
     }
@@ -266,6 +268,14 @@ final class TestCompiler {
             MatchOptions options,
             boolean captures)
             throws SieveSyntaxException {
+        for (Token key : keys) {
+            if (plan.isNewScript()
+                    && options.getMatchType() == MatchType.REGEX
+                    && RegexPattern.hasAngleBracketEscape(key.text())) {
+                throw key.createError(
+                        "\\< and \\> are ambiguous; write \\b for a word boundary, or < and > without a backslash");
+            }
+        }
         if (!reader.hasVariables(keys)) {
             Function<Evaluation, KeyMatcher> matcher = reader.bindParser(
                     keys, texts -> KeyMatcher.create(options, keySplitter.apply(texts), captures, plan::addMemory));

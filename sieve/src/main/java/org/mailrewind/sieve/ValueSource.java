@@ -3,6 +3,7 @@ package org.mailrewind.sieve;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.Address;
@@ -11,13 +12,20 @@ import org.mailrewind.mime.Bytes;
 
 /** Extracts the UTF-8 values that a test compares with its keys. Equal sources are extracted once per email. */
 interface ValueSource {
+    /** What a local part can hold only between quotes. */
+    Pattern QUOTED_CHARACTER = Pattern.compile("[ \\t\"\\\\()<>@,;:]");
+
     ByteRange[] extractValues(Evaluation evaluation);
 
     /** The decoded value of each field in a header slot. */
     record HeaderText(int slot) implements ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
-            return evaluation.getHeaders().decodeValues(slot);
+            ByteRange[] values = evaluation.getHeaders().decodeValues(slot, evaluation.getVersion());
+            for (int index = 0; index < values.length; index++) {
+                values[index] = evaluation.trimDecodedValue(values[index]);
+            }
+            return values;
         }
     }
 
@@ -28,10 +36,11 @@ interface ValueSource {
             ByteRange address = evaluation.getHeaders().findPlainAddress(slot);
             if (address == null) {
                 List<ByteRange> values = new ArrayList<>();
-                extractParts(part, evaluation.getHeaders().parseMailboxes(slot)).forEach(value -> {
-                    evaluation.addMemory(Evaluation.VALUE_OVERHEAD_BYTES + value.getArray().length);
-                    values.add(value);
-                });
+                extractParts(evaluation, part, evaluation.getHeaders().parseMailboxes(slot))
+                        .forEach(value -> {
+                            evaluation.addMemory(Evaluation.VALUE_OVERHEAD_BYTES + value.getArray().length);
+                            values.add(value);
+                        });
                 return values.toArray(ByteRange[]::new);
             }
             int separatorIndex = Bytes.find(address.getArray(), address.getStart(), address.getEnd(), '@');
@@ -39,38 +48,54 @@ interface ValueSource {
         }
     }
 
-    /** One part of the envelope sender or recipient. Every part of the null sender is empty (RFC 5228 5.4). */
-    record Envelope(boolean isSender, AddressPart part) implements ValueSource {
+    /**
+     * One part of the envelope sender or recipient. Every part of the null sender is empty (RFC 5228 5.4), but its count
+     * is zero (RFC 5231 4.2).
+     */
+    record Envelope(boolean isSender, AddressPart part, boolean isCounted) implements ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
             String address = isSender
                     ? evaluation.getInput().sender()
                     : evaluation.getInput().recipient();
             if (address.isEmpty()) {
-                return new ByteRange[] {ByteRange.EMPTY};
+                return toArray(isCounted && evaluation.hasVersion3() ? null : ByteRange.EMPTY);
             }
             int separatorIndex = address.lastIndexOf('@');
-            ByteRange value = separatorIndex < 0
-                    ? extractPart(part, address, "")
-                    : extractPart(part, address.substring(0, separatorIndex), address.substring(separatorIndex + 1));
-            return toArray(value);
+            if (separatorIndex < 0) {
+                return toArray(extractPart(evaluation, part, address, ""));
+            }
+            String localPart = address.substring(0, separatorIndex);
+            if (evaluation.hasVersion3() && localPart.startsWith("\"")) {
+                // RFC 5321 4.1.2: all quoted forms of a local part are equivalent.
+                localPart = localPart.replaceAll("\\\\(.)|\"", "$1");
+            }
+            return toArray(extractPart(evaluation, part, localPart, address.substring(separatorIndex + 1)));
         }
     }
 
-    static Stream<ByteRange> extractParts(AddressPart part, Stream<Address.Mailbox> mailboxes) {
+    static Stream<ByteRange> extractParts(Evaluation evaluation, AddressPart part, Stream<Address.Mailbox> mailboxes) {
         return mailboxes
-                .map(mailbox -> extractPart(part, mailbox.localPart(), mailbox.domain()))
+                .map(mailbox -> extractPart(evaluation, part, mailbox.localPart(), mailbox.domain()))
                 .filter(Objects::nonNull);
     }
 
-    private static @Nullable ByteRange extractPart(AddressPart part, String localPart, String domain) {
+    /** A whole address has the quotes that its local part needs. */
+    private static @Nullable ByteRange extractPart(
+            Evaluation evaluation, AddressPart part, String localPart, String domain) {
         if (part != AddressPart.ALL && (localPart.isEmpty() || domain.isEmpty())) {
             return null;
         }
         ByteRange localBytes = ByteRange.of(localPart);
-        return domain.isEmpty()
-                ? localBytes
-                : part.extract(ByteRange.of(localPart + "@" + domain), localBytes.getLength());
+        if (domain.isEmpty()) {
+            return localBytes;
+        }
+        if (part == AddressPart.ALL
+                && evaluation.hasVersion3()
+                && QUOTED_CHARACTER.matcher(localPart).find()) {
+            return ByteRange.of("\"" + localPart.replaceAll("[\"\\\\]", "\\\\$0") + "\"@" + domain);
+        }
+        return part.extract(ByteRange.of(localPart + "@" + domain), localBytes.getLength());
     }
 
     private static ByteRange[] toArray(@Nullable ByteRange value) {

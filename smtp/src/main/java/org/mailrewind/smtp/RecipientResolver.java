@@ -29,11 +29,13 @@ final class RecipientResolver {
             return MailboxId.of(new Address(mailbox));
         }
 
-        /** Returns the local part from its first plus sign on, or an empty string. */
+        /** Returns the local part from its first plus sign on, without quoting, or an empty string. */
         String getTag() {
             int tagStart = envelopeAddress.indexOf('+');
             int domainStart = envelopeAddress.lastIndexOf('@');
-            return tagStart > 0 && tagStart < domainStart ? envelopeAddress.substring(tagStart, domainStart) : "";
+            return tagStart > 0 && tagStart < domainStart
+                    ? envelopeAddress.substring(tagStart, domainStart).replaceAll("\\\\(.)|\"", "$1")
+                    : "";
         }
     }
 

@@ -14,6 +14,7 @@ import org.mailrewind.mime.ParameterizedValue.Parameter;
 /** Writes BODY, or BODYSTRUCTURE with its extension data (RFC 9051 section 7.5.2). */
 final class BodyStructureWriter {
     private static final Pattern COMMA = Pattern.compile(",");
+    private static final Pattern CHARSET_NAME = Pattern.compile("(?i)charset(\\*.*)?");
 
     private final ResponseWriter writer;
     private final boolean extended;
@@ -60,7 +61,10 @@ final class BodyStructureWriter {
                 .write(" ")
                 .writeRawString(opaque ? "octet-stream" : part.getSubtype());
         List<Parameter> parameters = new ArrayList<>(part.getParameters());
-        if (text && parameters.stream().noneMatch(parameter -> parameter.name().equalsIgnoreCase("charset"))) {
+        if (text
+                && parameters.stream()
+                        .noneMatch(parameter ->
+                                CHARSET_NAME.matcher(parameter.name()).matches())) {
             parameters.add(new Parameter("charset", "us-ascii"));
         }
         writeParameters(parameters);

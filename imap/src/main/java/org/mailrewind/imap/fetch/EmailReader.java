@@ -12,6 +12,7 @@ import org.mailrewind.imap.session.PageMemory;
 import org.mailrewind.imap.session.SectionCache;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.session.Transport;
+import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.MimePart;
 import org.mailrewind.model.MemoryBudget;
@@ -56,7 +57,8 @@ public final class EmailReader implements AutoCloseable {
 
     public MimePart getStructure() {
         if (structure == null) {
-            structure = MimePart.parse(loadPrefix(message.getSizeBytes()), this::reserveHeader);
+            structure = MimePart.parse(
+                    loadPrefix(message.getSizeBytes()), DecodingVersion.LATEST, this::reserveHeader, this::yieldIfDue);
         }
         return structure;
     }

@@ -18,11 +18,13 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.proto.Append;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.RepeatHeader;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.shard.proto.DuplicateTest;
 import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.shard.proto.FolderTest;
@@ -95,7 +97,7 @@ public final class EmailCommands {
         Deliver.Builder deliver = Deliver.newBuilder()
                 .setEnvelope(request.getEnvelope())
                 .setSizeBytes(IncomingEmail.getSizeBytes(request.getContent(), summary))
-                .setVerdict(command.getVerdict())
+                .setVerdict(limitFolderCreation(command.getVerdict()))
                 .setFilterVersion(command.getFilterVersion())
                 .setRepeatOf(first == null ? 0 : emailId.value());
         if (first != null && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
@@ -250,5 +252,14 @@ public final class EmailCommands {
             throw IncomingEmail.createIncompleteRefusal();
         }
         return command.getEmail();
+    }
+
+    private Verdict limitFolderCreation(Verdict verdict) {
+        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
+                ? UndoRules.limitFolderCreation(
+                        verdict,
+                        mailbox.getFolders().getCount(),
+                        name -> mailbox.getFolders().find(name) != null)
+                : verdict;
     }
 }

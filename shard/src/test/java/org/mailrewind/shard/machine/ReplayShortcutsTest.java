@@ -22,6 +22,7 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.replay.UnchangedEmail;
@@ -125,6 +126,52 @@ class ReplayShortcutsTest extends ShardFixture {
     }
 
     @Test
+    void repairOfRulesVersion2KeepsTheDecodingOfItsRelease() {
+        activateFilter("require [\"envelope\", \"fileinto\"]; if envelope \"from\" \"a@b\" { fileinto \"Junk\"; }");
+        MailboxRequest.Builder request = Requests.deliver("m1");
+        request.getDeliverBuilder().getEnvelopeBuilder().setSender("\"a\"@b");
+        Command.Builder delivery = TestShard.prepare(request, "Junk");
+        delivery.getMailboxBuilder().setFilterVersion(activeVersion);
+        shard.apply(delivery);
+
+        for (boolean usesShortcuts : List.of(true, false)) {
+            assertThat(replay(activeSource, 0, usesShortcuts, RulesVersion.V3)
+                            .diff()
+                            .getChangesList())
+                    .isEmpty();
+            assertThat(replay(activeSource, 0, usesShortcuts, RulesVersion.V2)
+                            .diff()
+                            .getChanges(0)
+                            .getAfter()
+                            .getFolder())
+                    .isEqualTo("INBOX");
+        }
+    }
+
+    @Test
+    void filterCreatesNoFolderAtItsLimit() {
+        activateFilter("require [\"mailbox\", \"fileinto\"]; fileinto :create \"New\";");
+        for (int index = 0; index * 50 < FolderNames.FILTER_FOLDER_LIMIT; index++) {
+            shard.write(Requests.createFolder(index + "/x".repeat(49)));
+        }
+        long rewindPosition = shard.read(ShardView::getPosition);
+        Command.Builder delivery = TestShard.prepare(Requests.deliver("m1"), "New");
+        delivery.getMailboxBuilder().setFilterVersion(activeVersion);
+
+        shard.apply(delivery);
+
+        assertThat(shard.listMessages("INBOX")).hasSize(1);
+        assertThat(replay(activeSource, rewindPosition, false).diff().getChangesList())
+                .isEmpty();
+        // The user can still create the folder, and the filter then files into it.
+        shard.write(Requests.createFolder("New"));
+        delivery = TestShard.prepare(Requests.deliver("m2"), "New");
+        delivery.getMailboxBuilder().setFilterVersion(activeVersion);
+        shard.apply(delivery);
+        assertThat(shard.listMessages("New")).hasSize(1);
+    }
+
+    @Test
     void loadingARenamedFolderCanBeCancelled() {
         shard.deliverMany(1000, "Work");
         shard.write(Requests.renameFolder("Work", "Old").setClientAddress(ManualCommit.CANCELLED_CLIENT));
@@ -143,11 +190,15 @@ class ReplayShortcutsTest extends ShardFixture {
     private record Result(MailboxDiff diff, UndoTotals totals, List<UnchangedEmail> unchangedEmails) {}
 
     private Result replay(String source, long rewindPosition, boolean usesShortcuts) {
+        return replay(source, rewindPosition, usesShortcuts, RulesVersion.LATEST);
+    }
+
+    private Result replay(String source, long rewindPosition, boolean usesShortcuts, RulesVersion version) {
         ResolvedRepair.Builder repair = ResolvedRepair.newBuilder()
                 .setUndo(1)
                 .setRewindPosition(rewindPosition)
                 .setLastFilterVersion(activeVersion)
-                .setRulesVersion(RulesVersion.LATEST.getStoredNumber());
+                .setRulesVersion(version.getStoredNumber());
         repair.getRepairBuilder().setFilterSource(source);
         try (ShardView view = shard.openReplayView()) {
             StoredMailbox mailbox = view.findMailbox(TestShard.MAILBOX);

@@ -2,6 +2,7 @@ package org.mailrewind.store.notice;
 
 import java.time.OffsetDateTime;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderCursor;
 import org.mailrewind.mime.HeaderField;
@@ -40,10 +41,15 @@ public final class EmailDescriptions {
         OffsetDateTime parsedDate = date == null ? null : date.parseDate();
         long dateSeconds = parsedDate == null ? -1 : parsedDate.toEpochSecond();
         return EmailDescription.newBuilder()
-                .setSubject(subject == null ? "" : NoticeOutput.truncate(subject.decodeText(), MAX_SUBJECT_CODE_POINTS))
-                .setSender(from == null ? "" : NoticeOutput.truncate(from.decodeText(), MAX_SENDER_CODE_POINTS))
+                .setSubject(subject == null ? "" : NoticeOutput.truncate(decodeField(subject), MAX_SUBJECT_CODE_POINTS))
+                .setSender(from == null ? "" : NoticeOutput.truncate(decodeField(from), MAX_SENDER_CODE_POINTS))
                 .setDateSeconds(
                         dateSeconds >= 0 && dateSeconds < YEAR_10000_SECONDS ? dateSeconds : arrivalTimeMs / 1000)
                 .build();
+    }
+
+    /** The apply thread writes the result into follow-up notices, so every release must decode alike. */
+    private static String decodeField(HeaderField field) {
+        return field.decodeValue(DecodingVersion.RELEASE_0_2).toString();
     }
 }

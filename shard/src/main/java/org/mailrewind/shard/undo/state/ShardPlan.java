@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.replay.DeliveryOutline;
@@ -30,10 +31,12 @@ public final class ShardPlan {
 
     private final boolean usesShortcuts;
     private final long lastUntrustedPosition;
+    private final long lastPositionBelowLevel3;
 
     private ShardPlan(ShardReader reader, List<ResolvedRepair> committed, ResolvedRepair open, boolean usesShortcuts) {
         this.usesShortcuts = usesShortcuts;
         lastUntrustedPosition = reader.getLastUnreproducibleVerdictPosition();
+        lastPositionBelowLevel3 = reader.getLastPositionBelowLevel3();
         committed.forEach(repair -> repairsByUndo.put(repair.getUndo(), repair));
         repairsByUndo.put(open.getUndo(), open);
         replayPlan = new ReplayPlan(
@@ -130,6 +133,18 @@ public final class ShardPlan {
     /** Returns whether the repair of {@code undo} has rules version 3 or a later one. Zero stands for no repair. */
     public boolean hasVersion3(long undo) {
         return undo != 0 && getRepair(undo).getRulesVersion() >= RulesVersion.V3.getStoredNumber();
+    }
+
+    /** Returns the version with which the repair of {@code undo} runs filters. It never changes, so neither do its verdicts. */
+    public DecodingVersion getDecodingVersion(long undo) {
+        return hasVersion3(undo) ? DecodingVersion.RELEASE_0_3 : DecodingVersion.RELEASE_0_2;
+    }
+
+    /** Returns the version with which a repair of rules version 3 runs a delivery's recorded filter again. */
+    public DecodingVersion getRecordedDecodingVersion(DeliveryOutline delivery) {
+        return delivery.getPosition() > lastPositionBelowLevel3
+                ? DecodingVersion.RELEASE_0_3
+                : DecodingVersion.RELEASE_0_2;
     }
 
     public long getRescanId(long undo) {

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.mime.EmailSource;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.DeliveredMessage;
@@ -72,12 +73,15 @@ final class RepairEvaluator {
     /** Returns the verdict of the filter of {@code undo}. */
     Verdict evaluateFilter(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
         ReplayFilter filter = plan.getFilter(undo);
-        Program detector = plan.trustsRecordedVerdict(delivery)
+        DecodingVersion version = plan.getDecodingVersion(undo);
+        Program detector = plan.hasVersion3(undo)
+                        && plan.trustsRecordedVerdict(delivery)
+                        && hasAllFolders(delivery.getVerdict(), folderExists)
                 ? filter.findDetector(delivery.getFilterVersion(), readFilterSource)
                 : null;
         // There is a detector only if neither script reads the mailbox.
         if (detector != null
-                && runProgram(detector, delivery, folderExists, DuplicateTracker.EMPTY)
+                && runProgram(detector, version, delivery, folderExists, DuplicateTracker.EMPTY)
                                 .getTargetsCount()
                         > 0) {
             return delivery.getVerdict();
@@ -85,12 +89,19 @@ final class RepairEvaluator {
         Program program = filter.getProgram();
         if (plan.hasVersion3(undo)) {
             DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
-            return adoptVerdict(runProgram(program, delivery, folderExists, duplicates), undo, delivery, duplicates);
+            return adoptVerdict(
+                    runProgram(program, version, delivery, folderExists, duplicates), undo, delivery, duplicates);
         }
         DuplicateTracker duplicates = program.script().readsMailbox()
                 ? startVersion2Delivery(getVersion2Ids(undo), delivery)
                 : DuplicateTracker.EMPTY;
-        return runProgram(program, delivery, folderExists, duplicates);
+        return runProgram(program, version, delivery, folderExists, duplicates);
+    }
+
+    /** A recorded target whose folder is missing may have lost its {@code :create} to the folder limit. */
+    private static boolean hasAllFolders(Verdict recorded, Predicate<String> folderExists) {
+        return recorded.getTargetsList().stream()
+                .allMatch(target -> target.getCreate() || folderExists.test(target.getFolder()));
     }
 
     /** Implements {@link RepairFilter#evaluateRecorded}. */
@@ -100,7 +111,11 @@ final class RepairEvaluator {
             return delivery.getVerdict();
         }
         DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
-        return adoptVerdict(runProgram(program, delivery, folderExists, duplicates), 0, delivery, duplicates);
+        return adoptVerdict(
+                runProgram(program, plan.getRecordedDecodingVersion(delivery), delivery, folderExists, duplicates),
+                0,
+                delivery,
+                duplicates);
     }
 
     /** Implements {@link RepairFilter#evaluateIfFoldersDiffer}. */
@@ -116,7 +131,8 @@ final class RepairEvaluator {
             return folderExists.test(name);
         };
         DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
-        Verdict verdict = runProgram(program, delivery, recordingFolderExists, duplicates);
+        Verdict verdict = runProgram(
+                program, plan.getRecordedDecodingVersion(delivery), delivery, recordingFolderExists, duplicates);
         return verdict.getTargetsCount() > 0
                         && testedFolders.stream()
                                 .anyMatch(name -> folderExists.test(name) != liveFolderExists.test(name))
@@ -139,8 +155,11 @@ final class RepairEvaluator {
                 : plan.getFilter(filterUndo).getProgram().script();
         searchedBytes += script.readsBody() ? delivery.getSizeBytes() : 0;
         ByteBuffer header = reader.readHeader(emailId, delivery.isRepeat());
+        DecodingVersion version = usesRecordedFilter && plan.hasVersion3(Math.max(rescanUndo, filterUndo))
+                ? plan.getRecordedDecodingVersion(delivery)
+                : plan.getDecodingVersion(usesRecordedFilter ? rescanUndo : filterUndo);
         Function<DuplicateTracker, Verdict> runScript = duplicates -> FilterEvaluator.evaluate(
-                script,
+                script.withVersion(version),
                 delivery.parseEnvelope(),
                 delivery.getSizeBytes(),
                 ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(getOwnHeader(delivery, header)), answer)),
@@ -230,8 +249,12 @@ final class RepairEvaluator {
     }
 
     private Verdict runProgram(
-            Program program, DeliveryOutline delivery, Predicate<String> folderExists, DuplicateTracker duplicates) {
-        SieveScript script = program.script();
+            Program program,
+            DecodingVersion version,
+            DeliveryOutline delivery,
+            Predicate<String> folderExists,
+            DuplicateTracker duplicates) {
+        SieveScript script = program.script().withVersion(version);
         FieldSet fields = program.fields();
         ByteBuffer header = fields == null || delivery.isRepeat()
                 ? reader.readHeader(delivery.getEmailId(), delivery.isRepeat())
