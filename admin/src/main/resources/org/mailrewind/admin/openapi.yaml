@@ -150,8 +150,13 @@ paths:
           application/json:
             schema:
               required: [name]
-              properties: {name: {type: string}, uid_validity: {type: integer}, uid_next: {type: integer}, subscribed: {type: boolean, description: "`false` unsubscribes only a folder that has never held mail"}}
+              properties: {name: {type: string}, uid_validity: {type: integer}, uid_next: {type: integer, maximum: 4000000000}, subscribed: {type: boolean, description: "`false` unsubscribes only a folder that has never held mail"}}
       responses: {"200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Folder"}}}}}
+  /api/v1/mailboxes/{address}/subscriptions:
+    post:
+      summary: "Import: subscribe to a name, which need not be a folder"
+      requestBody: {content: {application/json: {schema: {required: [name], properties: {name: {type: string}}}}}}
+      responses: {"200": {description: OK, content: {application/json: {schema: {properties: {name: {type: string}}}}}}}
   /api/v1/mailboxes/{address}/inventory:
     get:
       summary: "Import (admin token): a folder's messages, as `GET .../messages` lists them. With `uids`, only those, each with the SHA-256 of its email."
@@ -171,7 +176,10 @@ paths:
   /api/v1/mailboxes/{address}/messages:
     get:
       summary: "Export (admin token): a folder's messages in UID order, one page at a time"
-      parameters: [{name: folder, in: query, required: true, schema: {type: string}}, {$ref: "#/components/parameters/Page"}]
+      parameters:
+        - {name: folder, in: query, required: true, schema: {type: string}}
+        - {name: uid_validity, in: query, schema: {type: integer}, description: "If the folder has another, the answer is 404"}
+        - {$ref: "#/components/parameters/Page"}
       responses:
         "200":
           description: OK
@@ -196,7 +204,7 @@ paths:
         - {name: source_id, in: query, required: true, schema: {type: string}, description: Identifies the message in its source}
         - {name: flags, in: query, schema: {type: string}, description: "IMAP flags, separated by spaces"}
         - {name: internal_date, in: query, schema: {type: string}}
-        - {name: uid, in: query, schema: {type: integer}}
+        - {name: uid, in: query, schema: {type: integer, maximum: 4000000000}}
       requestBody: {content: {message/rfc822: {}}}
       responses: {"200": {description: OK, content: {application/json: {schema: {properties: {uid: {type: [integer, "null"]}}}}}}}
   /api/v1/mailboxes/{address}/emails:

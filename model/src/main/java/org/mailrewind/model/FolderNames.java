@@ -31,6 +31,9 @@ public final class FolderNames {
      */
     public static final int FILTER_FOLDER_LIMIT = 17_000;
 
+    /** Bounds an imported UID or UIDNEXT. A folder that has used all 2^32 UIDs accepts no mail. */
+    public static final long MAX_IMPORTED_UID = 4_000_000_000L;
+
     private FolderNames() {}
 
     public static boolean isPermanent(String name) {

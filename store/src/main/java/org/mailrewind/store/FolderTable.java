@@ -182,6 +182,14 @@ public final class FolderTable {
         return true;
     }
 
+    /**
+     * Returns whether a folder that no longer exists may have had {@code name}, in this mailbox or an earlier one with its
+     * address. Nothing records its UIDs. Folder ids count from 1 and are never used twice.
+     */
+    boolean mayHaveHadFolder(String name) {
+        return FolderNames.isPermanent(name) ? head.firstFolderId != 1 : head.nextFolderId != head.folderCount + 1L;
+    }
+
     Folder create(long id, String name, long timeMs) {
         Folder folder = cache(new Folder(id, name, head.allocateUidValidity(timeMs)));
         head.folderCount++;

@@ -252,7 +252,10 @@ public final class MailboxWriter extends StoredMailbox {
 
     /** Takes over an imported folder's counters: UIDNEXT only rises, and a used folder keeps its UIDVALIDITY. */
     public void importCounters(Folder folder, long uidValidity, long uidNext) {
-        if (uidValidity != 0 && folder.lastChangePosition == 0 && folder.lastStage == null) {
+        // An earlier folder may have used the same UIDVALIDITY for more UIDs than the source knows of.
+        boolean mayReuseUids =
+                shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3) && folders.mayHaveHadFolder(folder.name);
+        if (uidValidity != 0 && folder.lastChangePosition == 0 && folder.lastStage == null && !mayReuseUids) {
             folder.uidValidity = uidValidity;
             if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
                 // Clients keep the source's MODSEQs with its UIDVALIDITY. The time in microseconds exceeds a counter of

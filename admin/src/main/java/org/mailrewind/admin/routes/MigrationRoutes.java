@@ -59,6 +59,7 @@ public final class MigrationRoutes {
     public void register(Router router) {
         router.addAction("POST", "/mailboxes/{address}/folders", this::importFolder);
         router.addAction("POST", "/mailboxes/{address}/messages", this::importMessage);
+        router.addAction("POST", "/mailboxes/{address}/subscriptions", this::importSubscription);
         router.addAction("GET", "/mailboxes/{address}/inventory", this::listInventory);
         router.addAction("GET", "/mailboxes/{address}/messages", request -> listMessages(request, "mailbox export"));
         router.addAction("GET", "/mailboxes/{address}/emails", this::readSmallEmails);
@@ -75,8 +76,8 @@ public final class MigrationRoutes {
         String name = FolderNames.validate(fields.getText("name"));
         CreateFolderRequest.Builder folder = CreateFolderRequest.newBuilder()
                 .setName(name)
-                .setImportUidValidity(getUnsigned(fields, "uid_validity"))
-                .setImportUidNext(getUnsigned(fields, "uid_next"));
+                .setImportUidValidity(getUnsigned(fields, "uid_validity", UidSet.MAX_UID))
+                .setImportUidNext(getUnsigned(fields, "uid_next", FolderNames.MAX_IMPORTED_UID));
         backend.checkUpgradeFinished("import");
         recordOncePerHour(request, "mailbox import", address);
         try {
@@ -96,17 +97,30 @@ public final class MigrationRoutes {
         // An unused folder has only the initial subscription of a new mailbox, which the source overrides.
         boolean unsubscribes = !fields.getBoolean("subscribed", true) && status.getUidNext() == 1;
         if (subscribes || unsubscribes) {
-            backend.callMailbox(
-                    address,
-                    MailboxRequest.newBuilder()
-                            .setRequestId(Backend.createRequestId(request, 2))
-                            .setSubscribe(
-                                    SubscribeRequest.newBuilder().setName(name).setSubscribed(subscribes)));
+            setSubscribed(request, address, name, subscribes);
         }
         return MailJson.describeFolder(status);
     }
 
-    private JsonNode importMessage(Request request) {
+    private JsonNode importSubscription(Request request) throws InterruptedException {
+        String name = FolderNames.validate(request.readFields("name").getText("name"));
+        String address = MailboxRoutes.getAddress(backend, request);
+        backend.checkUpgradeFinished("import");
+        recordOncePerHour(request, "mailbox import", address);
+        setSubscribed(request, address, name, true);
+        return Json.createObject().put("name", name);
+    }
+
+    private void setSubscribed(Request request, String address, String name, boolean subscribed) {
+        backend.callMailbox(
+                address,
+                MailboxRequest.newBuilder()
+                        .setRequestId(Backend.createRequestId(request, 2))
+                        .setSubscribe(
+                                SubscribeRequest.newBuilder().setName(name).setSubscribed(subscribed)));
+    }
+
+    private JsonNode importMessage(Request request) throws InterruptedException {
         String address = MailboxRoutes.getAddress(backend, request);
         String folder = FolderNames.validate(request.getParameter("folder"));
         String source = folder + "\n" + request.getParameter("source_id");
@@ -114,7 +128,7 @@ public final class MigrationRoutes {
                 .setFolder(folder)
                 .setImportOptions(ImportOptions.newBuilder()
                         .setFingerprint(ByteString.copyFrom(DigestUtils.sha256(source)))
-                        .setUid((int) request.getNumber("uid", 0, UidSet.MAX_UID)));
+                        .setUid((int) request.getNumber("uid", 0, FolderNames.MAX_IMPORTED_UID)));
         request.findParameter("flags")
                 .ifPresent(flags ->
                         append.setFlags(Flags.parse(List.of(flags.strip().split(" +")))));
@@ -122,9 +136,13 @@ public final class MigrationRoutes {
                 .ifPresent(date ->
                         append.setInternalDateMs(Arguments.parseTimeMs("internal_date", date, backend.getTimeMs())));
         backend.checkUpgradeFinished("import");
+        recordOncePerHour(request, "mailbox import", address, () -> getFolder(address, folder));
         append.setContent(backend.uploadEmail(address, request.body()));
         List<Integer> uids = backend.callMailbox(
-                        address, MailboxRequest.newBuilder().setAppend(append))
+                        address,
+                        MailboxRequest.newBuilder()
+                                .setRequestId(Backend.createRequestId(request, 3))
+                                .setAppend(append))
                 .getPlaced()
                 .getUidsList();
         return Json.createObject()
@@ -168,6 +186,10 @@ public final class MigrationRoutes {
     private JsonNode listMessages(Request request, String auditAction) throws InterruptedException {
         String address = MailboxRoutes.getAddress(backend, request);
         FolderStatus folder = getFolder(address, FolderNames.validate(request.getParameter("folder")));
+        long uidValidity = Integer.toUnsignedLong(folder.getUidValidity());
+        if (request.getNumber("uid_validity", uidValidity, UidSet.MAX_UID) != uidValidity) {
+            throw ApiException.notFound("another folder has taken the name '" + folder.getName() + "' in " + address);
+        }
         long firstUid = Math.max(1, request.getNumber("page", 1, UidSet.MAX_UID));
         recordOncePerHour(request, auditAction, address);
         MailboxResponse response = backend.callMailbox(
@@ -251,8 +273,18 @@ public final class MigrationRoutes {
                 .orElseThrow(() -> ApiException.notFound(address + " has no folder '" + name + "'"));
     }
 
-    /** A migration makes a request per folder and email, which would flood the audit log. */
     private void recordOncePerHour(Request request, String action, String address) throws InterruptedException {
+        recordOncePerHour(
+                request,
+                action,
+                address,
+                () -> backend.callMailbox(
+                        address, MailboxRequest.newBuilder().setListFolders(ListFolders.getDefaultInstance())));
+    }
+
+    /** A migration makes a request per folder and email, which would flood the audit log. */
+    private void recordOncePerHour(Request request, String action, String address, Runnable precondition)
+            throws InterruptedException {
         String key = String.join(
                 " ",
                 action,
@@ -264,8 +296,8 @@ public final class MigrationRoutes {
         if (recordedKeys.contains(key)) {
             return;
         }
-        // Refuses a missing or deleted mailbox before the audit log lists a change to it.
-        backend.callMailbox(address, MailboxRequest.newBuilder().setListFolders(ListFolders.getDefaultInstance()));
+        // Refuses a missing or deleted mailbox or folder before the audit log lists a change to it.
+        precondition.run();
         backend.submit(request, Backend.createAuditCommand(action, address).setIdempotencyKey(key));
         if (recordedKeys.size() >= MAX_RECORDED_KEY_COUNT) {
             recordedKeys.clear();
@@ -273,10 +305,10 @@ public final class MigrationRoutes {
         recordedKeys.add(key);
     }
 
-    private static int getUnsigned(Fields fields, String name) {
+    private static int getUnsigned(Fields fields, String name, long maximum) {
         long value = fields.findCount(name).orElse(0L);
-        if (value > UidSet.MAX_UID) {
-            throw ApiException.invalid("the field '" + name + "' must not exceed " + UidSet.MAX_UID);
+        if (value > maximum) {
+            throw ApiException.invalid("the field '" + name + "' must not exceed " + maximum);
         }
         return (int) value;
     }

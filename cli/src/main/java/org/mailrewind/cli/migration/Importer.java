@@ -8,10 +8,14 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.ApiException;
 import org.mailrewind.cli.api.Json;
@@ -19,6 +23,7 @@ import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.migration.MessageMatcher.Matches;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.cli.output.Text;
+import org.mailrewind.model.FolderNames;
 
 /**
  * Copies folders into a mailbox, storing only the messages that it lacks: {@link MessageMatcher} finds those with the
@@ -57,13 +62,35 @@ public final class Importer {
     public ObjectNode importFolders(List<SourceFolder> folders) throws IOException, InterruptedException {
         totalCount =
                 folders.stream().mapToLong(folder -> folder.messages().size()).sum();
-        Matches matches = MessageMatcher.matchMessages(folders, new MailboxInventory(client, address));
+        MailboxInventory inventory = new MailboxInventory(client, address);
+        JsonNode mailbox = inventory.fetchMailbox();
+        Set<String> usedFolders = mailbox.path("folders")
+                .valueStream()
+                .filter(folder -> folder.path("message_count").asLong() > 0)
+                .map(folder -> folder.path("name").asText())
+                .collect(Collectors.toSet());
+        Matches matches = MessageMatcher.matchMessages(folders, usedFolders, inventory);
+        Set<Long> renamedUidValidities = findRenamedUidValidities(mailbox, folders);
+        int folderCount = 0;
         for (SourceFolder folder : folders) {
+            if (folder.kind() == SourceFolder.Kind.UNREADABLE) {
+                folder.warnings().forEach(error -> addFailure("folder " + folder.name(), error));
+                continue;
+            }
             folder.warnings().forEach(warning -> warnings.add(folder.name() + ": " + warning));
-            importFolder(folder, matches);
+            List<SourceFolder.Message> messages = folder.messages().stream()
+                    .filter(message -> !matches.superseded().contains(message))
+                    .toList();
+            existingCount += folder.messages().size() - messages.size();
+            if (folder.kind() == SourceFolder.Kind.SUBSCRIPTION) {
+                importSubscription(folder.name());
+            } else if (folder.kind() == SourceFolder.Kind.PRESENT || !messages.isEmpty()) {
+                importFolder(folder, messages, selectUidValidity(folder, renamedUidValidities), matches);
+                folderCount++;
+            }
         }
         ObjectNode result = Json.createObject()
-                .put("folders", folders.size())
+                .put("folders", folderCount)
                 .put("imported", importedCount)
                 .put("existing", existingCount);
         result.set("warnings", warnings);
@@ -71,30 +98,70 @@ public final class Importer {
         return result;
     }
 
-    private void importFolder(SourceFolder folder, Matches matches) throws IOException, InterruptedException {
+    /**
+     * Returns the UIDVALIDITY of each folder of the destination that the source has under no such name. If the source has
+     * that value, the folder has been renamed, and may have used further UIDs under its old name.
+     */
+    private static Set<Long> findRenamedUidValidities(JsonNode mailbox, List<SourceFolder> folders) {
+        Map<String, Long> sourceValues = new HashMap<>();
+        folders.forEach(folder -> sourceValues.merge(folder.name(), folder.uidValidity(), Math::max));
+        Set<Long> values = new HashSet<>();
+        for (JsonNode folder : mailbox.path("folders")) {
+            String name = folder.path("name").asText();
+            long uidValidity = folder.path("uid_validity").asLong();
+            if (!FolderNames.isPermanent(name) && sourceValues.getOrDefault(name, 0L) != uidValidity) {
+                values.add(uidValidity);
+            }
+        }
+        return values;
+    }
+
+    /** Returns the UIDVALIDITY to request, or 0 if the folder must not keep its UIDs. */
+    private static long selectUidValidity(SourceFolder folder, Set<Long> renamedUidValidities) {
+        boolean renamed =
+                !FolderNames.isPermanent(folder.name()) && renamedUidValidities.contains(folder.uidValidity());
+        return renamed || folder.uidNext() > FolderNames.MAX_IMPORTED_UID ? 0 : folder.uidValidity();
+    }
+
+    private void importSubscription(String name) throws IOException, InterruptedException {
+        try {
+            client.post(
+                    Resource.of("mailboxes", address, "subscriptions"),
+                    Json.createObject().put("name", name));
+        } catch (ApiException e) {
+            rethrowUnlessSourceError(e);
+            warnings.add(name + ": its subscription, which has no folder, is omitted: " + e.getMessage());
+        }
+    }
+
+    private void importFolder(
+            SourceFolder folder, List<SourceFolder.Message> messages, long uidValidity, Matches matches)
+            throws IOException, InterruptedException {
         JsonNode created;
         try {
-            created = createFolder(folder, 0);
+            created = createFolder(folder, uidValidity, 0);
         } catch (ApiException e) {
             recordFailure("folder " + folder.name(), e);
             return;
         }
-        boolean keepsUids =
-                folder.uidValidity() != 0 && created.path("uid_validity").asLong() == folder.uidValidity();
-        if (folder.uidValidity() != 0 && !keepsUids) {
-            warnings.add(folder.name()
-                    + " has held mail already, so it keeps its own UIDVALIDITY and clients download it again");
+        boolean keepsUids = uidValidity != 0 && created.path("uid_validity").asLong() == uidValidity;
+        if (folder.uidNext() > FolderNames.MAX_IMPORTED_UID) {
+            warnings.add(folder.name() + " has UIDs above " + FolderNames.MAX_IMPORTED_UID
+                    + ", which would leave too few for new mail, so it gets new UIDs and clients download it again");
+        } else if (folder.uidValidity() != 0 && !keepsUids) {
+            warnings.add(folder.name() + " has held mail already, or may replace a folder that has, so it keeps its own"
+                    + " UIDVALIDITY and clients download it again");
         }
         // UIDs only ascend, so UIDNEXT is raised after the messages that can keep their UID and before the others.
         long uidNext = created.path("uid_next").asLong();
-        Map<Boolean, List<SourceFolder.Message>> byUnusedUid = folder.messages().stream()
-                .collect(Collectors.partitioningBy(message -> keepsUids && message.uid() >= uidNext));
+        Map<Boolean, List<SourceFolder.Message>> byUnusedUid =
+                messages.stream().collect(Collectors.partitioningBy(message -> keepsUids && message.uid() >= uidNext));
         List<Outcome> outcomes = new ArrayList<>();
         for (SourceFolder.Message message : byUnusedUid.getOrDefault(true, List.of())) {
             outcomes.add(importMessage(folder, message, message.uid(), matches));
         }
         if (keepsUids) {
-            createFolder(folder, folder.uidNext());
+            createFolder(folder, uidValidity, folder.uidNext());
         }
         for (SourceFolder.Message message : byUnusedUid.getOrDefault(false, List.of())) {
             outcomes.add(importMessage(folder, message, keepsUids ? message.uid() : 0, matches));
@@ -143,14 +210,16 @@ public final class Importer {
         try {
             email = message.content().readEmail();
         } catch (IOException e) {
-            failures.addObject()
-                    .put("source", message.location())
-                    .put("error", e.getClass() == IOException.class ? e.getMessage() : e.toString());
+            addFailure(message.location(), e.getClass() == IOException.class ? e.getMessage() : e.toString());
             return Outcome.FAILED;
         }
+        // A file name is not unique across Maildirs, and a file may have been incomplete at an earlier run.
+        String sourceId = message.origin() == SourceFolder.Origin.MBOX
+                ? message.sourceId()
+                : message.sourceId() + ":" + DigestUtils.sha256Hex(email);
         Resource resource = Resource.of("mailboxes", address, "messages")
                 .with("folder", folder.name())
-                .with("source_id", message.sourceId())
+                .with("source_id", sourceId)
                 .with("flags", message.flags().isEmpty() ? null : String.join(" ", message.flags()))
                 .with("internal_date", message.internalDate().truncatedTo(ChronoUnit.SECONDS))
                 .with("uid", uid == 0 ? null : uid);
@@ -159,6 +228,7 @@ public final class Importer {
             if (!storedUid.isNumber()) {
                 return Outcome.MOVED;
             }
+            message.losses().forEach(loss -> addFailure(message.location(), "it is stored, but " + loss));
             return uid == 0 || storedUid.asLong() == uid ? Outcome.IMPORTED : Outcome.RENUMBERED;
         } catch (ApiException e) {
             recordFailure(message.location(), e);
@@ -166,19 +236,27 @@ public final class Importer {
         }
     }
 
-    /** Rethrows an error that is not specific to {@code source}. */
     private void recordFailure(String source, ApiException error) throws ApiException {
+        rethrowUnlessSourceError(error);
+        addFailure(source, error.getMessage());
+    }
+
+    private static void rethrowUnlessSourceError(ApiException error) throws ApiException {
         if (!SOURCE_ERROR_CODES.contains(error.getBody().path("code").asText())) {
             throw error;
         }
-        failures.addObject().put("source", source).put("error", error.getMessage());
     }
 
-    private JsonNode createFolder(SourceFolder folder, long uidNext) throws IOException, InterruptedException {
+    private void addFailure(String source, @Nullable String error) {
+        failures.addObject().put("source", source).put("error", error);
+    }
+
+    private JsonNode createFolder(SourceFolder folder, long uidValidity, long uidNext)
+            throws IOException, InterruptedException {
         ObjectNode body = Json.createObject()
                 .put("name", folder.name())
                 .put("subscribed", folder.subscribed())
-                .put("uid_validity", folder.uidValidity() == 0 ? null : folder.uidValidity())
+                .put("uid_validity", uidValidity == 0 ? null : uidValidity)
                 .put("uid_next", uidNext == 0 ? null : uidNext);
         return client.post(Resource.of("mailboxes", address, "folders"), body);
     }

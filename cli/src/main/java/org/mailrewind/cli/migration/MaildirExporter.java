@@ -1,5 +1,7 @@
 package org.mailrewind.cli.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,199 +11,300 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.concurrent.atomic.LongAccumulator;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
-import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.model.FolderNames;
 
 /**
  * Writes a mailbox as a Maildir++ that Dovecot can serve with the same UIDs. A file's name follows from its message, and
  * it appears only once complete, so a repeated run downloads only what is missing and updates the flags of the rest.
+ *
+ * <p>No file is deleted. The UID lists name the messages of {@linkplain ConsistentListing one instant}, which tells them
+ * from the files of messages that have moved or been deleted.
  */
 public final class MaildirExporter {
     private static final int MAX_FILE_NAME_BYTES = 255;
     private static final int PROGRESS_INTERVAL_MESSAGES = 32;
 
+    // Any file system can store the times in between.
+    private static final Instant MIN_PORTABLE_DATE = Instant.parse("1981-01-01T00:00:00Z");
+    private static final Instant MAX_PORTABLE_DATE = Instant.parse("2038-01-01T00:00:00Z");
+
+    /** @param uidsByBaseName in the order of the UIDs */
+    private record ExportedFolder(String uidListHeader, Map<String, Long> uidsByBaseName, List<String> errors) {}
+
     private final AdminClient client;
     private final String address;
     private final ProgressBar progress;
-    private final Set<String> warnings = new LinkedHashSet<>();
+    private final ConsistentListing listing;
+    private final Map<String, ExportedFolder> exportedFolders = new HashMap<>();
+    private final ArrayNode warnings = Json.createArray(List.of());
     private final ArrayNode failures = Json.createArray(List.of());
+    private final LongAdder exportedCount = new LongAdder();
     private long totalCount;
-    private long exportedCount;
-    private long existingCount;
+    private long visitedCount;
 
     public MaildirExporter(AdminClient client, String address, ProgressBar progress) {
         this.client = client;
         this.address = address;
         this.progress = progress;
+        listing = new ConsistentListing(client, address);
     }
 
     /** Returns the counts {@code folders}, {@code exported} and {@code existing}, with {@code warnings} and {@code failures}. */
     public ObjectNode exportMailbox(Path root) throws IOException, InterruptedException {
-        JsonNode mailbox = client.get(Resource.of("mailboxes", address));
-        totalCount = mailbox.path("message_count").asLong();
+        JsonNode initialMailbox = listing.fetchMailbox();
+        totalCount = initialMailbox.path("message_count").asLong();
         renameEarlierDirectories(root);
-        for (JsonNode folder : mailbox.path("folders")) {
+        ConsistentListing.Result result = listing.visitFolders(initialMailbox, folder -> {
+            Path directory = findDirectory(root, folder.path("name").asText());
+            return directory == null || exportFolder(folder, directory);
+        });
+        Map<Path, ExportedFolder> foldersByDirectory = new HashMap<>();
+        for (JsonNode folder : result.mailbox().path("folders")) {
             String name = folder.path("name").asText();
-            String directoryName = "." + MaildirFormat.encodeFolderName(name, ".");
-            if (directoryName.length() > MAX_FILE_NAME_BYTES) {
-                failures.addObject()
-                        .put("folder", name)
-                        .put(
-                                "error",
-                                "its directory name would exceed " + MAX_FILE_NAME_BYTES + " bytes; rename the folder");
-            } else {
-                if (directoryName.contains("\\")) {
-                    warnings.add(name + ": Dovecot names this folder " + directoryName.substring(1)
+            Path directory = findDirectory(root, name);
+            ExportedFolder exported = exportedFolders.get(name);
+            if (directory == null) {
+                addFailure(
+                        name, "its directory name would exceed " + MAX_FILE_NAME_BYTES + " bytes; rename the folder");
+            } else if (exported != null) {
+                foldersByDirectory.put(directory, exported);
+                exported.errors().forEach(error -> addFailure(name, error));
+                if (!directory.equals(root)
+                        && directory.getFileName().toString().contains("\\")) {
+                    warnings.add(name + ": Dovecot names this folder "
+                            + directory.getFileName().toString().substring(1)
                             + " unless it runs with the listescape plugin and the separator /");
                 }
-                exportFolder(folder, name.equals(FolderNames.INBOX) ? root : root.resolve(directoryName));
             }
         }
-        String subscriptions = Json.listStrings(mailbox.path("subscriptions")).stream()
+        result.changingFolders()
+                .forEach(name -> addFailure(name, "messages kept leaving it during the export, which may lack them"));
+        writeUidLists(root, foldersByDirectory);
+        String subscriptions = Json.listStrings(result.mailbox().path("subscriptions")).stream()
                 .map(name -> MaildirFormat.encodeFolderName(name, "\t") + "\n")
                 .collect(Collectors.joining("", MaildirFormat.SUBSCRIPTIONS_HEADER + "\n\n", ""));
         try (MaildirWriter writer = new MaildirWriter(root, 0)) {
             writer.writeControlFile(MaildirFormat.SUBSCRIPTIONS_FILE, subscriptions);
         }
+        long messageCount = foldersByDirectory.values().stream()
+                .mapToLong(folder -> folder.uidsByBaseName().size())
+                .sum();
         return Json.createObject()
-                .put("folders", mailbox.path("folders").size())
-                .put("exported", exportedCount)
-                .put("existing", existingCount)
-                .<ObjectNode>set("warnings", Json.createArray(List.copyOf(warnings)))
+                .put("folders", result.mailbox().path("folders").size())
+                .put("exported", exportedCount.sum())
+                .put("existing", Math.max(0, messageCount - exportedCount.sum()))
+                .<ObjectNode>set("warnings", warnings)
                 .set("failures", failures);
     }
 
-    /** Resumes an export of release 0.1.0, whose names for folders with a dot Dovecot cannot open. */
+    private void addFailure(String folderName, String error) {
+        failures.addObject().put("folder", folderName).put("error", error);
+    }
+
+    /** Returns null if the name is too long. */
+    private static @Nullable Path findDirectory(Path root, String folderName) {
+        if (folderName.equals(FolderNames.INBOX)) {
+            return root;
+        }
+        String directoryName = "." + MaildirFormat.encodeFolderName(folderName, ".");
+        return directoryName.length() > MAX_FILE_NAME_BYTES ? null : root.resolve(directoryName);
+    }
+
+    /** Returns the subdirectories whose UID lists name only exported files. */
+    private static List<Path> listExportedDirectories(Path root) throws IOException {
+        List<Path> directories = new ArrayList<>();
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(root, ".*")) {
+            for (Path entry : entries) {
+                if (Files.isRegularFile(entry.resolve(MaildirFormat.UID_LIST_FILE))
+                        && readListedBaseNames(entry).stream()
+                                .allMatch(baseName -> MaildirFormat.findExportedName(baseName) != null)) {
+                    directories.add(entry);
+                }
+            }
+        }
+        return directories;
+    }
+
+    /** Unlike an import, an export accepts a damaged UID list, which it replaces. */
+    private static List<String> readListedBaseNames(Path directory) throws IOException {
+        return MaildirFormat.readControlFile(directory.resolve(MaildirFormat.UID_LIST_FILE)).stream()
+                .skip(1)
+                .map(line -> MaildirFormat.getBaseName(line.substring(line.indexOf(':') + 1)))
+                .toList();
+    }
+
+    /** Resumes an export of release 0.1.0, which encoded a dot differently, and a tilde or backslash not at all. */
     private static void renameEarlierDirectories(Path root) throws IOException {
         if (!Files.isDirectory(root)) {
             return;
         }
         try (DirectoryStream<Path> directories =
-                Files.newDirectoryStream(root, ".*" + MaildirFormat.BASE64_DOT + "*")) {
+                Files.newDirectoryStream(root, ".*{" + MaildirFormat.BASE64_DOT + ",~,\\\\}*")) {
             for (Path directory : directories) {
-                String name = MaildirFormat.decodeFolderName(
-                        directory.getFileName().toString().substring(1), "\\.");
-                Files.move(directory, root.resolve("." + MaildirFormat.encodeFolderName(name, ".")));
+                Path target = findDirectory(
+                        root,
+                        MaildirFormat.decodeFolderName(
+                                directory.getFileName().toString().substring(1), "\\."));
+                if (target != null && Files.notExists(target)) {
+                    Files.move(directory, target);
+                }
             }
         }
     }
 
-    private void exportFolder(JsonNode folder, Path directory) throws IOException, InterruptedException {
+    /** Returns false if a message has left the folder since {@code folder} was read. */
+    private boolean exportFolder(JsonNode folder, Path directory) throws IOException, InterruptedException {
         String name = folder.path("name").asText();
-        for (String subdirectory : List.of("cur", "new", "tmp")) {
-            Files.createDirectories(
-                    directory.resolve(subdirectory),
-                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        }
+        createSubdirectories(directory);
         Map<String, Path> existingFiles = new HashMap<>();
         MaildirFormat.listMessageFiles(directory)
                 .forEach(file -> existingFiles.put(
                         MaildirFormat.getBaseName(file.getFileName().toString()), file));
 
-        StringBuilder uidEntries = new StringBuilder();
-        LongAccumulator uidNext =
-                new LongAccumulator(Math::max, folder.path("uid_next").asLong());
+        String uidListHeader = "3 V" + folder.path("uid_validity").asLong() + " N"
+                + folder.path("uid_next").asLong();
+        Map<String, Long> uidsByBaseName = new LinkedHashMap<>();
+        Map<Path, Instant> unusualDates = new LinkedHashMap<>();
         long missingCount = folder.path("message_count").asLong() - existingFiles.size();
-        SortedMap<Character, String> flagsByLetter = MaildirFormat.readFlagLetters(directory);
         try (MaildirWriter writer = new MaildirWriter(directory, missingCount);
                 EmailDownloader downloader = new EmailDownloader(client, address, name, missingCount)) {
-            client.readPages(Resource.of("mailboxes", address, "messages").with("folder", name), "messages", page -> {
-                if (assignKeywordLetters(flagsByLetter, name, page)) {
-                    writer.writeControlFile(MaildirFormat.KEYWORDS_FILE, formatKeywords(flagsByLetter));
-                }
+            if (Files.notExists(directory.resolve(MaildirFormat.UID_LIST_FILE))) {
+                // Until this export ends, the new files may be second copies of messages that have moved.
+                writer.writeControlFile(MaildirFormat.UID_LIST_FILE, uidListHeader + "\n");
+            }
+            MaildirKeywords keywords = new MaildirKeywords(directory, writer);
+            boolean complete = listing.readMessages("messages", folder, page -> {
+                keywords.assignLetters(page.valueStream()
+                        .flatMap(message -> Json.listStrings(message.path("flags")).stream())
+                        .distinct()
+                        .toList());
                 for (JsonNode message : page) {
                     long uid = message.path("uid").asLong();
-                    String baseName =
-                            exportMessage(message, directory, flagsByLetter, existingFiles, downloader, writer);
-                    uidEntries.append(uid).append(" :").append(baseName).append('\n');
-                    uidNext.accumulate(uid + 1);
+                    Instant date = Instant.parse(message.path("internal_date").asText());
+                    String baseName = MaildirFormat.formatExportedBaseName(
+                            date,
+                            message.path("email_id").asText(),
+                            uid,
+                            message.path("size_bytes").asLong());
+                    Path file = keywords.encodeFlags(baseName, Json.listStrings(message.path("flags")));
+                    exportMessage(message, date, existingFiles.get(baseName), file, downloader, writer);
+                    uidsByBaseName.put(baseName, uid);
+                    if (date.isBefore(MIN_PORTABLE_DATE) || date.isAfter(MAX_PORTABLE_DATE)) {
+                        unusualDates.put(file, date);
+                    }
                 }
             });
             downloader.finishDownloads();
             writer.finishMessages();
-            writer.writeControlFile(
-                    MaildirFormat.UID_LIST_FILE,
-                    "3 V" + folder.path("uid_validity").asLong() + " N" + uidNext.get() + "\n" + uidEntries);
+            List<String> errors = checkFileTimes(unusualDates);
+            for (String keyword : keywords.finishKeywords(uidsByBaseName.keySet())) {
+                errors.add("Dovecot will omit the keyword " + keyword
+                        + ", because a Maildir folder holds at most 26; `mailbox import` restores it");
+            }
+            exportedFolders.put(name, new ExportedFolder(uidListHeader, uidsByBaseName, errors));
+            return complete;
         }
     }
 
-    /** Renames the message's existing file or queues its download, and returns the file's name without flags. */
-    private String exportMessage(
+    private static void createSubdirectories(Path directory) throws IOException {
+        for (String subdirectory : List.of("cur", "new", "tmp")) {
+            Files.createDirectories(
+                    directory.resolve(subdirectory),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        }
+    }
+
+    /** Renames the message's {@code existing} file to {@code file}, and queues its download unless that is complete. */
+    private void exportMessage(
             JsonNode message,
-            Path directory,
-            SortedMap<Character, String> flagsByLetter,
-            Map<String, Path> existingFiles,
+            Instant date,
+            @Nullable Path existing,
+            Path file,
             EmailDownloader downloader,
             MaildirWriter writer)
             throws IOException, InterruptedException {
-        long uid = message.path("uid").asLong();
         long sizeBytes = message.path("size_bytes").asLong();
-        String emailId = message.path("email_id").asText();
-        Instant date = Instant.parse(message.path("internal_date").asText());
-        String baseName = MaildirFormat.formatExportedBaseName(date, emailId, uid, sizeBytes);
-        Path file = directory.resolve(
-                "cur", baseName + MaildirFormat.FLAGS_SEPARATOR + formatLetters(message, flagsByLetter));
-        Path existing = existingFiles.get(baseName);
-        if (existing == null) {
-            downloader.add(uid, emailId, sizeBytes, email -> writer.writeMessage(file, email, date));
-            exportedCount++;
-        } else {
+        if (existing != null) {
             Files.move(existing, file);
-            existingCount++;
         }
-        if ((exportedCount + existingCount) % PROGRESS_INTERVAL_MESSAGES == 0) {
-            progress.updateCount("exporting", exportedCount + existingCount, totalCount);
+        if (existing == null || !Files.exists(file) || Files.size(file) != sizeBytes) {
+            downloader.add(
+                    message.path("uid").asLong(), message.path("email_id").asText(), sizeBytes, email -> {
+                        writer.writeMessage(file, email, date);
+                        exportedCount.increment();
+                    });
         }
-        return baseName;
+        if (++visitedCount % PROGRESS_INTERVAL_MESSAGES == 0) {
+            progress.updateCount("exporting", Math.min(visitedCount, totalCount), totalCount);
+        }
     }
 
-    /** Returns whether it added any. The letters of earlier pages and runs stay, because file names use them. */
-    private boolean assignKeywordLetters(
-            SortedMap<Character, String> flagsByLetter, String folderName, JsonNode messages) {
-        int initialCount = flagsByLetter.size();
-        char letter = 'a';
-        for (String flag : messages.valueStream()
-                .flatMap(message -> Json.listStrings(message.path("flags")).stream())
-                .distinct()
-                .toList()) {
-            while (flagsByLetter.containsKey(letter)) {
-                letter++;
-            }
-            if (flagsByLetter.containsValue(flag)) {
-                continue;
-            }
-            if (letter <= 'z') {
-                flagsByLetter.put(letter, flag);
-            } else {
-                warnings.add(folderName + ": the keyword " + flag
-                        + " is omitted, because a Maildir folder holds at most 26");
+    /** Returns an error for each file whose time is not its message's date. */
+    private static List<String> checkFileTimes(Map<Path, Instant> datesByFile) throws IOException {
+        List<String> errors = new ArrayList<>();
+        for (Map.Entry<Path, Instant> entry : datesByFile.entrySet()) {
+            Instant fileTime = Files.getLastModifiedTime(entry.getKey()).toInstant();
+            if (fileTime.getEpochSecond() != entry.getValue().getEpochSecond()) {
+                errors.add("Dovecot will date " + entry.getKey().getFileName() + " " + fileTime
+                        + ", because its file cannot have the time " + entry.getValue()
+                        + "; `mailbox import` restores the date");
             }
         }
-        return flagsByLetter.size() > initialCount;
+        return errors;
     }
 
-    private static String formatKeywords(SortedMap<Character, String> flagsByLetter) {
-        return flagsByLetter.tailMap('a').entrySet().stream()
-                .map(entry -> (entry.getKey() - 'a') + " " + entry.getValue() + "\n")
-                .collect(Collectors.joining());
+    /** Records which files are current. It runs last, so an interrupted export leaves the previous one's record. */
+    private static void writeUidLists(Path root, Map<Path, ExportedFolder> foldersByDirectory) throws IOException {
+        Set<String> currentEmailIds = foldersByDirectory.values().stream()
+                .flatMap(folder -> folder.uidsByBaseName().keySet().stream())
+                .map(baseName ->
+                        requireNonNull(MaildirFormat.findExportedName(baseName)).emailId())
+                .collect(Collectors.toSet());
+        createSubdirectories(root);
+        Set<Path> directories = new TreeSet<>(foldersByDirectory.keySet());
+        directories.addAll(listExportedDirectories(root));
+        for (Path directory : directories) {
+            createSubdirectories(directory);
+            ExportedFolder folder = foldersByDirectory.get(directory);
+            Set<String> deletedBaseNames = new TreeSet<>(readListedBaseNames(directory));
+            deletedBaseNames.addAll(MaildirFormat.readControlFile(directory.resolve(MaildirFormat.DELETED_LIST_FILE)));
+            deletedBaseNames.removeIf(baseName -> {
+                MaildirFormat.ExportedName name = MaildirFormat.findExportedName(baseName);
+                return name == null || currentEmailIds.contains(name.emailId());
+            });
+            try (MaildirWriter writer = new MaildirWriter(directory, 0)) {
+                writer.deleteTemporaryMessages();
+                writer.writeLinesIfAny(MaildirFormat.DELETED_LIST_FILE, List.copyOf(deletedBaseNames));
+                writer.writeLinesIfAny(
+                        MaildirFormat.REMOVED_MARKER_FILE,
+                        folder == null ? List.of("This folder has been deleted or renamed.") : List.of());
+                writer.writeControlFile(MaildirFormat.UID_LIST_FILE, formatUidList(directory, folder));
+            }
+        }
     }
 
-    private static String formatLetters(JsonNode message, SortedMap<Character, String> flagsByLetter) {
-        List<String> flags = Json.listStrings(message.path("flags"));
-        return flagsByLetter.entrySet().stream()
-                .filter(entry -> flags.contains(entry.getValue()))
-                .map(entry -> entry.getKey().toString())
-                .collect(Collectors.joining());
+    /** A removed folder keeps only the header of its list. */
+    private static String formatUidList(Path directory, @Nullable ExportedFolder folder) throws IOException {
+        if (folder == null) {
+            return MaildirFormat.readControlFile(directory.resolve(MaildirFormat.UID_LIST_FILE)).stream()
+                    .limit(1)
+                    .collect(Collectors.joining("", "", "\n"));
+        }
+        return folder.uidsByBaseName().entrySet().stream()
+                .map(entry -> entry.getValue() + " :" + entry.getKey() + "\n")
+                .collect(Collectors.joining("", folder.uidListHeader() + "\n", ""));
     }
 }

@@ -36,6 +36,24 @@ final class MaildirFiles {
 
     /** Returns the email in its wire form, or fails if the file is encrypted, damaged or not an email. */
     static byte[] readEmail(Path file) throws IOException {
+        MaildirFormat.ExportedName exported = MaildirFormat.findExportedName(
+                MaildirFormat.getBaseName(file.getFileName().toString()));
+        if (exported == null) {
+            return decodeEmail(file);
+        }
+        // An export writes the stored bytes, whatever their line endings and first bytes.
+        long sizeBytes = exported.sizeBytes();
+        byte[] email = Files.size(file) == sizeBytes && sizeBytes <= MAX_EMAIL_BYTES
+                ? Files.readAllBytes(file)
+                : decodeEmail(file);
+        if (email.length != sizeBytes) {
+            throw new IOException("the email has " + email.length + " bytes, but was exported with " + sizeBytes
+                    + "; export it again, or rename the file to import it as it is");
+        }
+        return email;
+    }
+
+    private static byte[] decodeEmail(Path file) throws IOException {
         byte[] email;
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
             email = decompress(input);

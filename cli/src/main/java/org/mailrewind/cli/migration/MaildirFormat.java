@@ -3,10 +3,12 @@ package org.mailrewind.cli.migration;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +29,18 @@ final class MaildirFormat {
     static final String SUBSCRIPTIONS_HEADER = "V\t2";
     static final String FLAGS_SEPARATOR = ":2,";
 
+    /** Has lines of an exported base name and its keywords that have no letter. */
+    static final String EXTRA_KEYWORDS_FILE = "mailrewind-keywords";
+
+    /** Lists the exported base names whose emails have left the mailbox, as opposed to only this folder. */
+    static final String DELETED_LIST_FILE = "mailrewind-deleted";
+
+    /** Marks an exported folder that has since been deleted or renamed. */
+    static final String REMOVED_MARKER_FILE = "mailrewind-removed";
+
+    /** What an export records in a file's base name. */
+    record ExportedName(Instant date, String emailId, long sizeBytes) {}
+
     private static final Map<Character, String> SYSTEM_FLAGS =
             Map.of('D', "\\Draft", 'F', "\\Flagged", 'R', "\\Answered", 'S', "\\Seen", 'T', "\\Deleted");
     /**
@@ -39,7 +53,8 @@ final class MaildirFormat {
     static final String BASE64_DOT = "&AC4-";
 
     private static final Pattern ESCAPE = Pattern.compile("(?i)\\\\(2e|5c|7e)");
-    private static final Pattern EXPORTED_BASE_NAME = Pattern.compile("-?\\d+\\.(\\w+)U\\d+\\.mailrewind,S=\\d+");
+    private static final Pattern EXPORTED_BASE_NAME =
+            Pattern.compile("(-?\\d{1,15})\\.(\\w+)U\\d+\\.mailrewind,S=(\\d{1,15})");
 
     private MaildirFormat() {}
 
@@ -66,9 +81,14 @@ final class MaildirFormat {
         return date.getEpochSecond() + "." + emailId + "U" + uid + ".mailrewind,S=" + sizeBytes;
     }
 
-    static @Nullable String findExportedEmailId(String baseName) {
+    static @Nullable ExportedName findExportedName(String baseName) {
         Matcher matcher = EXPORTED_BASE_NAME.matcher(baseName);
-        return matcher.matches() ? matcher.group(1) : null;
+        return matcher.matches()
+                ? new ExportedName(
+                        Instant.ofEpochSecond(Long.parseLong(matcher.group(1))),
+                        matcher.group(2),
+                        Long.parseLong(matcher.group(3)))
+                : null;
     }
 
     /** Returns the part of a file name that stays the same when the flags change. */
@@ -89,6 +109,16 @@ final class MaildirFormat {
         return flags;
     }
 
+    /** Returns the content of {@link #EXTRA_KEYWORDS_FILE}, by base name. */
+    static Map<String, List<String>> readExtraKeywords(Path directory) throws IOException {
+        Map<String, List<String>> keywords = new HashMap<>();
+        for (String line : readControlFile(directory.resolve(EXTRA_KEYWORDS_FILE))) {
+            List<String> words = splitText(line, " ").toList();
+            keywords.put(words.getFirst(), words.subList(1, words.size()));
+        }
+        return keywords;
+    }
+
     static String getFlagLetters(String fileName) {
         int separator = fileName.indexOf(FLAGS_SEPARATOR);
         return separator < 0
@@ -103,20 +133,21 @@ final class MaildirFormat {
 
     /** Returns no lines if the file does not exist. */
     static List<String> readLines(Path file) throws IOException {
-        return Files.exists(file)
-                ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+        return Files.notExists(file, LinkOption.NOFOLLOW_LINKS)
+                ? List.of()
+                : new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
                         .lines()
-                        .toList()
-                : List.of();
+                        .toList();
     }
 
-    /** Lists the mail files in {@code cur} and {@code new}. */
+    /** Lists the mail files in {@code cur} and {@code new}, including those whose attributes are unreadable. */
     static List<Path> listMessageFiles(Path directory) throws IOException {
         List<Path> files = new ArrayList<>();
         for (String subdirectory : List.of("new", "cur")) {
             if (Files.isDirectory(directory.resolve(subdirectory))) {
                 try (Stream<Path> entries = Files.list(directory.resolve(subdirectory))) {
-                    entries.filter(file -> !file.getFileName().toString().startsWith(".") && Files.isRegularFile(file))
+                    entries.filter(file -> !file.getFileName().toString().startsWith(".")
+                                    && (Files.isRegularFile(file) || !Files.exists(file)))
                             .forEach(files::add);
                 }
             }

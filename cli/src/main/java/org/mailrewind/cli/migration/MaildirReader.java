@@ -3,24 +3,32 @@ package org.mailrewind.cli.migration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.cli.migration.SourceFolder.Kind;
+import org.mailrewind.cli.migration.SourceFolder.Origin;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.FolderNames;
 
 /** Reads a Maildir with the UIDs, keywords and subscriptions of Dovecot or, where it has none, of Courier. */
 public final class MaildirReader {
     private static final Pattern UID_LIST_HEADER =
             Pattern.compile("3(?=.* V(\\d{1,10}))(?=.* N(\\d{1,10})).*|1 (\\d{1,10}) (\\d{1,10})");
     private static final Pattern UID_LIST_ENTRY = Pattern.compile("(\\d{1,10}) (?:(?:[^: ]\\S* )*:)?(.+)");
+
+    /** What Java makes of a byte of a file name that the locale's encoding cannot decode. */
+    private static final String REPLACEMENT_CHARACTER = "\uFFFD";
 
     private record UidList(long uidValidity, long uidNext, Map<String, Long> uidsByBaseName) {}
 
@@ -29,29 +37,59 @@ public final class MaildirReader {
     /** Lists every folder and message. Emails are read on demand. */
     public static List<SourceFolder> readFolders(Path start) throws IOException {
         MaildirTree tree = MaildirTree.find(start);
-        Predicate<String> isSubscribed = readSubscriptions(tree.root());
+        Set<String> subscriptions = findSubscriptions(tree.root());
         List<SourceFolder> folders = new ArrayList<>();
         for (Path directory : tree.directories()) {
             String name = tree.getFolderName(directory);
-            folders.add(readFolder(directory, name, isSubscribed.test(name)));
+            // Without a subscription file every folder is subscribed, because many clients show no others.
+            boolean subscribed = subscriptions == null || subscriptions.contains(name);
+            folders.add(
+                    tree.root().relativize(directory).toString().contains(REPLACEMENT_CHARACTER)
+                            ? createEmptyFolder(
+                                    name,
+                                    Kind.UNREADABLE,
+                                    List.of("the name of " + directory + " is not valid "
+                                            + System.getProperty("native.encoding") + "; rename the directory"))
+                            : readFolder(directory, name, subscribed));
+        }
+        for (Path link : tree.brokenLinks()) {
+            folders.add(createEmptyFolder(
+                    tree.getFolderName(link),
+                    Kind.UNREADABLE,
+                    List.of("the target of the symbolic link " + link + " is unavailable")));
+        }
+        if (subscriptions != null) {
+            Set<String> names = new TreeSet<>(subscriptions);
+            folders.stream()
+                    .filter(folder -> folder.kind() == Kind.PRESENT)
+                    .forEach(folder -> names.remove(folder.name()));
+            names.forEach(name -> folders.add(createEmptyFolder(name, Kind.SUBSCRIPTION, List.of())));
         }
         return folders;
     }
 
+    private static SourceFolder createEmptyFolder(String name, Kind kind, List<String> warnings) {
+        return new SourceFolder(name, kind, 0, 0, true, List.of(), warnings);
+    }
+
     private static SourceFolder readFolder(Path directory, String name, boolean subscribed) throws IOException {
         Path dovecotUidList = directory.resolve(MaildirFormat.UID_LIST_FILE);
+        boolean removed = Files.exists(directory.resolve(MaildirFormat.REMOVED_MARKER_FILE));
         UidList uidList = readUidList(
                 Files.exists(dovecotUidList) ? dovecotUidList : directory.resolve(CourierFiles.UID_LIST_FILE));
+        Set<String> deletedBaseNames =
+                Set.copyOf(MaildirFormat.readControlFile(directory.resolve(MaildirFormat.DELETED_LIST_FILE)));
         Map<Character, String> flagsByLetter = MaildirFormat.readFlagLetters(directory);
-        Map<String, List<String>> courierKeywords = Files.exists(directory.resolve(MaildirFormat.KEYWORDS_FILE))
-                ? Map.of()
+        Map<String, List<String>> keywordsByBaseName = Files.exists(directory.resolve(MaildirFormat.KEYWORDS_FILE))
+                ? MaildirFormat.readExtraKeywords(directory)
                 : CourierFiles.readKeywords(directory);
         Set<String> warnings = new TreeSet<>();
         List<SourceFolder.Message> messages = new ArrayList<>();
         for (Path file : MaildirFormat.listMessageFiles(directory)) {
             String fileName = file.getFileName().toString();
             String baseName = MaildirFormat.getBaseName(fileName);
-            List<String> flags = new ArrayList<>(courierKeywords.getOrDefault(baseName, List.of()));
+            Set<String> losses = new TreeSet<>();
+            List<String> flags = new ArrayList<>(keywordsByBaseName.getOrDefault(baseName, List.of()));
             MaildirFormat.getFlagLetters(fileName).chars().forEach(letter -> {
                 String flag = flagsByLetter.get((char) letter);
                 if (flag != null) {
@@ -59,34 +97,66 @@ public final class MaildirReader {
                 } else if (letter == 'P') {
                     flags.add("$Forwarded");
                 } else {
-                    warnings.add("the flag letter " + (char) letter + " is omitted, because "
+                    losses.add("the flag letter " + (char) letter + " is omitted, because "
                             + MaildirFormat.KEYWORDS_FILE + " does not define it");
                 }
             });
+            List<String> validFlags = selectValidFlags(flags, losses);
+            warnings.addAll(losses);
+            long uid = removed ? 0 : uidList.uidsByBaseName().getOrDefault(baseName, 0L);
+            MaildirFormat.ExportedName exported = MaildirFormat.findExportedName(baseName);
+            Origin origin = Origin.MAILDIR;
+            if (exported != null && uid == 0 && uidList.uidValidity() != 0) {
+                origin = deletedBaseNames.contains(baseName) ? Origin.DELETED_EXPORT : Origin.STALE_EXPORT;
+            }
+            SourceFolder.ContentReader content = () -> MaildirFiles.readEmail(file);
+            Instant date = Instant.EPOCH;
+            try {
+                // A file's time has a limited range, and a copy of the file may have another.
+                date = exported != null
+                        ? exported.date()
+                        : Files.getLastModifiedTime(file).toInstant();
+            } catch (IOException e) {
+                content = () -> {
+                    throw e;
+                };
+            }
             messages.add(new SourceFolder.Message(
+                    origin,
                     "maildir:" + baseName,
                     file.toString(),
-                    uidList.uidsByBaseName().getOrDefault(baseName, 0L),
-                    MaildirFormat.findExportedEmailId(baseName),
-                    selectValidFlags(flags, warnings),
-                    Files.getLastModifiedTime(file).toInstant(),
-                    () -> MaildirFiles.readEmail(file)));
+                    uid,
+                    exported == null ? null : exported.emailId(),
+                    validFlags,
+                    date,
+                    List.copyOf(losses),
+                    content));
         }
         messages.sort(Comparator.comparingLong(
                         (SourceFolder.Message message) -> message.uid() == 0 ? Long.MAX_VALUE : message.uid())
                 .thenComparing(SourceFolder.Message::internalDate)
                 .thenComparing(SourceFolder.Message::sourceId));
-        return new SourceFolder(
-                name, uidList.uidValidity(), uidList.uidNext(), subscribed, messages, List.copyOf(warnings));
+        // A removed folder may have used further UIDs since its last export.
+        return removed
+                ? new SourceFolder(name, Kind.REMOVED, 0, 0, true, messages, List.copyOf(warnings))
+                : new SourceFolder(
+                        name,
+                        Kind.PRESENT,
+                        uidList.uidValidity(),
+                        uidList.uidNext(),
+                        subscribed,
+                        messages,
+                        List.copyOf(warnings));
     }
 
-    private static List<String> selectValidFlags(List<String> flags, Set<String> warnings) {
+    /** Adds the reason for each other flag to {@code losses}. */
+    static List<String> selectValidFlags(List<String> flags, Collection<String> losses) {
         List<String> valid = new ArrayList<>();
         for (String flag : flags) {
             if (Flags.SYSTEM_NAMES.contains(flag) || Flags.isValidKeyword(flag)) {
                 valid.add(flag);
             } else {
-                warnings.add("the keyword " + flag + " is omitted, because IMAP does not allow it");
+                losses.add("the keyword " + flag + " is omitted, because IMAP does not allow it");
             }
         }
         return valid;
@@ -120,17 +190,18 @@ public final class MaildirReader {
         return matcher;
     }
 
-    /** Without a subscription file every folder is subscribed, because many clients show no others. */
-    private static Predicate<String> readSubscriptions(Path root) throws IOException {
+    /** Returns null if there is no subscription file. */
+    private static @Nullable Set<String> findSubscriptions(Path root) throws IOException {
         Path file = root.resolve(MaildirFormat.SUBSCRIPTIONS_FILE);
         if (!Files.isRegularFile(file)) {
             Path courierFile = root.resolve(CourierFiles.SUBSCRIPTIONS_FILE);
-            return Files.exists(courierFile) ? CourierFiles.readSubscriptions(courierFile)::contains : _ -> true;
+            return Files.exists(courierFile) ? CourierFiles.readSubscriptions(courierFile) : null;
         }
         List<String> lines = MaildirFormat.readControlFile(file);
         String separatorPattern = lines.contains(MaildirFormat.SUBSCRIPTIONS_HEADER) ? "\t" : "\\.";
-        Set<String> names = new HashSet<>();
-        lines.forEach(line -> names.add(MaildirFormat.decodeFolderName(line, separatorPattern)));
-        return names::contains;
+        return lines.stream()
+                .filter(line -> !line.equals(MaildirFormat.SUBSCRIPTIONS_HEADER))
+                .map(line -> FolderNames.normalize(MaildirFormat.decodeFolderName(line, separatorPattern)))
+                .collect(Collectors.toSet());
     }
 }

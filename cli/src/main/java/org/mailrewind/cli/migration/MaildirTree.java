@@ -1,38 +1,71 @@
 package org.mailrewind.cli.migration;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.mailrewind.model.FolderNames;
 
-/** The folder directories of one user's mail, in the Maildir++ layout or nested. */
-record MaildirTree(Path root, List<Path> directories) {
+/**
+ * The folder directories of one user's mail, in the Maildir++ layout or nested.
+ *
+ * @param brokenLinks the symbolic links in the tree whose targets are unavailable and may be directories with mail
+ */
+record MaildirTree(Path root, List<Path> directories, List<Path> brokenLinks) {
     private static final int MAX_REPORTED_ROOT_COUNT = 5;
+    private static final Set<String> MESSAGE_DIRECTORIES = Set.of("cur", "new", "tmp");
 
     /** Finds the tree at {@code start}, or the only one below it, as in a home directory. */
     static MaildirTree find(Path start) throws IOException {
-        List<Path> directories;
+        List<Path> entries;
+        // The walk reports a symbolic link as such only if it cannot follow it.
         try (Stream<Path> paths = Files.find(
                 start,
                 FolderNames.MAX_DEPTH,
                 (path, attributes) -> attributes.isDirectory()
-                        && (Files.isDirectory(path.resolve("cur")) || Files.isDirectory(path.resolve("new"))),
+                        ? Files.isDirectory(path.resolve("cur")) || Files.isDirectory(path.resolve("new"))
+                        : attributes.isSymbolicLink() && mayHoldMail(path),
                 FileVisitOption.FOLLOW_LINKS)) {
-            directories = paths.sorted().toList();
+            entries = paths.sorted().toList();
+        } catch (UncheckedIOException e) {
+            throw new IOException("cannot read all of " + start + ": " + e.getCause(), e);
         }
+        List<Path> directories = entries.stream().filter(Files::isDirectory).toList();
         if (directories.isEmpty()) {
             throw new IOException(start + " is not a Maildir: it has no cur or new directory");
         }
+        Path root = findRoot(start, directories);
+        return new MaildirTree(
+                root,
+                directories,
+                entries.stream()
+                        .filter(entry -> entry.startsWith(root) && !Files.isDirectory(entry))
+                        .toList());
+    }
+
+    /** Excludes messages, which are checked one by one, and the link to the active Sieve script. */
+    private static boolean mayHoldMail(Path link) {
+        Path parent = link.getParent();
+        return !link.toString().endsWith(".sieve")
+                && (parent == null || !MESSAGE_DIRECTORIES.contains(Objects.toString(parent.getFileName(), "")));
+    }
+
+    private static Path findRoot(Path start, List<Path> directories) throws IOException {
         List<Path> roots =
                 directories.stream().flatMap(MaildirTree::inferRoot).distinct().toList();
-        if (roots.isEmpty() || directories.contains(start) || directories.contains(start.resolve(FolderNames.INBOX))) {
-            return new MaildirTree(start, directories);
+        if (directories.contains(start) || directories.contains(start.resolve(FolderNames.INBOX))) {
+            return start;
+        }
+        if (roots.isEmpty()) {
+            Path first = directories.getFirst();
+            return directories.stream().allMatch(directory -> directory.startsWith(first)) ? first : start;
         }
         if (!directories.stream().allMatch(directory -> directory.startsWith(roots.getFirst()))) {
             throw new IOException(start + " holds more than one Maildir; name one of them, such as "
@@ -41,7 +74,7 @@ record MaildirTree(Path root, List<Path> directories) {
                             .map(Path::toString)
                             .collect(Collectors.joining(" or ")));
         }
-        return new MaildirTree(roots.getFirst(), directories);
+        return roots.getFirst();
     }
 
     String getFolderName(Path directory) {

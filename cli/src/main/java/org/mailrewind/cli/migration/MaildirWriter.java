@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -56,15 +57,43 @@ final class MaildirWriter implements Closeable {
     /** Makes every written message durable under its name in {@code cur}. */
     void finishMessages() throws IOException {
         publishMessages(takeGroup());
-        try (FileChannel entries = FileChannel.open(directory.resolve("cur"))) {
+        syncDirectory(directory.resolve("cur"));
+    }
+
+    private static void syncDirectory(Path path) throws IOException {
+        try (FileChannel entries = FileChannel.open(path)) {
             entries.force(true);
         }
     }
 
+    /** Deletes the messages that an interrupted export has left in {@code tmp}. No write may be in progress. */
+    void deleteTemporaryMessages() throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("tmp"))) {
+            for (Path file : files) {
+                if (MaildirFormat.findExportedName(
+                                MaildirFormat.getBaseName(file.getFileName().toString()))
+                        != null) {
+                    Files.delete(file);
+                }
+            }
+        }
+    }
+
+    /** Like {@link #writeControlFile}, but leaves no file if there are no {@code lines}. */
+    void writeLinesIfAny(String name, List<String> lines) throws IOException {
+        if (!lines.isEmpty()) {
+            writeControlFile(name, String.join("\n", lines) + "\n");
+        } else if (Files.deleteIfExists(directory.resolve(name))) {
+            syncDirectory(directory);
+        }
+    }
+
+    /** The file is durable on return, so message files may rely on it. */
     void writeControlFile(String name, String content) throws IOException {
         Path file = directory.resolve(name);
         writeTemporaryFile(file, content.getBytes(UTF_8), Instant.now(), true);
         renameTemporaryFiles(List.of(file));
+        syncDirectory(directory);
     }
 
     @Override

@@ -18,9 +18,9 @@ import java.util.regex.Pattern;
  * start with "From ", so a separator is recognized by its context. Strings hold one char per byte.
  */
 final class MboxFile {
-    /** The date of a standard separator. Its groups are month, day, time, offset, year and another offset. */
+    /** The date of a standard separator. Its groups are month, day, time, zone, year and another offset. */
     static final Pattern SEPARATOR_DATE = Pattern.compile(
-            "([A-Z][a-z]{2}) +(\\d{1,2}) +(\\d{1,2}:\\d\\d(?::\\d\\d)?) +(?:([-+]\\d{4}) |(?:[A-Z]{3,5} ){1,2})?(\\d{4})(?: +([-+]\\d{4}))?");
+            "([A-Z][a-z]{2}) +(\\d{1,2}) +(\\d{1,2}:\\d\\d(?::\\d\\d)?) +(?:([-+]\\d{4}|[A-Z]{2,5}(?: [A-Z]{3,5})?) )?(\\d{4})(?: +([-+]\\d{4}))?");
 
     /** Has at most a sender, or a time or year in any format. */
     private static final Pattern POSSIBLE_SEPARATOR =
@@ -83,8 +83,11 @@ final class MboxFile {
     /** Returns the email in its wire form. */
     byte[] readEmail(Entry entry) {
         String text = readText(entry.startOffset(), entry.endOffset());
-        String unquoted = entry.quoted() ? QUOTED_FROM.matcher(text).replaceAll("$1") : text;
-        return LineEndings.convertToCrlf(unquoted.getBytes(ISO_8859_1));
+        return LineEndings.convertToCrlf((entry.quoted() ? unquoteText(text) : text).getBytes(ISO_8859_1));
+    }
+
+    static String unquoteText(String text) {
+        return QUOTED_FROM.matcher(text).replaceAll("$1");
     }
 
     /** Returns the end that the email's Content-Length gives, or -1 unless a separator or the file's end follows it. */

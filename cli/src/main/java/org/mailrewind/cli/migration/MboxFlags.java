@@ -1,6 +1,7 @@
 package org.mailrewind.cli.migration;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -8,11 +9,28 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.mailrewind.imap.syntax.ModifiedUtf7;
 import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.mime.HeaderField;
 import org.mailrewind.model.Flags;
 
 /** Reads the flags that mutt, Dovecot, Thunderbird and Google Takeout write into the headers of an mbox file. */
 final class MboxFlags {
     static final String LABELS_FIELD = "X-Gmail-Labels";
+
+    private static final String MOZILLA_FIELD = "X-Mozilla-Status";
+    private static final List<String> OTHER_STATE_FIELDS = List.of(
+            LABELS_FIELD,
+            MOZILLA_FIELD,
+            "X-Mozilla-Status2",
+            "X-Mozilla-Keys",
+            "X-Keywords",
+            "X-UID",
+            "X-IMAPbase",
+            "Content-Length",
+            "Lines");
+
+    // Senders use the same two names, with values such as "Delivered". A client writes each letter at most once.
+    private static final Pattern STATUS = Pattern.compile("(?=[RONU ]*+$)(?!.*?([A-Z]).*\\1).*");
+    private static final Pattern EXTENDED_STATUS = Pattern.compile("(?=[AFDT$ ]*+$)(?!.*?([A-Z]).*\\1).*");
 
     private static final Map<Character, Integer> STATUS_BITS =
             Map.of('R', Flags.SEEN, 'A', Flags.ANSWERED, 'F', Flags.FLAGGED, 'D', Flags.DELETED, 'T', Flags.DRAFT);
@@ -22,42 +40,81 @@ final class MboxFlags {
 
     private MboxFlags() {}
 
-    static List<String> parse(HeaderBlock headers) {
-        int systemBits = (getText(headers, "Status") + getText(headers, "X-Status"))
-                .chars()
-                .map(letter -> STATUS_BITS.getOrDefault((char) letter, 0))
-                .reduce(0, (first, second) -> first | second);
-        String mozillaStatus = getText(headers, "X-Mozilla-Status");
-        if (mozillaStatus.matches("\\p{XDigit}{4}")) {
-            systemBits |= Integer.parseInt(mozillaStatus, 16) & MOZILLA_FLAG_MASK;
-        }
-        List<String> keywords = new ArrayList<>(
-                List.of((getText(headers, "X-Keywords") + " " + getText(headers, "X-Mozilla-Keys")).split("[ ,\t]+")));
+    /** Adds the keywords that it cannot keep to {@code losses}. */
+    static List<String> parse(HeaderBlock headers, Collection<String> losses) {
         List<String> labels = LABEL.matcher(getText(headers, LABELS_FIELD))
                 .results()
                 .map(label -> Objects.requireNonNullElse(label.group(1), label.group())
                         .strip())
                 .toList();
-        if (!labels.isEmpty() && !labels.contains("Unread")) {
-            systemBits |= Flags.SEEN;
-        }
+        // Dovecot, which writes X-UID, allows a comma in a keyword.
+        String separators = headers.findFirst("X-UID") != null ? "[ \t]+" : "[ ,\t]+";
+        List<String> keywords =
+                new ArrayList<>(List.of(getText(headers, "X-Keywords").split(separators)));
+        keywords.addAll(List.of(getText(headers, "X-Mozilla-Keys").split("[ \t]+")));
+        int labelBits = labels.isEmpty() || labels.contains("Unread") ? 0 : Flags.SEEN;
         for (String label : labels) {
             switch (label) {
                 case "Opened", "Unread" -> {}
-                case "Starred" -> systemBits |= Flags.FLAGGED;
-                case "Draft", "Drafts" -> systemBits |= Flags.DRAFT;
+                case "Starred" -> labelBits |= Flags.FLAGGED;
+                case "Draft", "Drafts" -> labelBits |= Flags.DRAFT;
                 default ->
                     keywords.add(NON_KEYWORD_CHARACTER
                             .matcher(ModifiedUtf7.encode(label))
                             .replaceAll("_"));
             }
         }
-        // A sender can write these fields, so they must not mark an email as an undo notice.
-        Stream<String> validKeywords = keywords.stream()
-                .filter(keyword ->
-                        Flags.isValidKeyword(keyword) && !keyword.equalsIgnoreCase(Flags.UNDO_NOTICE_KEYWORD));
-        return Stream.concat(Flags.toNames(Flags.of(systemBits)).stream(), validKeywords)
+        // A sender can write these fields, so they must not set a system flag or mark an email as an undo notice.
+        keywords.removeIf(keyword ->
+                keyword.isEmpty() || keyword.startsWith("\\") || keyword.equalsIgnoreCase(Flags.UNDO_NOTICE_KEYWORD));
+        return Stream.concat(
+                        Flags.toNames(Flags.of(parseSystemBits(headers, labelBits))).stream(),
+                        MaildirReader.selectValidFlags(keywords, losses).stream())
                 .toList();
+    }
+
+    /**
+     * Thunderbird and Takeout put their field above the email's own, where it alone counts. The other programs append
+     * theirs, or replace the sender's.
+     */
+    private static int parseSystemBits(HeaderBlock headers, int labelBits) {
+        String mozillaStatus = getText(headers, MOZILLA_FIELD);
+        boolean hasMozillaStatus = mozillaStatus.matches("\\p{XDigit}{4}");
+        int mozillaBits = hasMozillaStatus ? Integer.parseInt(mozillaStatus, 16) & MOZILLA_FLAG_MASK : 0;
+        HeaderField first = headers.streamFields()
+                .filter(field -> field.hasName("Received")
+                        || field.hasName(LABELS_FIELD)
+                        || (hasMozillaStatus && field.hasName(MOZILLA_FIELD)))
+                .findFirst()
+                .orElse(null);
+        if (first != null && !first.hasName("Received")) {
+            return first.hasName(LABELS_FIELD) ? labelBits : mozillaBits;
+        }
+        return parseStatusBits(headers, "Status")
+                | parseStatusBits(headers, "X-Status")
+                | labelBits
+                | (mozillaBits & ~Flags.DELETED);
+    }
+
+    private static int parseStatusBits(HeaderBlock headers, String name) {
+        return headers.streamFields(name)
+                .filter(MboxFlags::isStateField)
+                .reduce((_, later) -> later)
+                .map(HeaderField::getValue)
+                .orElse("")
+                .chars()
+                .map(letter -> STATUS_BITS.getOrDefault((char) letter, 0))
+                .reduce(0, (first, second) -> first | second);
+    }
+
+    /** Returns whether a mail client keeps its state in {@code field}, which is then no part of the email's identity. */
+    static boolean isStateField(HeaderField field) {
+        if (field.hasName("Status")) {
+            return STATUS.matcher(field.getValue()).matches();
+        }
+        return field.hasName("X-Status")
+                ? EXTENDED_STATUS.matcher(field.getValue()).matches()
+                : OTHER_STATE_FIELDS.stream().anyMatch(field::hasName);
     }
 
     private static String getText(HeaderBlock headers, String name) {

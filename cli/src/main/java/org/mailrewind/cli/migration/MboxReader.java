@@ -1,10 +1,13 @@
 package org.mailrewind.cli.migration;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Map.entry;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -13,6 +16,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,9 +30,30 @@ import org.mailrewind.model.FolderNames;
 
 /** Reads an mbox file as one folder. */
 public final class MboxReader {
-    /** These headers hold a mail client's state, so they are no part of a message's identity. */
-    private static final Pattern STATE_HEADERS = Pattern.compile(
-            "(?mi)^(?:(?:X-)?Status|X-Keywords|X-UID|X-IMAPbase|X-Mozilla-(?:Status2?|Keys)|Content-Length|Lines):.*\r\n");
+    /** The UIDVALIDITY and the last UID, which keywords may follow. */
+    private static final Pattern FOLDER_COUNTERS = Pattern.compile("(?s)\\d+ +\\d+(?:\\s.*)?");
+
+    /** The zones of RFC 5322, and others whose names have one common meaning. */
+    private static final Map<Integer, List<String>> ZONES_BY_OFFSET_HOURS = Map.ofEntries(
+            entry(-10, List.of("HST")),
+            entry(-9, List.of("AKST")),
+            entry(-8, List.of("PST", "AKDT")),
+            entry(-7, List.of("MST", "PDT")),
+            entry(-6, List.of("CST", "MDT")),
+            entry(-5, List.of("EST", "CDT")),
+            entry(-4, List.of("EDT")),
+            entry(0, List.of("UT", "UTC", "GMT", "WET")),
+            entry(1, List.of("CET", "MET", "MEZ", "BST", "WEST", "WET DST")),
+            entry(2, List.of("CEST", "MEST", "MESZ", "EET", "MET DST")),
+            entry(3, List.of("EEST", "EET DST")),
+            entry(9, List.of("JST", "KST")),
+            entry(10, List.of("AEST")),
+            entry(11, List.of("AEDT")),
+            entry(12, List.of("NZST")),
+            entry(13, List.of("NZDT")));
+
+    private static final Pattern FIELD_BOUNDARY = Pattern.compile("(?<=\n)(?![ \t])");
+    private static final Pattern TRAILING_ZONE = Pattern.compile(" +([A-Z]{2,5})\\s*");
 
     /** Thunderbird's exporters write the year before the time. */
     private static final Pattern YEAR_BEFORE_TIME = Pattern.compile(" (\\d{4}) (\\d\\d:\\d\\d(?::\\d\\d)?)(?: GMT)?");
@@ -45,51 +70,112 @@ public final class MboxReader {
         Instant fileTime = Files.getLastModifiedTime(file).toInstant();
         List<SourceFolder.Message> messages = new ArrayList<>();
         Map<String, Integer> copyCounts = new HashMap<>();
+        List<String> warnings = new ArrayList<>();
         boolean hasLabels = false;
-        for (MboxFile.Entry entry : mbox.listEntries()) {
+        List<MboxFile.Entry> entries = mbox.listEntries();
+        for (int index = 0; index < entries.size(); index++) {
+            MboxFile.Entry entry = entries.get(index);
             byte[] email = mbox.readEmail(entry);
             HeaderBlock headers = HeaderBlock.of(email);
-            // UW-IMAP and Dovecot keep the folder's counters in a first message that they never show.
-            if (messages.isEmpty() && headers.findFirst("X-IMAP") != null) {
+            if (index == 0 && isPseudoMessage(headers)) {
+                warnings.add("the first entry of " + file + " is skipped, because it holds only the folder's counters");
                 continue;
             }
             hasLabels |= headers.findFirst(MboxFlags.LABELS_FIELD) != null;
-            String digest = DigestUtils.sha256Hex(STATE_HEADERS
-                    .matcher(new String(email, ISO_8859_1))
-                    .replaceAll("")
-                    .getBytes(ISO_8859_1));
+            String digest = computeIdentity(email);
+            List<String> losses = new ArrayList<>();
+            List<String> flags = MboxFlags.parse(headers, losses);
+            Instant date = parseSeparatorDate(entry.separator(), losses)
+                    .or(() -> parseHeaderDate(headers))
+                    .orElse(fileTime);
             messages.add(new SourceFolder.Message(
+                    SourceFolder.Origin.MBOX,
                     "mbox:" + digest + ":" + copyCounts.merge(digest, 1, Integer::sum),
                     file + ", message " + (messages.size() + 1),
                     0,
                     null,
-                    MboxFlags.parse(headers),
-                    parseSeparatorDate(entry.separator())
-                            .or(() -> parseHeaderDate(headers))
-                            .orElse(fileTime),
-                    () -> mbox.readEmail(entry)));
+                    flags,
+                    date,
+                    List.copyOf(losses),
+                    new EntryReader(mbox, entry)));
         }
-        List<String> warnings = messages.isEmpty()
-                ? List.of(file + " holds no messages")
-                : hasLabels ? List.of(LABELS_WARNING) : List.of();
-        return new SourceFolder(FolderNames.validate(folderName), 0, 0, true, messages, warnings);
+        if (messages.isEmpty()) {
+            warnings.add(file + " holds no messages");
+        } else if (hasLabels) {
+            warnings.add(LABELS_WARNING);
+        }
+        return new SourceFolder(
+                FolderNames.validate(folderName), SourceFolder.Kind.PRESENT, 0, 0, true, messages, warnings);
     }
 
-    /** The date is in UTC unless it has an offset. */
-    private static Optional<Instant> parseSeparatorDate(String separator) {
-        Matcher date = MboxFile.SEPARATOR_DATE.matcher(
-                YEAR_BEFORE_TIME.matcher(separator).replaceFirst(" $2 $1 "));
+    private record EntryReader(MboxFile mbox, MboxFile.Entry entry) implements SourceFolder.ContentReader {
+        @Override
+        public byte[] readEmail() {
+            return mbox.readEmail(entry);
+        }
+
+        /** That release unquoted the lines of an email with a Content-Length too. */
+        @Override
+        public Optional<byte[]> findReleasedVariant(byte[] email) {
+            return entry.quoted()
+                    ? Optional.empty()
+                    : Optional.of(MboxFile.unquoteText(new String(email, ISO_8859_1))
+                                    .getBytes(ISO_8859_1))
+                            .filter(unquoted -> unquoted.length != email.length);
+        }
+    }
+
+    /** UW-IMAP and Dovecot keep the folder's counters in a first message that they never show. */
+    private static boolean isPseudoMessage(HeaderBlock headers) {
+        String counters = headers.findText("X-IMAP");
+        return counters != null && FOLDER_COUNTERS.matcher(counters).matches() && headers.findFirst("Received") == null;
+    }
+
+    /** Returns the digest of {@code email} without the header fields that hold a mail client's state. */
+    private static String computeIdentity(byte[] email) {
+        int headerBytes = HeaderBlock.findEnd(ByteBuffer.wrap(email));
+        MessageDigest digest = DigestUtils.getSha256Digest();
+        for (String text : FIELD_BOUNDARY.split(new String(email, 0, headerBytes, ISO_8859_1), 0)) {
+            byte[] field = text.getBytes(ISO_8859_1);
+            if (HeaderBlock.of(field).streamFields().noneMatch(MboxFlags::isStateField)) {
+                digest.update(field);
+            }
+        }
+        digest.update(email, headerBytes, email.length - headerBytes);
+        return HexFormat.of().formatHex(digest.digest());
+    }
+
+    /** The date is in UTC unless it has a zone. An unknown zone is added to {@code losses}. */
+    private static Optional<Instant> parseSeparatorDate(String separator, List<String> losses) {
+        String line = YEAR_BEFORE_TIME.matcher(separator).replaceFirst(" $2 $1 ");
+        Matcher date = MboxFile.SEPARATOR_DATE.matcher(line);
         if (!date.find()) {
             return Optional.empty();
         }
-        String offset = date.group(4) != null ? date.group(4) : date.group(6);
+        Matcher trailingZone = TRAILING_ZONE.matcher(line.substring(date.end()));
+        String zone = date.group(6) != null ? date.group(6) : date.group(4);
+        if (zone == null) {
+            zone = trailingZone.matches() ? trailingZone.group(1) : "UTC";
+        }
         String text = String.join(" ", date.group(1), date.group(2), date.group(3), date.group(5));
         try {
-            return Optional.of(
-                    LocalDateTime.parse(text, DATE).toInstant(offset == null ? ZoneOffset.UTC : ZoneOffset.of(offset)));
+            return Optional.of(LocalDateTime.parse(text, DATE).toInstant(parseZone(zone, losses)));
         } catch (DateTimeException _) {
             return Optional.empty();
         }
+    }
+
+    private static ZoneOffset parseZone(String zone, List<String> losses) {
+        if (!Character.isLetter(zone.charAt(0))) {
+            return ZoneOffset.of(zone);
+        }
+        for (Map.Entry<Integer, List<String>> zones : ZONES_BY_OFFSET_HOURS.entrySet()) {
+            if (zones.getValue().contains(zone)) {
+                return ZoneOffset.ofHours(zones.getKey());
+            }
+        }
+        losses.add("its date is read as UTC, because the time zone " + zone + " is unknown or ambiguous");
+        return ZoneOffset.UTC;
     }
 
     private static Optional<Instant> parseHeaderDate(HeaderBlock headers) {

@@ -1,10 +1,13 @@
 package org.mailrewind.cli.migration;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,10 +17,12 @@ import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.mailrewind.cli.migration.MailboxInventory.Item;
 import org.mailrewind.cli.migration.SourceFolder.Message;
+import org.mailrewind.cli.migration.SourceFolder.Origin;
 
 /**
  * Pairs source messages with stored messages that have the same bytes. Each stored message is used once, so identical
- * copies keep their number.
+ * copies keep their number. The outdated files of a repeated export are missing only if their email is missing
+ * altogether.
  */
 final class MessageMatcher {
     /**
@@ -28,7 +33,7 @@ final class MessageMatcher {
             List.of(item -> List.of(item.folder(), item.uid()), Item::folder, Item::emailId);
 
     /** A source message, described as the stored message that it would be. */
-    private record Source(Message message, Item item, String digest) {}
+    private record Source(Message message, Item item, String digest, boolean releasedVariant) {}
 
     private record Key(Object criterion, String digest) {}
 
@@ -38,28 +43,56 @@ final class MessageMatcher {
      * @param existing the folder that holds each paired source message
      * @param pairedCopies for an unpaired message, the paired ones of its folder with the same bytes, of which any may
      *     be the one that is really missing. Identical messages share one queue.
+     * @param superseded the outdated files whose email another file or a stored message represents
      */
-    record Matches(Map<Message, String> existing, Map<Message, Deque<Message>> pairedCopies) {}
+    record Matches(Map<Message, String> existing, Map<Message, Deque<Message>> pairedCopies, Set<Message> superseded) {}
 
     private MessageMatcher() {}
 
-    static Matches matchMessages(List<SourceFolder> folders, MailboxInventory inventory)
+    /** @param usedFolders the names of the destination's folders that have messages */
+    static Matches matchMessages(List<SourceFolder> folders, Set<String> usedFolders, MailboxInventory inventory)
             throws IOException, InterruptedException {
-        List<String> usedFolders = inventory.listUsedFolders();
-        List<Source> sources = readSources(folders, Set.copyOf(usedFolders));
+        List<Source> sources = readSources(folders, usedFolders);
         Set<String> sourceFolders = collectValues(sources, Item::folder);
         Set<Long> sizes = collectValues(sources, Item::sizeBytes);
         boolean isExport = sources.stream().anyMatch(source -> source.message().exportedEmailId() != null);
-        List<Item> candidates = new ArrayList<>();
-        for (String folder : usedFolders) {
-            if (isExport || sourceFolders.contains(folder)) {
-                inventory.listItems(folder).stream()
-                        .filter(item -> sizes.contains(item.sizeBytes()))
-                        .forEach(candidates::add);
+        Map<Item, String> storedDigests = inventory.fetchDigests(
+                folder -> isExport || sourceFolders.contains(folder), item -> sizes.contains(item.sizeBytes()));
+        Set<Message> superseded = findSuperseded(sources, storedDigests);
+        List<Source> current = sources.stream()
+                .filter(source -> !source.message().origin().isOutdated())
+                .sorted(Comparator.comparing(Source::releasedVariant))
+                .toList();
+        Map<Message, String> existing = pairMessages(current, storedDigests);
+        List<Source> exact =
+                current.stream().filter(source -> !source.releasedVariant()).toList();
+        return new Matches(existing, findPairedCopies(exact, existing.keySet()), superseded);
+    }
+
+    /**
+     * Here an email is its bytes and date, which a restoration keeps although it changes the id. One file represents it,
+     * or all the copies that the mailbox held when it was deleted.
+     */
+    private static Set<Message> findSuperseded(List<Source> sources, Map<Item, String> storedDigests) {
+        Set<Key> storedEmails = new HashSet<>();
+        storedDigests.forEach((item, digest) -> storedEmails.add(new Key(item.dateSeconds(), digest)));
+        Map<Key, Message> representatives = new HashMap<>();
+        Set<Message> superseded = new HashSet<>();
+        for (Source source : sources.stream()
+                .sorted(Comparator.comparing(source -> source.message().origin()))
+                .toList()) {
+            Message message = source.message();
+            Key email = new Key(source.item().dateSeconds(), source.digest());
+            Message first = representatives.putIfAbsent(email, message);
+            boolean isMissingCopy = first == null
+                    || (first.origin() == Origin.DELETED_EXPORT
+                            && message.origin() == Origin.DELETED_EXPORT
+                            && Objects.equals(first.exportedEmailId(), message.exportedEmailId()));
+            if (message.origin().isOutdated() && (storedEmails.contains(email) || !isMissingCopy)) {
+                superseded.add(message);
             }
         }
-        Map<Message, String> existing = pairMessages(sources, inventory.fetchDigests(candidates));
-        return new Matches(existing, findPairedCopies(sources, existing.keySet()));
+        return superseded;
     }
 
     private static Map<Message, Deque<Message>> findPairedCopies(List<Source> sources, Set<Message> paired) {
@@ -97,21 +130,26 @@ final class MessageMatcher {
         return existing;
     }
 
-    /** Reads only the messages that can have a match, so an import into an empty mailbox reads none. */
+    /** Reads only the messages that can have a match, so an import into an empty mailbox reads few or none. */
     private static List<Source> readSources(List<SourceFolder> folders, Set<String> usedFolders) {
+        Set<Instant> outdatedDates = folders.stream()
+                .flatMap(folder -> folder.messages().stream())
+                .filter(message -> message.origin().isOutdated())
+                .map(Message::internalDate)
+                .collect(Collectors.toSet());
         List<Source> sources = new ArrayList<>();
         for (SourceFolder folder : folders) {
             String name = folder.name();
             for (Message message : folder.messages()) {
-                if (usedFolders.contains(name) || (message.exportedEmailId() != null && !usedFolders.isEmpty())) {
+                if (usedFolders.contains(name)
+                        || (message.exportedEmailId() != null && !usedFolders.isEmpty())
+                        || outdatedDates.contains(message.internalDate())) {
                     try {
                         byte[] email = message.content().readEmail();
-                        Item item = new Item(
-                                name,
-                                message.uid(),
-                                Objects.requireNonNullElse(message.exportedEmailId(), ""),
-                                email.length);
-                        sources.add(new Source(message, item, DigestUtils.sha256Hex(email)));
+                        sources.add(describeSource(name, message, email, false));
+                        message.content()
+                                .findReleasedVariant(email)
+                                .ifPresent(variant -> sources.add(describeSource(name, message, variant, true)));
                     } catch (IOException _) {
                         // The message counts as missing, so its import reports the error.
                     }
@@ -119,6 +157,16 @@ final class MessageMatcher {
             }
         }
         return sources;
+    }
+
+    private static Source describeSource(String folder, Message message, byte[] email, boolean releasedVariant) {
+        Item item = new Item(
+                folder,
+                message.uid(),
+                Objects.requireNonNullElse(message.exportedEmailId(), ""),
+                email.length,
+                message.internalDate().getEpochSecond());
+        return new Source(message, item, DigestUtils.sha256Hex(email), releasedVariant);
     }
 
     private static <T> Set<T> collectValues(List<Source> sources, Function<Item, T> getter) {

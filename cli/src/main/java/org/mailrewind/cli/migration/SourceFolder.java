@@ -3,6 +3,7 @@ package org.mailrewind.cli.migration;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,15 +11,40 @@ import org.jspecify.annotations.Nullable;
  *
  * @param uidValidity 0 if the source has no UIDs
  * @param messages those with a UID first, in ascending order
- * @param warnings what the source has and the import does not keep
+ * @param warnings what the source has and the import does not keep, or why an {@link Kind#UNREADABLE} folder is so
  */
 public record SourceFolder(
         String name,
+        Kind kind,
         long uidValidity,
         long uidNext,
         boolean subscribed,
         List<Message> messages,
         List<String> warnings) {
+    /** What the source has under the folder's name. */
+    public enum Kind {
+        PRESENT,
+        /** The files of an exported folder that has since been deleted or renamed. */
+        REMOVED,
+        /** A subscription without a folder. */
+        SUBSCRIPTION,
+        UNREADABLE
+    }
+
+    /** Where a message comes from. The Maildir's kinds are in the order in which they represent their email. */
+    public enum Origin {
+        MBOX,
+        MAILDIR,
+        /** An exported file whose email has since left the mailbox. */
+        DELETED_EXPORT,
+        /** Another exported file that its folder's UID list lacks, mostly because the message has moved. */
+        STALE_EXPORT;
+
+        boolean isOutdated() {
+            return this == DELETED_EXPORT || this == STALE_EXPORT;
+        }
+    }
+
     /**
      * A message to import.
      *
@@ -26,18 +52,26 @@ public record SourceFolder(
      * @param location names the message in an error
      * @param uid 0 if it has none
      * @param exportedEmailId the id of its email, if {@code mailbox export} wrote the message
+     * @param losses what the source has of its flags or date and the import does not keep
      */
     public record Message(
+            Origin origin,
             String sourceId,
             String location,
             long uid,
             @Nullable String exportedEmailId,
             List<String> flags,
             Instant internalDate,
+            List<String> losses,
             ContentReader content) {}
 
     /** Reads an email on demand, in its wire form. */
     public interface ContentReader {
         byte[] readEmail() throws IOException;
+
+        /** Returns what release 0.1.0 imported instead of {@code email}, if that differs. */
+        default Optional<byte[]> findReleasedVariant(byte[] email) {
+            return Optional.empty();
+        }
     }
 }

@@ -172,7 +172,9 @@ class SourceReadersTest {
                 "From - Tue Mar 04 2025 10:20:30 | 2025-03-04T10:20:30Z",
                 "From - Tue Mar 04 2025 10:20:30 GMT+0100 (CET) | 2025-03-04T09:20:30Z",
                 "From Åsa@t.example Thu Feb  3 04:05:06 2011 | 2011-02-03T04:05:06Z",
-                "From ann at t.example  Thu Feb  3 4:05 MET DST 2011 | 2011-02-03T04:05:00Z",
+                "From ann at t.example  Thu Feb  3 4:05 MET DST 2011 | 2011-02-03T02:05:00Z",
+                "From ann@t.example Mon Jan  4 10:00:00 EST 2021 | 2021-01-04T15:00:00Z",
+                "From ann@t.example Mon Jan  4 10:00:00 2021 PDT | 2021-01-04T17:00:00Z",
                 "From ann@t.example 2020-01-01T00:00:00Z | 2020-01-01T00:00:00Z",
                 "From - Wed, 1 Jan 2020 00:00:00 GMT | 2020-01-01T00:00:00Z",
                 "From ann@t.example | 2020-01-01T00:00:00Z",
@@ -225,6 +227,98 @@ class SourceReadersTest {
                 .extracting(Message::flags)
                 .containsExactly(List.of("\\Seen", "\\Flagged", "Sent", "Tax,_old"), List.of("B&APw-ro"));
         assertThat(folder.warnings()).singleElement().asString().contains("X-Gmail-Labels");
+    }
+
+    @Test
+    void anUnknownZoneAndAnInvalidKeywordAreLosses() throws IOException {
+        assertThat(readMbox("From a Mon Jan  4 10:00:00 IST 2021\nX-Keywords: a(b\n\n")
+                        .getFirst()
+                        .losses())
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "X-Status: Delivered; Status: APPROVED | ''",
+                "X-Mozilla-Status: 0000; X-Status: D | ''",
+                "X-Gmail-Labels: Unread; Status: RO; X-Mozilla-Status: 0008 | ''",
+                "Received: by a; X-Mozilla-Status: 0008; Status: RO | \\Seen",
+                "Status: APPROVED; X-Status: DATA; Status: R | \\Seen",
+                "X-Keywords: \\Deleted | ''",
+                "Status: O; X-Status: D | \\Deleted",
+                "X-UID: 1; X-Keywords: a,b | a,b"
+            })
+    void onlyTheMailClientsFieldsSetFlags(String fields, String expectedFlags) throws IOException {
+        Message message =
+                readMbox(SEPARATOR + fields.replace("; ", "\n") + "\n\nbody\n").getFirst();
+        assertThat(String.join(" ", message.flags())).isEqualTo(expectedFlags);
+    }
+
+    @Test
+    void onlyAFirstEntryWithCountersIsAPseudoMessage() throws IOException {
+        String pseudoMessage = SEPARATOR + "X-IMAP: 1600000000 0000000002 work\n\n";
+        String email = SEPARATOR + "X-IMAP: gateway.example.org\n\n";
+        assertThat(readMbox(pseudoMessage + email + pseudoMessage)).hasSize(2);
+        assertThat(readMbox(email + email)).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "X-Keywords: a;\tb;;text | X-Keywords: a;\tc;;text | true",
+                "X-Gmail-Labels: Unread;;text | X-Gmail-Labels: Opened;;text | true",
+                "Subject: a;;Status: R | Subject: a;;Status: O | false",
+                "Status: APPROVED;;text | Status: REJECTED;;text | false"
+            })
+    void anMboxSourceIdIgnoresExactlyTheStateFields(String first, String second, boolean expectedEqual)
+            throws IOException {
+        String firstId =
+                readMbox(SEPARATOR + first.replace(';', '\n') + "\n").getFirst().sourceId();
+        String secondId = readMbox(SEPARATOR + second.replace(';', '\n') + "\n")
+                .getFirst()
+                .sourceId();
+        assertThat(firstId.equals(secondId)).isEqualTo(expectedEqual);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Subject: a\n\nbody\n", "BZh: a\r\n\r\n", "\1X: a\r\n\r\n"})
+    void anExportedFileIsReadExactlyAndRefusedIfTruncated(String email) throws IOException {
+        String name = "cur/-2208988800.E1U1.mailrewind,S=" + email.length() + ":2,";
+        writeFile(name, email);
+        Message message =
+                MaildirReader.readFolders(directory).getFirst().messages().getFirst();
+        assertThat(readText(message)).isEqualTo(email);
+        assertThat(message.internalDate()).isEqualTo(Instant.parse("1900-01-01T00:00:00Z"));
+
+        writeFile(name, "To: a");
+        assertThatThrownBy(message.content()::readEmail).hasMessageContaining("was exported with");
+    }
+
+    @Test
+    void brokenLinksAreReportedInsteadOfSkipped() throws IOException {
+        writeFile("cur/a", "Subject: a\n\n");
+        for (String name : List.of("cur/b", ".Archive", ".dovecot.sieve")) {
+            Files.createSymbolicLink(directory.resolve(name), directory.resolve("unmounted"));
+        }
+        List<SourceFolder> folders = MaildirReader.readFolders(directory);
+        assertThat(folders)
+                .extracting(SourceFolder::name, SourceFolder::kind)
+                .containsExactly(
+                        tuple("INBOX", SourceFolder.Kind.PRESENT), tuple("Archive", SourceFolder.Kind.UNREADABLE));
+        assertThat(folders.getFirst().messages()).hasSize(2);
+        assertThatThrownBy(folders.getFirst().messages().getFirst().content()::readEmail)
+                .isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void theOnlyMailDirectoryOfAHomeDirectoryIsTheInbox() throws IOException {
+        writeFile("mail/cur/a", "Subject: a\n\n");
+        assertThat(MaildirReader.readFolders(directory))
+                .extracting(SourceFolder::name)
+                .containsExactly("INBOX");
     }
 
     @Test
