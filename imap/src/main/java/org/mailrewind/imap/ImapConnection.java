@@ -122,7 +122,11 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.debug("Closing the IMAP connection from {}: {}", getClientAddress(), cause.toString());
+        // The message of a TLS error can hold the received bytes, and so a password.
+        LOG.debug(
+                "Closing the IMAP connection from {}: {}",
+                getClientAddress(),
+                cause.getClass().getName());
         channel.close();
     }
 

@@ -133,7 +133,8 @@ public final class MemoryBudget {
             return sizeBytes;
         }
 
-        long getMaxSizeBytes() {
+        /** See {@link #getMaxReservationBytes}. */
+        public long getMaxSizeBytes() {
             return getMaxReservationBytes();
         }
 

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -124,8 +125,13 @@ final class ServerConnection extends FrameDecoder {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (!(cause instanceof IOException)) {
-            LOG.warn("Closing the RPC connection from {}: {}", channel.remoteAddress(), cause.toString());
+            LOG.warn("Closing the RPC connection from {}: {}", channel.remoteAddress(), describeFailure(cause));
         }
         channel.close();
+    }
+
+    /** The message for plaintext on a TLS port is a dump of the received bytes, which may hold a password. */
+    static String describeFailure(Throwable failure) {
+        return failure.getCause() instanceof NotSslRecordException ? "the peer does not use TLS" : failure.toString();
     }
 }

@@ -8,12 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * A TLS context that follows its PEM files: a handshake after they change uses the new content. While the files are
@@ -21,6 +23,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReloadingTlsContext implements Supplier<SslContext> {
     private static final Logger LOG = LoggerFactory.getLogger(ReloadingTlsContext.class);
+
+    /** A change of a file's mode or owner, or the end of an I/O error, leaves its modification time as it is. */
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
     private interface ContextFactory {
         SslContextBuilder createBuilder(Identity identity) throws IOException;
@@ -32,6 +37,8 @@ public final class ReloadingTlsContext implements Supplier<SslContext> {
     private final ContextFactory factory;
     private List<FileTime> modificationTimes;
     private Loaded loaded;
+    private boolean hasLoadFailed;
+    private long lastLoadNanos;
 
     private ReloadingTlsContext(List<Path> files, ContextFactory factory) throws IOException {
         this.files = files;
@@ -68,15 +75,21 @@ public final class ReloadingTlsContext implements Supplier<SslContext> {
 
     @Override
     public synchronized SslContext get() {
+        boolean isRetry = false;
         try {
             List<FileTime> currentTimes = readModificationTimes();
-            if (!currentTimes.equals(modificationTimes)) {
+            boolean hasChanged = !currentTimes.equals(modificationTimes);
+            isRetry = !hasChanged && hasLoadFailed && System.nanoTime() - lastLoadNanos >= RETRY_INTERVAL.toNanos();
+            if (hasChanged || isRetry) {
                 modificationTimes = currentTimes;
+                lastLoadNanos = System.nanoTime();
+                hasLoadFailed = true;
                 loaded = loadContext();
+                hasLoadFailed = false;
                 LOG.info("Reloaded {}, valid until {}", files.getFirst(), loaded.expiry());
             }
         } catch (IOException e) {
-            LOG.warn("Keeping the previous certificate: {}", e.toString());
+            LOG.atLevel(isRetry ? Level.DEBUG : Level.WARN).log("Keeping the previous certificate: {}", e.toString());
         }
         return loaded.context();
     }

@@ -125,6 +125,21 @@ class ListenerTest {
     }
 
     @Test
+    void failedLoadIsRetriedWithoutANewModificationTime() throws IOException, InterruptedException {
+        Listener listener = bind(PLAIN.withTls(TlsMode.IMPLICIT, createServerContext()));
+        issueCertificate(authority, "renewed");
+        Files.writeString(directory.resolve("unreadable.key"), "");
+        replaceFile("renewed.crt", "server.crt");
+        replaceFile("unreadable.key", "server.key");
+        assertThat(readServerName(listener)).isEqualTo("CN=server");
+
+        replaceFile("renewed.key", "server.key");
+        Thread.sleep(1100);
+
+        assertThat(readServerName(listener)).isEqualTo("CN=renewed");
+    }
+
+    @Test
     void mutualTlsAdmitsOnlyCertificatesOfItsAuthority() throws IOException {
         Listener listener = bind(PLAIN.withTls(
                 TlsMode.IMPLICIT,

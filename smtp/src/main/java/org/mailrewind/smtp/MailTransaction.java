@@ -2,12 +2,14 @@ package org.mailrewind.smtp;
 
 import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailSpool;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.smtp.RecipientResolver.Recipient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,18 +18,27 @@ import org.slf4j.LoggerFactory;
 final class MailTransaction implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MailTransaction.class);
 
+    /** A recipient's objects, and its share of the delivery's, without the characters of its addresses. */
+    private static final int RECIPIENT_OVERHEAD_BYTES = 512;
+
+    /** Belongs to the connection, so that a spent budget still lets mail with a few recipients through. */
+    private static final int UNRESERVED_ENVELOPE_BYTES = 16 * 1024;
+
     private final ServerContext server;
     private final PathArgument sender;
     private final long declaredSizeBytes;
     private final List<Recipient> recipients = new ArrayList<>();
     private final EmailSpool spool;
     private final MessageDigest digest;
+    private final MemoryBudget.Reservation envelopeMemory;
+    private long envelopeBytes;
     private int reservedHeapBytes;
     private boolean hasDeferredRecipient;
     private boolean chunked;
     private @Nullable Reply refusal;
 
-    MailTransaction(ServerContext server, PathArgument sender, long declaredSizeBytes) {
+    MailTransaction(ServerContext server, InetAddress client, PathArgument sender, long declaredSizeBytes) {
+        envelopeMemory = MemoryBudget.PROCESS.openReservation(client);
         this.server = server;
         this.sender = sender;
         this.declaredSizeBytes = declaredSizeBytes;
@@ -48,8 +59,20 @@ final class MailTransaction implements AutoCloseable {
         return declaredSizeBytes;
     }
 
-    void addRecipient(Recipient recipient) {
+    /** Returns false if the memory budget cannot hold another recipient. */
+    boolean tryAddRecipient(Recipient recipient) {
+        // The delivery copies each address into a trace field, a tag and a request.
+        long newBytes = envelopeBytes
+                + RECIPIENT_OVERHEAD_BYTES
+                + 8L
+                        * (recipient.envelopeAddress().length()
+                                + recipient.mailbox().length());
+        if (!envelopeMemory.tryCover(newBytes - UNRESERVED_ENVELOPE_BYTES)) {
+            return false;
+        }
+        envelopeBytes = newBytes;
         recipients.add(recipient);
+        return true;
     }
 
     /** One element per accepted RCPT; several may name one mailbox. */
@@ -78,7 +101,7 @@ final class MailTransaction implements AutoCloseable {
         if (refusal == null) {
             refusal = spoolContent(content);
             if (refusal != null) {
-                close();
+                releaseContent();
             }
         }
     }
@@ -124,6 +147,11 @@ final class MailTransaction implements AutoCloseable {
     /** Idempotent. */
     @Override
     public void close() {
+        releaseContent();
+        envelopeMemory.close();
+    }
+
+    private void releaseContent() {
         releaseHeapBudget();
         spool.close();
     }

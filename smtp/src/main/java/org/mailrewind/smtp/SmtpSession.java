@@ -20,6 +20,8 @@ final class SmtpSession {
     private static final int MAX_CONCURRENT_RECIPIENT_CHECKS = 128;
     private static final Refusal TOO_MANY_RECIPIENTS = new Refusal(
             new Reply(452, "4.5.3 At most " + MAX_RECIPIENT_COUNT + " recipients; send the rest in a new transaction"));
+    private static final Refusal NO_MEMORY_FOR_RECIPIENT =
+            new Refusal(new Reply(452, "4.5.3 No memory for further recipients; send the rest in a new transaction"));
     private static final int MAX_CLIENT_NAME_LENGTH = 255;
     private static final Pattern UNSAFE_NAME_CHARACTER = Pattern.compile("[^A-Za-z0-9._:\\[\\]-]");
     private static final Pattern SIZE_VALUE = Pattern.compile("[0-9]{1,20}");
@@ -125,7 +127,7 @@ final class SmtpSession {
                 default -> checkParameter(false);
             }
         }
-        transaction = new MailTransaction(server, sender, sizeBytes);
+        transaction = new MailTransaction(server, connection.getClientAddress(), sender, sizeBytes);
         handler.send(Reply.SENDER_OK);
     }
 
@@ -187,8 +189,11 @@ final class SmtpSession {
             when !handler.tryAdmitEmail(recipient.getMailboxId()) ->
                 answerRecipient(current, new Refusal(Reply.UNAVAILABLE));
             case Recipient recipient -> {
-                current.addRecipient(recipient);
-                handler.send(Reply.RECIPIENT_OK);
+                if (current.tryAddRecipient(recipient)) {
+                    handler.send(Reply.RECIPIENT_OK);
+                } else {
+                    answerRecipient(current, NO_MEMORY_FOR_RECIPIENT);
+                }
             }
             case Refusal refusal -> {
                 current.recordRecipientRefusal(refusal.reply());

@@ -7,6 +7,7 @@ import static org.mailrewind.client.proto.MailboxRequest.OperationCase.UPLOAD_CH
 import static org.mailrewind.smtp.SmtpDialect.LMTP;
 import static org.mailrewind.smtp.SmtpDialect.SMTP;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MemoryBudget;
 
 /** The requests of a transaction with many recipients run concurrently, and upload its body once per shard. */
 class ManyRecipientsTest extends SmtpFixture {
@@ -51,6 +53,26 @@ class ManyRecipientsTest extends SmtpFixture {
         assertThat(shards.listRequests(DELIVER))
                 .extracting(MailboxRequest::getAddress)
                 .containsExactly("alice@example.com", "bob@example.com");
+    }
+
+    @Test
+    void spentBudgetDefersFurtherRecipientsAndKeepsTheFirst() throws Exception {
+        String recipient = "RCPT TO:<alice+" + "t".repeat(800) + "@example.com>";
+        SmtpTestClient client = openSession(LMTP).send(MAIL).expect("250");
+        List<MemoryBudget.Reservation> reservations = new ArrayList<>();
+        try {
+            for (long sizeBytes = 1L << 30; sizeBytes >= 1024; ) {
+                reservations.add(MemoryBudget.PROCESS.openReservation(new Object()));
+                sizeBytes /= reservations.getLast().tryGrow(sizeBytes) ? 1 : 2;
+            }
+            client.send(recipient, recipient, recipient).expect("250", "250", "452");
+        } finally {
+            reservations.forEach(MemoryBudget.Reservation::close);
+        }
+        client.send(recipient).expect("250");
+        assertThat(MemoryBudget.PROCESS.getReservedBytes()).isPositive();
+        client.send("RSET").expect("250");
+        assertThat(MemoryBudget.PROCESS.getReservedBytes()).isZero();
     }
 
     @Test

@@ -111,7 +111,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.debug("Closing the admin connection from {}: {}", clientAddress, cause.toString());
+        // The message of a TLS error can hold the received bytes, and so a token.
+        LOG.debug(
+                "Closing the admin connection from {}: {}",
+                clientAddress,
+                cause.getClass().getName());
         context.close();
     }
 

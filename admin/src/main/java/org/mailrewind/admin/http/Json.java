@@ -13,11 +13,13 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and parses JSON trees. */
@@ -27,6 +29,9 @@ public final class Json {
 
     private static final int MAX_DOCUMENT_BYTES = 16 << 20;
     private static final int TREE_BYTES_PER_TOKEN = 64;
+
+    /** Small responses, such as a status, pass while the memory budget is spent. */
+    private static final int UNRESERVED_LINE_BYTES = 64 * 1024;
 
     private static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
@@ -74,14 +79,29 @@ public final class Json {
         return text.isEmpty() ? null : text;
     }
 
-    /** Returns {@code tree} as one line of UTF-8. */
-    static ByteString formatLine(JsonNode tree) {
+    /**
+     * Returns {@code tree} as one line of UTF-8.
+     *
+     * @param memory gets the size of the line beyond {@link #UNRESERVED_LINE_BYTES}, piece by piece, and may throw
+     */
+    static ByteString formatLine(JsonNode tree, LongConsumer memory) {
+        ByteString.Output line = ByteString.newOutput();
+        OutputStream meteredLine = new FilterOutputStream(line) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                if (line.size() + length > UNRESERVED_LINE_BYTES) {
+                    // The output's buffers grow by half of its size.
+                    memory.accept(length * 3L / 2);
+                }
+                line.write(bytes, offset, length);
+            }
+        };
         try {
-            return UnsafeByteOperations.unsafeWrap(MAPPER.writeValueAsBytes(tree))
-                    .concat(LINE_END);
-        } catch (JsonProcessingException e) {
-            throw new UncheckedIOException(e);
+            MAPPER.writeValue(meteredLine, tree);
+        } catch (IOException e) {
+            throw e.getCause() instanceof ApiException refusal ? refusal : new UncheckedIOException(e);
         }
+        return line.toByteString().concat(LINE_END);
     }
 
     /** Returns a bound on the heap that the nodes of a parsed body take, without the text in them. */

@@ -65,6 +65,19 @@ public record Request(
         }
     }
 
+    /**
+     * Like {@link #reserveMemory}, for a part of a response whose size stored data decides. It never counts for less
+     * than its size, and a response that no budget could hold is refused for good.
+     */
+    public void reserveResponseMemory(long extraBytes) {
+        if (memory.getSizeBytes() + extraBytes > memory.getMaxSizeBytes()) {
+            throw new ApiException(
+                    ApiException.Code.TOO_LARGE,
+                    "the response would exceed the node's memory budget; use a lower limit");
+        }
+        reserveMemory(extraBytes);
+    }
+
     /** Parses the body as a JSON object with no other fields than {@code names}. An empty body has no fields. */
     public Fields readFields(String... names) {
         return new Fields(body.isEmpty() ? Json.createObject() : Json.parseObject(body), List.of(names));

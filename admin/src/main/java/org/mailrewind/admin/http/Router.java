@@ -83,7 +83,11 @@ public final class Router {
 
     /** Adds a JSON endpoint below {@link #API_PREFIX}. */
     public void addEndpoint(String method, String path, Access access, Handler<JsonNode> handler) {
-        addRoute(method, API_PREFIX + path, access, request -> Response.ofJson(200, handler.handle(request)));
+        addRoute(
+                method,
+                API_PREFIX + path,
+                access,
+                request -> Response.ofJson(200, handler.handle(request), request::reserveResponseMemory));
     }
 
     /** Adds a GET endpoint that a read-only token may call. */

@@ -37,6 +37,16 @@ public record DeliveryRoutes(Backend backend) {
     private static final int MAX_BUCKET_COUNT = 10_080;
     private static final int MAX_TRACE_COUNT = 10_000;
     private static final int MAX_TRACE_COUNT_PER_CALL = 500;
+
+    private static final int MEMORY_PER_DELIVERY_KEY = 512;
+
+    /** Covers a trace with fields of the largest size until its call has returned. */
+    private static final int MEMORY_PER_PENDING_TRACE = 32 * 1024;
+
+    /** A parsed trace or event and its JSON nodes, without their text. */
+    private static final int MEMORY_PER_TRACE_RECORD = 1536;
+
+    private static final int MEMORY_PER_TRACE_BYTE = 4;
     /** Such a call has no pages, and may read a mailbox's whole history. */
     private static final Duration TRACE_TIMEOUT = Duration.ofMinutes(1);
 
@@ -107,8 +117,10 @@ public record DeliveryRoutes(Backend backend) {
                 WHOLE_SECOND.matcher(request.findParameter("until").orElse("")).find();
         findUntilMs(request, nowMs).ifPresent(untilMs -> criteria.setUntilMs(untilMs + (endsAtWholeSecond ? 999 : 0)));
 
+        request.reserveResponseMemory(limit * MEMORY_PER_DELIVERY_KEY);
         List<DeliveryKey> newest = findNewestDeliveries(criteria);
-        List<MessageTrace> traces = traceDeliveries(newest.stream().limit(limit).toList());
+        List<MessageTrace> traces =
+                traceDeliveries(request, newest.stream().limit(limit).toList());
         return Json.createObject("messages", Json.toArray(traces, MailJson::describeTrace))
                 .put("truncated", newest.size() > limit);
     }
@@ -133,11 +145,13 @@ public record DeliveryRoutes(Backend backend) {
     }
 
     /** Returns the traces newest first. The shards work in parallel, each on one call at a time. */
-    private List<MessageTrace> traceDeliveries(List<DeliveryKey> keys) {
+    private List<MessageTrace> traceDeliveries(Request request, List<DeliveryKey> keys) {
         List<MessageTrace> traces = new ArrayList<>();
         for (List<DeliveryKey> batch : keys.stream()
                 .gather(Gatherers.windowFixed(MAX_TRACE_COUNT_PER_CALL))
                 .toList()) {
+            long startBytes = request.memory().getSizeBytes();
+            request.reserveResponseMemory((long) batch.size() * MEMORY_PER_PENDING_TRACE);
             List<CompletableFuture<ControlResponse>> calls = new ArrayList<>();
             batch.stream()
                     .collect(Collectors.groupingBy(key -> backend.findShard(key.getAddress())))
@@ -148,10 +162,22 @@ public record DeliveryRoutes(Backend backend) {
                                             .addAllDeliveries(shardKeys)
                                             .setTotalDeliveryCount(keys.size())),
                             TRACE_TIMEOUT)));
-            calls.forEach(call -> traces.addAll(call.join().getTracesList()));
+            List<MessageTrace> batchTraces = calls.stream()
+                    .flatMap(call -> call.join().getTracesList().stream())
+                    .toList();
+            request.memory().shrinkTo(startBytes);
+            request.reserveResponseMemory(batchTraces.stream()
+                    .mapToLong(DeliveryRoutes::estimateSizeBytes)
+                    .sum());
+            traces.addAll(batchTraces);
         }
         traces.sort(Comparator.comparing(MessageTrace::getKey, DeliveryKeys.OLDEST_FIRST.reversed()));
         return traces;
+    }
+
+    private static long estimateSizeBytes(MessageTrace trace) {
+        return (1L + trace.getEventsCount() + trace.getVerdict().getTargetsCount()) * MEMORY_PER_TRACE_RECORD
+                + (long) MEMORY_PER_TRACE_BYTE * trace.getSerializedSize();
     }
 
     /** Returns the mailbox that receives mail for {@code text}. As in SMTP, the whole address precedes its untagged form. */
