@@ -106,12 +106,16 @@ final class Protection {
         if (isVersion1) {
             return addFlag(message, SEEN_ALONE);
         }
-        return isBodyFetched
-                ? markOpened(message)
+        if (isBodyFetched) {
+            return markOpened(message);
+        }
+        // Reading from a cache logs the same verbs as a synchronizer that marks unread mail before deleting it.
+        return version.isAtLeast(RulesVersion.V3)
+                ? message
                 : InteractionFlags.addUndecidedSeen(message, state.getLastUndo(), timeMs);
     }
 
-    /** Decides whether an earlier \Seen was an opening. Every move, copy and deletion calls this first. */
+    /** Decides whether an earlier \Seen under version 2 was an opening. Every move, copy and deletion calls this first. */
     Message decideOpening(Message message, NamedMessage named) {
         if (isVersion1 || !hasFlag(message, UNDECIDED_SEEN)) {
             return message;

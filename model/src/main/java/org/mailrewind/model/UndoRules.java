@@ -124,7 +124,7 @@ public class UndoRules {
                 || (named.getBodyShown() && InteractionFlags.hasAny(message, lastUndo, InteractionFlags.SEEN_ALONE));
     }
 
-    /** Rule 6: whether adding \Seen was an opening, given the next move, copy or deletion {@code elapsedMs} later. */
+    /** Rule 6 in version 2: whether adding \Seen was an opening, given the next move, copy or deletion {@code elapsedMs} later. */
     public boolean confirmsOpening(NamedMessage named, long elapsedMs) {
         return elapsedMs >= MIN_READING_TIME_MS && named.getBodyShown();
     }

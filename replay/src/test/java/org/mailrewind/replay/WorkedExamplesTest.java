@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.HistoryRecord;
 
 /** The examples of docs/undo-rules.md, by number. */
@@ -215,7 +216,23 @@ class WorkedExamplesTest extends ReplayScenario {
     }
 
     @Test
-    void example22CountsReadingFromACache() {
+    void example22DoesNotCountALaterDeletionAsReading() {
+        playExample22();
+        assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
+        assertMessages("INBOX");
+    }
+
+    @Test
+    void example22KeepsTheResultOfVersion2() {
+        playExample22();
+        mailbox.rulesVersion = RulesVersion.V2;
+        assertRecords(repairFilter("INBOX"));
+        mailbox.rulesVersion = RulesVersion.LATEST;
+        assertRecords(repairFilter("INBOX"));
+        assertMessages();
+    }
+
+    private void playExample22() {
         MessageId id = mailbox.deliver("Junk");
         mailbox.log(fetchBody(), id);
         mailbox.log(addFlags("\\Seen"), id);
@@ -223,8 +240,6 @@ class WorkedExamplesTest extends ReplayScenario {
         mailbox.log(moveTo("Trash"), id);
         mailbox.timeMs += 60_000;
         deleteMessage(id);
-        assertRecords(repairFilter("INBOX"));
-        assertMessages();
     }
 
     @Test

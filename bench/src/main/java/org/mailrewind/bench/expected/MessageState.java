@@ -164,6 +164,8 @@ public record MessageState(
 
     /** Adds {@code \Seen} to this message alone, in a session that may have just fetched its body. */
     MessageState markSeen(Folder observed, boolean bodyFetched) {
+        // Only a forwarded verb applies under rules version 2, in which the time until the deletion counts.
+        int undecidedSeen = uidRetired || getLive().folder != observed ? Placement.UNDECIDED_SEEN : 0;
         return mapPlacements(before -> {
             Placement placement = before.reinstate();
             int flags = placement.flags | Flag.SEEN.getBit();
@@ -171,7 +173,7 @@ public record MessageState(
                 return placement.withFlags(flags, placement.marks);
             }
             int gainedSeen = placement.hasFlag(Flag.SEEN) ? 0 : Placement.GAINED_SEEN;
-            Placement seen = placement.withFlags(flags, placement.marks | gainedSeen | Placement.UNDECIDED_SEEN);
+            Placement seen = placement.withFlags(flags, placement.marks | gainedSeen | undecidedSeen);
             return bodyFetched ? seen.markOpened() : seen;
         });
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.bench.incident.Email;
 import org.mailrewind.bench.incident.Filter;
 import org.mailrewind.bench.incident.Flag;
@@ -80,8 +81,8 @@ class ExpectedMailboxTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, true, false", "2000, true, true", "3000, false, true"})
-    void timeUntilTheDeletionDecidesWhetherMarkingWasReading(long deletionMs, boolean mayReturn, boolean mayBeGone) {
+    @ValueSource(longs = {1000, 2000, 3000})
+    void markingWithoutABodyFetchIsNotReadingAfterAnyTime(long deletionMs) {
         for (Folder folder : List.of(Folder.INBOX, Folder.NONE)) {
             ExpectedMailbox expected = new ExpectedMailbox(Filter.FAULTY);
             int index = expected.addMessage(MailKind.MISFILED);
@@ -93,7 +94,7 @@ class ExpectedMailboxTest {
             expected.openUndo();
             expected.finishUndo();
             assertThat(expected.narrow(index, placement -> placement.matches(folder, 0)))
-                    .isEqualTo(folder == Folder.INBOX ? mayReturn : mayBeGone);
+                    .isEqualTo(folder == Folder.INBOX);
         }
     }
 }

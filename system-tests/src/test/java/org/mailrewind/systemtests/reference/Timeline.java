@@ -369,7 +369,7 @@ final class Timeline {
                 markedSeenUnderVersion1.add(key);
             } else if (verb.bodyFetched() && isEnabled(Rule.RULE_6_OPENING_AFTER_BODY_FETCH)) {
                 openMessage(key);
-            } else if (isEnabled(Rule.RULE_6_OPENING_BY_TIME)) {
+            } else if (rulesVersion == 2 && isEnabled(Rule.RULE_6_OPENING_BY_TIME)) {
                 undecidedSeenTimesMs.putIfAbsent(key, entry.timeMs());
             }
         }

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -22,9 +21,6 @@ import org.mailrewind.systemtests.fixture.Transcript;
 
 /** An IMAP session that sends exactly the commands that it is given, since a fetch can change an undo's result. */
 final class ImapUser implements AutoCloseable {
-    /** How often a test plays a history for which {@link #runWithinReadingTime} must return true. */
-    static final int MAX_TIMED_ATTEMPT_COUNT = 5;
-
     private static final Pattern FOLDER = Pattern.compile("\\* LIST \\(.*\\) \"/\" \"?([^\"]+)\"?");
     private static final Pattern UID = Pattern.compile("[( ]UID (\\d+)");
     private static final Pattern EMAIL_ID = Pattern.compile("EMAILID \\(M(\\p{XDigit}+)\\)");
@@ -85,14 +81,6 @@ final class ImapUser implements AutoCloseable {
         for (String command : commands) {
             runCommand(command);
         }
-    }
-
-    /** Returns false if a stall made {@code commands} take so long that rule 6 may count their \Seen as an opening. */
-    boolean runWithinReadingTime(String... commands) throws IOException {
-        long startNanos = System.nanoTime();
-        runCommands(commands);
-        // The limit is 2 s, less a margin for the difference between the nodes' clocks.
-        return System.nanoTime() - startNanos < TimeUnit.MILLISECONDS.toNanos(1900);
     }
 
     List<String> runCommand(String command) throws IOException {

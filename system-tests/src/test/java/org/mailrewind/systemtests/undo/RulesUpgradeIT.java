@@ -14,13 +14,13 @@ import org.junit.jupiter.api.Test;
 import org.mailrewind.systemtests.fixture.PreviousRelease;
 import org.mailrewind.systemtests.fixture.TestCluster;
 
-/** Rule 12, on histories that release 0.1.0 has stored and on which the two versions of the rules disagree. */
+/** Rule 12, on histories that release 0.1.0 has stored and on which its version of the rules disagrees with the latest. */
 class RulesUpgradeIT {
     private static final String DELETE_ALL = "STORE 1:* +FLAGS \\Deleted;EXPUNGE";
     private static final String FAULTY_FILTER = createScript(
             "if header :is \"subject\" \"twice\" { fileinto \"INBOX\"; fileinto \"Archive\"; } else { fileinto \"Junk\"; }");
 
-    /** Semicolons separate the commands. {@code expected} is the result of repairing the filter under version 2. */
+    /** Semicolons separate the commands. {@code expected} is the result of repairing the filter under the latest version. */
     private record History(String subject, int emailCount, String commands, List<String> expected) {}
 
     private static final List<History> HISTORIES = List.of(
@@ -57,7 +57,7 @@ class RulesUpgradeIT {
     RulesUpgradeIT() throws Exception {}
 
     @Test
-    void storedUndosKeepTheirResultsAndUnrepairedHistoriesGetVersion2() throws Exception {
+    void storedUndosKeepTheirResultsAndUnrepairedHistoriesGetTheLatestVersion() throws Exception {
         ApiOperator operator = new ApiOperator(cluster);
         String incident = operator.setFilter(FAULTY_FILTER);
         List<String> repairedBefore = playHistories();
@@ -87,24 +87,19 @@ class RulesUpgradeIT {
 
     /** Returns the mailbox of each history. */
     private List<String> playHistories() throws Exception {
-        List<String> addresses = new ArrayList<>(cluster.createMailboxes(HISTORIES.size()));
+        List<String> addresses = cluster.createMailboxes(HISTORIES.size());
         for (int index = 0; index < HISTORIES.size(); index++) {
-            for (int attempt = 1; !playHistory(HISTORIES.get(index), addresses.get(index)); attempt++) {
-                assertThat(attempt).as("stalled attempts").isLessThan(ImapUser.MAX_TIMED_ATTEMPT_COUNT);
-                addresses.set(index, cluster.createMailboxes(1).getFirst());
-            }
+            playHistory(HISTORIES.get(index), addresses.get(index));
         }
         return addresses;
     }
 
-    /** Returns false if a stall may have changed the result. Time matters only once a body has been shown. */
-    private boolean playHistory(History history, String address) throws Exception {
+    private void playHistory(History history, String address) throws Exception {
         for (int count = 0; count < history.emailCount(); count++) {
             cluster.deliver(address, history.subject());
         }
         try (ImapUser user = new ImapUser(cluster, address)) {
-            return user.runWithinReadingTime(history.commands().split(";", -1))
-                    || !history.commands().contains("BODY");
+            runCommands(user, history.commands());
         }
     }
 

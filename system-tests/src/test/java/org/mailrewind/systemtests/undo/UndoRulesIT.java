@@ -219,28 +219,22 @@ class UndoRulesIT extends UserFixture {
 
     @Test
     void example21MarkingDownloadedMailWhileDeletingIsNotReading() throws Exception {
-        // Each attempt has its own email and rewind point.
-        boolean isImmediate = false;
-        for (int attempt = 0; attempt < ImapUser.MAX_TIMED_ATTEMPT_COUNT && !isImmediate; attempt++) {
-            deliverWithFilter(JUNK);
-            runAsOtherClient("SELECT Junk", FETCH_BODY);
-            user.runCommands("SELECT Junk");
-            isImmediate = user.runWithinReadingTime(ADD_SEEN, "MOVE 1 Trash");
-            user.runCommands("SELECT Trash", ADD_DELETED, EXPUNGE);
-        }
+        deliverWithFilter(JUNK);
+        runAsOtherClient("SELECT Junk", FETCH_BODY);
+        user.runCommands("SELECT Junk", ADD_SEEN, "MOVE 1 Trash", "SELECT Trash", ADD_DELETED, EXPUNGE);
         repairFilter(INBOX);
         checkResult(List.of("INBOX mail"), RESTORED);
     }
 
     @Test
-    void example22DeletionAfterReadingFromACacheHolds() throws Exception {
+    void example22MarkingDownloadedMailLongBeforeDeletingIsNotReading() throws Exception {
         deliverWithFilter(JUNK);
         runAsOtherClient("SELECT Junk", FETCH_BODY);
         user.runCommands("SELECT Junk", ADD_SEEN);
         Thread.sleep(2200);
         user.runCommands("MOVE 1 Trash", "SELECT Trash", ADD_DELETED, EXPUNGE);
         repairFilter(INBOX);
-        checkResult(List.of());
+        checkResult(List.of("INBOX mail"), RESTORED);
     }
 
     @Test
