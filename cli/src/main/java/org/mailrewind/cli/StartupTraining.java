@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.mailrewind.model.FeatureLevel;
 
 /** Runs typical commands against a mock API, so that the launcher can cache the classes that they load and link. */
 public final class StartupTraining {
@@ -26,7 +27,8 @@ public final class StartupTraining {
             "message trace --recipient training@example.com");
 
     private static final String RESPONSE = """
-            {"id": "u1", "state": "committed", "seconds": 0.5, "verbs_replayed": 1, "undos": [{"id": "u1"}]}""";
+            {"id": "u1", "state": "committed", "seconds": 0.5, "verbs_replayed": 1, "undos": [{"id": "u1"}],
+             "feature_level": %d}""".formatted(FeatureLevel.LATEST.getNumber());
 
     private StartupTraining() {}
 
