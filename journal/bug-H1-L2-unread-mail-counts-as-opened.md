@@ -25,8 +25,8 @@ this race is an inference from its record.
 
 ## Fix
 
-Version 3 has no time rule: only `\Seen` directly after the session's own fetch of that body opens a message. A `\Seen` under version 2,
-which includes forwarded ones, is still decided by time, so earlier undos and live results stay.
+Version 3 has no time rule: only `\Seen` directly after the session's own fetch of that body opens a message. A `\Seen` under version 2
+is still decided by time, so earlier undos keep their results.
 
 No exact fix exists. Reading from a cache and marking before deleting log identical verbs, and need opposite results. Version 3 keeps the mail.
 

@@ -29,15 +29,6 @@ import org.mailrewind.bench.incident.MailKind;
 public final class ExpectedMailbox implements Serializable {
     private static final long serialVersionUID = 3;
 
-    /** Rule 6. */
-    private static final long MIN_READING_TIME_MS = 2000;
-
-    /** Bounds the difference between the clocks that stamp two verbs, when the shard's leader changes between them. */
-    private static final long MAX_CLOCK_SKEW_MS = 100;
-
-    /** The client's clock before it sent a verb, and after it had the response. */
-    private record TimeRange(long startMs, long endMs) implements Serializable {}
-
     private final IntArrayList states = new IntArrayList();
     private final IntArrayList kinds = new IntArrayList();
     private final LongArrayList emailIds = new LongArrayList();
@@ -45,9 +36,6 @@ public final class ExpectedMailbox implements Serializable {
 
     /** Overrides {@link #states} for the messages that have several candidates. */
     private final Int2ObjectMap<int[]> candidates = new Int2ObjectOpenHashMap<>(0);
-
-    /** Covers the verbs of each message whose {@code \Seen} is not yet known to be an opening. */
-    private final Int2ObjectMap<TimeRange> undecidedSeenTimes = new Int2ObjectOpenHashMap<>(0);
 
     private Filter activeFilter;
     private boolean undoOpen;
@@ -170,28 +158,9 @@ public final class ExpectedMailbox implements Serializable {
         }
     }
 
-    /** Records an acknowledged verb that added {@code \Seen} to this message alone, between the two times. */
-    public synchronized void markSeen(int index, Folder observed, Certainty bodyFetched, long startMs, long endMs) {
+    /** Records an acknowledged verb that added {@code \Seen} to this message alone. */
+    public synchronized void markSeen(int index, Folder observed, Certainty bodyFetched) {
         applyAlternatives(index, bodyFetched, (state, isFetched) -> state.markSeen(observed, isFetched));
-        if (bodyFetched != Certainty.TRUE && streamCandidates(index).anyMatch(MessageState::hasUndecidedSeen)) {
-            TimeRange earlier = undecidedSeenTimes.get(index);
-            undecidedSeenTimes.put(index, new TimeRange(earlier == null ? startMs : earlier.startMs, endMs));
-        }
-    }
-
-    /** Must precede the {@link #apply} of a move or a deletion, which the server logged between the two times. */
-    public synchronized void decideOpening(int index, long startMs, long endMs) {
-        TimeRange seen = undecidedSeenTimes.remove(index);
-        if (seen == null) {
-            return;
-        }
-        Certainty isDelayed = Certainty.UNKNOWN;
-        if (startMs - seen.endMs >= MIN_READING_TIME_MS + MAX_CLOCK_SKEW_MS) {
-            isDelayed = Certainty.TRUE;
-        } else if (endMs - seen.startMs < MIN_READING_TIME_MS - MAX_CLOCK_SKEW_MS) {
-            isDelayed = Certainty.FALSE;
-        }
-        applyAlternatives(index, isDelayed, MessageState::decideOpening);
     }
 
     private void applyAlternatives(
@@ -246,9 +215,6 @@ public final class ExpectedMailbox implements Serializable {
                 setCandidates(index, streamCandidates(index).map(state -> state.finishUndo(activeFilter)));
             }
         }
-        undecidedSeenTimes
-                .keySet()
-                .removeIf((int index) -> streamCandidates(index).noneMatch(MessageState::hasUndecidedSeen));
         minNoticeCount += mustChange ? 1 : 0;
         // A forwarded deletion can add a follow-up notice.
         maxNoticeCount += (mustChange || mayChange ? 1 : 0) + (usedDuringUndo ? 1 : 0);

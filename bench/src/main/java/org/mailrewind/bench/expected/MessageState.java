@@ -37,7 +37,6 @@ public record MessageState(
     public record Placement(Folder folder, int flags, Folder returnFolder, int marks) {
         private static final int OPENED = 1;
         private static final int GAINED_SEEN = 2;
-        private static final int UNDECIDED_SEEN = 4;
         private static final Placement MISSING = new Placement(Folder.NONE);
 
         private Placement(Folder folder) {
@@ -147,7 +146,7 @@ public record MessageState(
                 faulty.reinstate(), repaired.reinstate(), liveFilter, bodyShown || body, cutOver, false);
     }
 
-    /** Adds a flag, without opening the message. {@link #decideOpening} must precede {@code \Deleted}. */
+    /** Adds a flag, without opening the message. */
     public MessageState addFlag(Folder observed, Flag flag) {
         // A forwarded deletion takes effect only as part of a move.
         boolean forwarded = uidRetired || getLive().folder != observed;
@@ -164,8 +163,6 @@ public record MessageState(
 
     /** Adds {@code \Seen} to this message alone, in a session that may have just fetched its body. */
     MessageState markSeen(Folder observed, boolean bodyFetched) {
-        // Only a forwarded verb applies under rules version 2, in which the time until the deletion counts.
-        int undecidedSeen = uidRetired || getLive().folder != observed ? Placement.UNDECIDED_SEEN : 0;
         return mapPlacements(before -> {
             Placement placement = before.reinstate();
             int flags = placement.flags | Flag.SEEN.getBit();
@@ -173,27 +170,16 @@ public record MessageState(
                 return placement.withFlags(flags, placement.marks);
             }
             int gainedSeen = placement.hasFlag(Flag.SEEN) ? 0 : Placement.GAINED_SEEN;
-            Placement seen = placement.withFlags(flags, placement.marks | gainedSeen | undecidedSeen);
+            Placement seen = placement.withFlags(flags, placement.marks | gainedSeen);
             return bodyFetched ? seen.markOpened() : seen;
         });
-    }
-
-    boolean hasUndecidedSeen() {
-        return faulty.hasMark(Placement.UNDECIDED_SEEN) || repaired.hasMark(Placement.UNDECIDED_SEEN);
-    }
-
-    /** Rule 6, before a move or a deletion that comes at least 2 s after {@link #markSeen} if {@code isDelayed}. */
-    MessageState decideOpening(boolean isDelayed) {
-        return mapPlacements(placement -> placement.hasMark(Placement.UNDECIDED_SEEN) && isDelayed && bodyShown
-                ? placement.markOpened()
-                : placement.withFlags(placement.flags, placement.marks & ~Placement.UNDECIDED_SEEN));
     }
 
     public MessageState removeFlag(Flag flag) {
         return mapPlacements(before -> before.reinstate().removeFlag(flag));
     }
 
-    /** Rules 4 and 6. {@link #decideOpening} must precede it. The response gives the client the current UID. */
+    /** Rules 4 and 6. The response gives the client the current UID. */
     public MessageState move(Folder observed, Folder destination) {
         boolean forwarded = uidRetired || getLive().folder != observed;
         MessageState moved = mapPlacements(before -> {

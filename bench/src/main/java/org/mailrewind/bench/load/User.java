@@ -224,9 +224,8 @@ final class User {
 
     private void storeFlag(Entry entry, Flag flag, boolean add) throws IOException {
         if (add && flag == Flag.SEEN) {
-            long startMs = System.currentTimeMillis();
             Certainty bodyFetched = session.markSeen(entry.folder(), entry.uid());
-            expected.markSeen(entry.index(), entry.folder(), bodyFetched, startMs, System.currentTimeMillis());
+            expected.markSeen(entry.index(), entry.folder(), bodyFetched);
         } else {
             session.storeFlag(entry.folder(), new int[] {entry.uid()}, flag, add);
             expected.apply(entry.index(), state -> add ? state.addFlag(entry.folder(), flag) : state.removeFlag(flag));
@@ -236,10 +235,8 @@ final class User {
     }
 
     private void move(Entry entry, Folder destination) throws IOException {
-        long startMs = System.currentTimeMillis();
         String name = expected.getFolderName(destination);
         int uid = movesByCopy ? copyAndDelete(entry, name) : session.move(entry.folder(), entry.uid(), name);
-        expected.decideOpening(entry.index(), startMs, System.currentTimeMillis());
         expected.apply(entry.index(), state -> state.move(entry.folder(), destination));
         verbCount += movesByCopy ? 3 : 1;
         if (uid != 0) {
@@ -261,10 +258,7 @@ final class User {
 
     private void delete(Folder folder, List<Entry> entries) throws IOException {
         int[] uids = entries.stream().mapToInt(Entry::uid).toArray();
-        long startMs = System.currentTimeMillis();
         session.storeFlag(folder, uids, Flag.DELETED, true);
-        long endMs = System.currentTimeMillis();
-        entries.forEach(entry -> expected.decideOpening(entry.index(), startMs, endMs));
         entries.forEach(entry -> expected.apply(entry.index(), state -> state.addFlag(folder, Flag.DELETED)));
         session.expunge(folder, uids);
         entries.forEach(entry -> expected.apply(entry.index(), MessageState::expunge));

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.bench.incident.Email;
 import org.mailrewind.bench.incident.Filter;
 import org.mailrewind.bench.incident.Flag;
@@ -81,20 +80,19 @@ class ExpectedMailboxTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1000, 2000, 3000})
-    void markingWithoutABodyFetchIsNotReadingAfterAnyTime(long deletionMs) {
+    @CsvSource({"FALSE, true, false", "UNKNOWN, true, true", "TRUE, false, true"})
+    void bodyFetchDecidesWhetherMarkingWasReading(Certainty bodyFetched, boolean mayReturn, boolean mayBeGone) {
         for (Folder folder : List.of(Folder.INBOX, Folder.NONE)) {
             ExpectedMailbox expected = new ExpectedMailbox(Filter.FAULTY);
             int index = expected.addMessage(MailKind.MISFILED);
             expected.apply(index, state -> state.fetch(true));
-            expected.markSeen(index, Folder.JUNK, Certainty.FALSE, 0, 10);
-            expected.decideOpening(index, deletionMs, deletionMs + 10);
+            expected.markSeen(index, Folder.JUNK, bodyFetched);
             expected.apply(
                     index, state -> state.addFlag(Folder.JUNK, Flag.DELETED).expunge());
             expected.openUndo();
             expected.finishUndo();
             assertThat(expected.narrow(index, placement -> placement.matches(folder, 0)))
-                    .isEqualTo(folder == Folder.INBOX);
+                    .isEqualTo(folder == Folder.INBOX ? mayReturn : mayBeGone);
         }
     }
 }

@@ -29,7 +29,7 @@ class MessageStateTest {
 
     @Test
     void deletionThroughAnotherFolderReturnsMisfiledMailUnread() {
-        MessageState moved = MISFILED.markSeen(JUNK, false).decideOpening(false).move(JUNK, Folder.ARCHIVE);
+        MessageState moved = MISFILED.markSeen(JUNK, false).move(JUNK, Folder.ARCHIVE);
         assertThat(MessageState.unpack(moved.pack())).isEqualTo(moved);
         assertPlacement(moved.addFlag(Folder.ARCHIVE, Flag.DELETED).expunge().finishUndo(REPAIRED), INBOX, 0);
         assertPlacement(

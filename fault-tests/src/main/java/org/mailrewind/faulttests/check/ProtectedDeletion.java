@@ -147,17 +147,14 @@ record ProtectedDeletion(
         long earliestNanos = write.interval().startNanos()
                 + MIN_READING_TIME.minus(MAX_CLUSTER_TIME_ERROR).toNanos();
         return hasBodyState(write, Write.BodyState.FETCHED_ALONE)
-                || (mayUseVersion2(write)
+                || (mayUseVersion2()
                         && next.getApplyInterval().endNanos() >= earliestNanos
                         && !hasBodyState(next, Write.BodyState.NOT_SHOWN));
     }
 
-    /** Rule 12: a write that was forwarded, or that precedes a version 2 cutover, applies under that version. */
-    private boolean mayUseVersion2(Write write) {
-        Write.Source source = write.source();
-        return source == null
-                || mayHaveCutover(source.listing(), write.getApplyInterval(), _ -> true)
-                || mayHaveCutover(write.interval(), Repair.NEVER, undo -> undo.rulesVersion() == 2);
+    /** Rule 12: the time until the deletion counts only in version 2, which no verb has unless an undo had it. */
+    private boolean mayUseVersion2() {
+        return timelines.undos().stream().anyMatch(undo -> undo.rulesVersion() == 2);
     }
 
     private static boolean hasBodyState(Write write, Write.BodyState state) {

@@ -131,8 +131,9 @@ class ForwardingTest extends ShardFixture {
         startShardAt(level);
         misfileAndRepair(1, "Junk", false);
         shard.write(fetch(INBOX, UidSet.of(1), ShownLevel.SHOWN_LEVEL_BODY));
-        shard.write(addFlags(select(JUNK, UidSet.of(1)), "\\Seen"));
-        shard.timeMs += 2000;
+        var opening = addFlags(select(JUNK, UidSet.of(1)), "\\Seen");
+        opening.getStoreFlagsBuilder().setBodyFetched(true);
+        shard.write(opening);
         shard.write(addFlags(select(JUNK, UidSet.of(1)), "\\Deleted"));
         shard.write(expunge(select(JUNK, UidSet.of(1))));
 
