@@ -9,17 +9,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Run `mailrewind cluster status`."
       - alert: MailrewindNoCoordinator
-        expr: sum(mailrewind_coordinator_leader) == 0
+        expr: sum(mailrewind_coordinator_leader) == 0 or absent(mailrewind_coordinator_leader)
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "The coordinator has no leader. Mail flows, but no undo or filter change can run."
+          summary: "The coordinator has no leader. No undo or filter change can run."
       - alert: MailrewindLeaderlessShards
-        expr: max(mailrewind_topology_shards) - sum(mailrewind_shard_leaders) > 0
+        expr: max(mailrewind_topology_shards) - sum(mailrewind_shard_leaders) > 0 or absent(mailrewind_shard_leaders)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} shards have no leader, so their mailboxes are unavailable. Run `mailrewind cluster status`."
+          summary: "Some or all shards have no leader, so their mailboxes are unavailable. Run `mailrewind cluster status`."
       - alert: MailrewindNoFrontend
         expr: mailrewind_coordinator_frontends_up == 0 and mailrewind_coordinator_leader == 1
         for: 1m

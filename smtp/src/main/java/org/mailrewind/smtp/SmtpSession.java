@@ -196,6 +196,9 @@ final class SmtpSession {
                 }
             }
             case Refusal refusal -> {
+                if (refusal.reply().equals(Reply.UNAVAILABLE)) {
+                    server.metrics().recordDelivery(DeliveryOutcome.NOT_STORED, 0);
+                }
                 current.recordRecipientRefusal(refusal.reply());
                 handler.send(refusal.reply());
             }

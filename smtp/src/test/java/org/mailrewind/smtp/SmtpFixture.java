@@ -20,6 +20,7 @@ abstract class SmtpFixture {
     static final String MAIL = "MAIL FROM:<sender@example.net>";
 
     final FakeMailboxClient shards = new FakeMailboxClient();
+    final SimpleMeterRegistry registry = new SimpleMeterRegistry();
 
     @TempDir
     Path spoolDirectory;
@@ -38,7 +39,6 @@ abstract class SmtpFixture {
     }
 
     void startServer(SmtpDialect dialect, SmtpOptions options, ListenerOptions listenerOptions) throws IOException {
-        SimpleMeterRegistry registry = new SimpleMeterRegistry();
         listener = Listener.bind(
                 eventLoops, listenerOptions, new SmtpServer(dialect, shards, options, registry), registry);
     }
