@@ -21,7 +21,7 @@ final class NoticeDates {
     /** Writes the form {@code 2027-01-08T07:33:05Z}. */
     static void writeRfc3339(long seconds, NoticeOutput output) {
         writeDateAndMinute(seconds, "T", output);
-        output.appendAscii(":").appendNumber(seconds % 60, 2).appendAscii("Z");
+        output.appendAscii(":").appendNumber(Math.floorMod(seconds, 60), 2).appendAscii("Z");
     }
 
     /** Writes the form {@code Fri, 8 Jan 2027 07:33:05 +0000}. */
@@ -32,7 +32,7 @@ final class NoticeDates {
         output.appendAscii(MONTH_NAMES.get(time.getMonthValue() - 1)).appendAscii(" ");
         output.appendNumber(time.getYear(), 4).appendAscii(" ");
         writeMinute(time, output);
-        output.appendAscii(":").appendNumber(seconds % 60, 2).appendAscii(" +0000");
+        output.appendAscii(":").appendNumber(Math.floorMod(seconds, 60), 2).appendAscii(" +0000");
     }
 
     private static void writeDateAndMinute(long seconds, String separator, NoticeOutput output) {

@@ -24,6 +24,7 @@ import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.FolderRecord;
 import org.mailrewind.model.proto.MessageImage;
 import org.mailrewind.model.proto.NoticeChange;
+import org.mailrewind.model.proto.NoticePage;
 import org.mailrewind.model.proto.NoticeRoot;
 import org.mailrewind.model.proto.NoticeWording;
 import org.mailrewind.model.proto.RepairKind;
@@ -79,6 +80,17 @@ class NoticeRendererTest {
                     .filteredOn(line -> line.startsWith("--"))
                     .containsExactly("--=_notice", "--=_notice", "--=_notice--");
         }
+    }
+
+    @Test
+    void dateBefore1970IsValid() {
+        NoticeChange.Builder change = createChange(0, "a").toBuilder();
+        change.getEmailBuilder().setDateSeconds(-1);
+
+        assertThat(NoticeRenderer.of(createRoot(1, false), NoticeWording.getDefaultInstance())
+                        .renderWholeJson(
+                                NoticePage.newBuilder().addChanges(change).build()))
+                .contains("\"date\":\"1969-12-31T23:59:59Z\"");
     }
 
     @Test
