@@ -6,33 +6,37 @@ import org.mailrewind.client.proto.Repair;
 import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
 import org.mailrewind.coordinator.proto.Filter;
 import org.mailrewind.coordinator.proto.Operation;
+import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.coordinator.state.EventOrder.Event;
 
 /** Refuses a rewind point or a repair that names something unknown, or that reaches back before the rewind point. */
 final class RepairValidator {
 
-    /** The coordinator's times between which the shards reached a point. */
-    private record Interval(long firstMs, long lastMs) {}
+    /** The events between which the shards reached a point. */
+    private record Interval(Event first, Event last) {}
 
     private final CoordinatorStateOrBuilder state;
     private final Point rewindPoint;
     private final long clockSkewMs;
+    private final EventOrder order;
 
     RepairValidator(CoordinatorStateOrBuilder state, Point rewindPoint, long clockSkewMs) {
         this.state = state;
         this.rewindPoint = rewindPoint;
         this.clockSkewMs = clockSkewMs;
+        order = new EventOrder(state, state.getTimeMs());
     }
 
     void validate(Repair repair) {
         Interval rewind = locate("--to", rewindPoint);
         Interval since = repair.hasSince() ? locate("--since", repair.getSince()) : rewind;
-        if (since.lastMs() < rewind.firstMs()) {
+        if (since.last().isBefore(rewind.first())) {
             throw createTooEarly("--since " + Names.formatPoint(repair.getSince()), repair.getSince());
         }
-        if (repair.hasUntil() && locate("--until", repair.getUntil()).lastMs() < since.firstMs()) {
+        if (repair.hasUntil() && locate("--until", repair.getUntil()).last().isBefore(since.first())) {
             throw Refusals.createInvalidArgument(
                     "--until " + Names.formatPoint(repair.getUntil()) + " precedes the start of the range, "
                             + Names.formatPoint(repair.hasSince() ? repair.getSince() : rewindPoint));
@@ -46,7 +50,7 @@ final class RepairValidator {
             RepairFilters.findLatestWithSource(state, repair.getFilterSource())
                     .filter(filter -> rewindPoint.hasFilterVersion()
                             ? filter.getScript().getVersion() >= rewindPoint.getFilterVersion()
-                            : filter.getOrigin().getTimeMs() >= rewind.firstMs())
+                            : !order.locateCommand(filter.getOrigin()).isBefore(rewind.first()))
                     .ifPresent(filter -> checkNotReplaced(filter.getScript().getVersion()));
         }
     }
@@ -75,10 +79,14 @@ final class RepairValidator {
         if (operation.getCompletedMs() == 0) {
             throw Refusals.createConflict(name + " is still running; wait until `operation list` shows it as finished");
         }
-        if (rewind.lastMs() > operation.getOrigin().getTimeMs()) {
+        long startMs = operation.getOrigin().getTimeMs();
+        Event start = order.locateEvent(operation.getOrigin(), startMs, startMs - operation.getRewindTimeMs());
+        if (start.isBefore(rewind.last())) {
             throw createTooEarly(
                     name,
-                    Point.newBuilder().setTimeMs(operation.getRewindTimeMs()).build());
+                    Point.newBuilder()
+                            .setTimeMs(order.getRewindTimeMs(operation))
+                            .build());
         }
     }
 
@@ -94,7 +102,8 @@ final class RepairValidator {
         // Every shard activates an undo's filter before its first cutover.
         boolean atActivation =
                 rewindPoint.hasFilterVersion() && rewindPoint.getFilterVersion() == undo.getActivatedFilterVersion();
-        if (!atActivation && rewind.lastMs() > undo.getCommitStartedMs()) {
+        Event commit = order.locateEvent(undo.getOrigin(), undo.getCommitStartedMs(), undo.getClockSkewMs());
+        if (!atActivation && commit.isBefore(rewind.last())) {
             throw createTooEarly("the commit of " + name, undo.getRewindPoint());
         }
     }
@@ -102,6 +111,12 @@ final class RepairValidator {
     private RefusedException createTooEarly(String subject, Point workingPoint) {
         return Refusals.createInvalidArgument(subject + " precedes the rewind point " + Names.formatPoint(rewindPoint)
                 + "; start the undo with --to " + Names.formatPoint(workingPoint) + " or an earlier point");
+    }
+
+    private Interval locateTask(Origin origin, long completedMs) {
+        return new Interval(
+                order.locateCommand(origin),
+                completedMs == 0 ? Event.atTime(Long.MAX_VALUE) : order.locateEvent(origin, completedMs, 0));
     }
 
     private Interval locate(String option, Point point) {
@@ -112,7 +127,7 @@ final class RepairValidator {
                     throw Refusals.createInvalidArgument(subject + " is in the future; the cluster's time is "
                             + Names.formatTime(state.getTimeMs()));
                 }
-                yield new Interval(point.getTimeMs(), point.getTimeMs());
+                yield new Interval(Event.atTime(point.getTimeMs()), Event.atTime(point.getTimeMs()));
             }
             case SNAPSHOT -> {
                 Snapshot snapshot = States.findSnapshot(state, point.getSnapshot())
@@ -122,14 +137,13 @@ final class RepairValidator {
                     throw Refusals.createConflict(
                             subject + " is not recorded on every shard yet; see `cluster status`");
                 }
-                yield new Interval(snapshot.getOrigin().getTimeMs(), snapshot.getCompletedMs());
+                yield locateTask(snapshot.getOrigin(), snapshot.getCompletedMs());
             }
             case FILTER_VERSION -> {
                 Filter filter = States.findFilter(state, point.getFilterVersion())
                         .orElseThrow(() -> Refusals.createInvalidArgument(
                                 subject + " names no filter activation; see `filter list`"));
-                long lastMs = filter.getCompletedMs() == 0 ? Long.MAX_VALUE : filter.getCompletedMs();
-                yield new Interval(filter.getOrigin().getTimeMs(), lastMs);
+                yield locateTask(filter.getOrigin(), filter.getCompletedMs());
             }
             case KIND_NOT_SET -> throw Refusals.createInvalidArgument(option + " needs a point");
         };

@@ -11,6 +11,7 @@ import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_VERIFY;
 import static org.mailrewind.coordinator.proto.UndoGoal.UNDO_GOAL_COMMIT;
 import static org.mailrewind.coordinator.proto.UndoGoal.UNDO_GOAL_MANUAL;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -330,6 +331,75 @@ class CommandsTest {
                 .build();
         assertThat(submit(createOpening(UNDO_GOAL_MANUAL, activation, revertCommitted)))
                 .isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"P30D, PT1M", "PT1H, PT1M", "PT1H, PT2H", "PT-1H, PT1M"})
+    void repairsFollowTheRealOrderOfRecordsThatAWrongClockStamped(Duration clockError, Duration elapsed) {
+        timeMs = Duration.ofDays(100).toMillis();
+        Point before = activateFilter("stop;");
+        timeMs += 10_000 + clockError.toMillis();
+        Point wrong = activateFilter("discard;");
+        timeMs += 10_000 - clockError.toMillis();
+        Point between = Point.newBuilder().setTimeMs(timeMs).build();
+        Point after = activateFilter("stop;");
+        runUndo(createOpening(UNDO_GOAL_COMMIT, before, FILTER_REPAIR));
+        timeMs += elapsed.toMillis();
+        bootstrapCluster();
+
+        assertThat(validateRepair(wrong, Repair.newBuilder().addRevertedUndos(1)))
+                .isEmpty();
+        assertThat(validateRepair(wrong, Repair.newBuilder().setUntil(after))).isEmpty();
+        assertThat(validateRepair(wrong, Repair.newBuilder().setUntil(between))).isEmpty();
+        assertThat(validateRepair(wrong, Repair.newBuilder().setSince(between))).isEmpty();
+        assertThat(validateRepair(before, Repair.newBuilder().setUntil(wrong))).isEmpty();
+        assertThat(validateRepair(after, Repair.newBuilder().setUntil(wrong))).contains("precedes the start");
+        assertThat(validateRepair(wrong, Repair.newBuilder().setSince(before))).contains("precedes the rewind point");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"P30D", "PT0S"})
+    void eventsWithFutureTimesAreCancelledOnlyFromAnEarlierPoint(Duration measuredSkew) {
+        long clockErrorMs = Duration.ofDays(30).toMillis();
+        timeMs += clockErrorMs;
+        Point wrong = activateFilter("discard;");
+        submit(Command.newBuilder()
+                .setPurge(PurgeRequest.newBuilder().setFolder("Junk"))
+                .setClockSkewMs(measuredSkew.toMillis()));
+        submit(Command.newBuilder()
+                .setOperationFinished(OperationResult.newBuilder().setId(1)));
+        runUndo(createOpening(UNDO_GOAL_COMMIT, wrong, FILTER_REPAIR).setClockSkewMs(measuredSkew.toMillis()));
+        timeMs -= clockErrorMs;
+        Point between = Point.newBuilder().setTimeMs(timeMs).build();
+        Point after = activateFilter("stop;");
+        bootstrapCluster();
+        Point suggested = Point.newBuilder()
+                .setTimeMs(new EventOrder(state, timeMs).getRewindTimeMs(state.getOperations(0)))
+                .build();
+
+        for (Repair.Builder repair : List.of(
+                Repair.newBuilder().addRevertedUndos(1), Repair.newBuilder().addCancelledOperations(1))) {
+            assertThat(List.of(START, wrong, suggested))
+                    .allMatch(point -> validateRepair(point, repair).isEmpty());
+            assertThat(validateRepair(measuredSkew.isZero() ? after : between, repair))
+                    .contains("precedes the rewind point");
+        }
+    }
+
+    private Point activateFilter(String source) {
+        long version = submit(Command.newBuilder().setSetFilter(source));
+        submit(Command.newBuilder().setFilterActivated(version));
+        return Point.newBuilder().setFilterVersion(version).build();
+    }
+
+    /** Returns the refusal of an undo, or an empty string. The state does not change. */
+    private String validateRepair(Point rewindPoint, Repair.Builder repair) {
+        CoordinatorState before = state;
+        String refusal = send(createOpening(UNDO_GOAL_MANUAL, rewindPoint, repair.build()))
+                .getFailure()
+                .getMessage();
+        state = before;
+        return refusal;
     }
 
     @Test
