@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.mailrewind.client.proto.ChangeTotal;
 import org.mailrewind.client.proto.MailboxTotal;
 import org.mailrewind.client.proto.UnchangedTotal;
@@ -32,6 +34,7 @@ public final class UndoTotalsBuilder {
     private final Map<VerdictKey, VerdictChange.Builder> verdicts = new HashMap<>();
     private final Map<String, Map<VerdictKey, VerdictChange.Builder>> unchangedByReason = new TreeMap<>();
     private final List<MailboxTotal> mostChanged = new ArrayList<>();
+    private final Set<String> matchedClients = new TreeSet<>();
 
     /** Returns {@code totals} with no more rows than a sum can have. */
     public static UndoTotals limitRows(UndoTotals totals) {
@@ -55,6 +58,7 @@ public final class UndoTotalsBuilder {
                         unchangedByReason.computeIfAbsent(row.getReason(), _ -> new LinkedHashMap<>()),
                         row.getVerdicts()));
         totals.getMostChangedList().forEach(this::addMailboxTotal);
+        matchedClients.addAll(totals.getMatchedClientsList());
         return this;
     }
 
@@ -124,6 +128,7 @@ public final class UndoTotalsBuilder {
                                 row -> -row.getVerdicts().getCount()))
                         .toList())
                 .addAllMostChanged(mostChanged)
+                .addAllMatchedClients(matchedClients)
                 .build();
     }
 

@@ -85,6 +85,13 @@ public record Repair(
                 : !cancelledClients.isEmpty() && cancelledClients.contains(outline.getClientAddress());
     }
 
+    /** Returns the address of the verb's client if the repair cancels the verb for that client, or else null. */
+    public @Nullable ByteString findCancelledClient(RecordOutline outline) {
+        return outline.getOperationId() == 0 && cancelsOrigin(outline) && cancelsVerb(outline.parseRecord())
+                ? outline.getClientAddress()
+                : null;
+    }
+
     boolean cancelsVerb(HistoryRecord record) {
         if (record.getPosition() <= rewindPosition) {
             return false;

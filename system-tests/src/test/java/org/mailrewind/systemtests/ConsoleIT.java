@@ -304,6 +304,9 @@ class ConsoleIT {
         String address = CLUSTER.takeUnusedMailbox();
         String point = CLUSTER.setFilter("keep;");
         CLUSTER.deliver(address, "purged");
+        try (MailClient client = CLUSTER.login(address)) {
+            client.addFlag("INBOX", "purged", Flags.Flag.FLAGGED);
+        }
         String operation = purgeInbox(address);
         String cancellation = runUndo(point, "--cancel-operation", operation);
         String revert = runUndo(point, "--revert-undo", cancellation);
@@ -314,6 +317,10 @@ class ConsoleIT {
         browser.replaceValue("to", point, Keys.ENTER);
         browser.replaceValue("mailboxes", address);
         browser.replaceValue("cancelClients", "192.0.2.7");
+        browser.clickElement("button", "Replay and preview");
+        browser.waitForText(".notice", "192.0.2.7 matches no IMAP write");
+        browser.clickElement("button", "Reuse its repair");
+        browser.replaceValue("cancelClients", "127.0.0.1");
         browser.clickElement("button", "Replay and preview");
         browser.clickElement("a", "Continue to commit");
         browser.clickElement("button", "Abort…");

@@ -4,6 +4,7 @@ import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 
@@ -18,7 +19,17 @@ final class Prompts {
             return readLine();
         }
         char[] secret = console.readPassword("%s", prompt);
-        return secret == null ? "" : new String(secret);
+        String text = secret == null ? "" : new String(secret);
+        if (text.contains("\uFFFD")) {
+            throw new IOException("the input is not valid in the terminal's encoding, " + console.charset());
+        }
+        return text;
+    }
+
+    /** Returns whether standard input and output are a terminal. */
+    @SuppressWarnings("SystemConsoleNull")
+    static boolean isInteractive() {
+        return System.console() != null;
     }
 
     static boolean readConfirmation() throws IOException {
@@ -26,7 +37,12 @@ final class Prompts {
     }
 
     private static String readLine() throws IOException {
-        BufferedReader input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
-        return Objects.requireNonNullElse(input.readLine(), "");
+        BufferedReader input =
+                new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8.newDecoder()));
+        try {
+            return Objects.requireNonNullElse(input.readLine(), "").replaceFirst("^\uFEFF", "");
+        } catch (CharacterCodingException e) {
+            throw new IOException("the standard input is not UTF-8 text", e);
+        }
     }
 }

@@ -172,12 +172,8 @@ final class UndoCommands extends BaseCommand {
         JsonNode undo = watchUndo(openedUndo, true);
         if (!confirmed && undo.path("state").asText().equals("replayed")) {
             String id = undo.path("id").asText();
-            getErrorOutput()
-                    .print(UndoText.formatReport(
-                            getClient().get(Resource.of("undo", "report").with("id", id))));
-            getErrorOutput().append("\nCommit these changes? [y/N] ").flush();
-            String action = Prompts.readConfirmation() ? "commit" : "abort";
-            getErrorOutput().println();
+            JsonNode report = getClient().get(Resource.of("undo", "report").with("id", id));
+            String action = confirmCommit(report) ? "commit" : "abort";
             ObjectNode answer = Json.createObject();
             if (action.equals("commit")) {
                 answer.set("repair_revision", openedUndo.path("repair_revision"));
@@ -275,11 +271,30 @@ final class UndoCommands extends BaseCommand {
                             names = "--revision",
                             paramLabel = "NUMBER",
                             description =
-                                    "Commit only this repair revision, as `undo report` shows it. Required unless you set the repair from this machine.")
+                                    "Commit only this repair revision, as `undo report` shows it. Without it, a terminal shows the report and asks. Required unless you set the repair from this machine.")
                     @Nullable
                     Long revision)
             throws IOException, InterruptedException {
-        return printOutcome(runPhase("commit", createPhaseBody(skipped).put("repair_revision", revision)), "committed");
+        ObjectNode body = createPhaseBody(skipped).put("repair_revision", revision);
+        // Operators who share a token and a machine look alike to the cluster, so each confirms what is committed.
+        if (revision == null
+                && Prompts.isInteractive()
+                && getClient().get(Resource.of("undo")).path("state").asText().equals("replayed")) {
+            JsonNode report = getClient().get(Resource.of("undo", "report"));
+            if (!confirmCommit(report)) {
+                throw new IOException("nothing was committed, and the undo is still open");
+            }
+            body.set("repair_revision", report.path("repair_revision"));
+        }
+        return printOutcome(runPhase("commit", body), "committed");
+    }
+
+    private boolean confirmCommit(JsonNode report) throws IOException {
+        getErrorOutput().print(UndoText.formatReport(report));
+        getErrorOutput().append("\nCommit these changes? [y/N] ").flush();
+        boolean isConfirmed = Prompts.readConfirmation();
+        getErrorOutput().println();
+        return isConfirmed;
     }
 
     @Command(name = "abort", description = "Discard an undo whose commit has not started.")

@@ -2,6 +2,7 @@ package org.mailrewind.coordinator.driver;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.mailrewind.client.RefusedException;
@@ -10,12 +11,14 @@ import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.NodeProgress;
 import org.mailrewind.coordinator.proto.StepResult;
 import org.mailrewind.coordinator.proto.StepSummary;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.state.UndoDirectives;
+import org.mailrewind.model.ClientAddresses;
 
 /** Repeats one directive to every shard until it is done there, and sums the shards' progress. */
 final class UndoTask implements ShardTask {
@@ -88,11 +91,27 @@ final class UndoTask implements ShardTask {
 
     @Override
     public Command.Builder createResult() {
+        StepSummary summary = summarize();
         return Command.newBuilder()
                 .setStepEnded(StepResult.newBuilder()
                         .setSequence(directive.getSequence())
-                        .setSummary(summarize())
-                        .setRefusal(refusal));
+                        .setSummary(summary)
+                        .setRefusal(refusal)
+                        .addAllUnmatchedClients(listUnmatchedClients(summary)));
+    }
+
+    /** A skipped mailbox is not replayed and may hold a client's only verbs, so a skip disables the check. */
+    private List<String> listUnmatchedClients(StepSummary summary) {
+        if (directive.getStep() != UndoStep.UNDO_STEP_REPLAY
+                || undo.getSkippedAddressesCount() > 0
+                || !Arrays.stream(progressByShard)
+                        .allMatch(shard -> shard.getDone() && shard.getReportsMatchedClients())) {
+            return List.of();
+        }
+        List<String> matchedClients = summary.getTotals().getMatchedClientsList();
+        return undo.getRepair().getCancelledClientsList().stream()
+                .filter(client -> !matchedClients.contains(ClientAddresses.format(ClientAddresses.encode(client))))
+                .toList();
     }
 
     /** Returns {@code stored} with the running sums, if this task's directive is still its present one. */

@@ -164,6 +164,16 @@ final class UndoCommands {
             failStep(undo, result.getRefusal(), !undo.getRepairRevised());
         } else if (result.getSummary().getBlockedShardsCount() > 0) {
             failStep(undo, describeFailures(undo, result.getSummary()), undo.getGoal() != UndoGoal.UNDO_GOAL_MANUAL);
+        } else if (result.getUnmatchedClientsCount() > 0) {
+            // As after a revision, only another replay can lead to a commit.
+            undo.setState(UndoTransitions.getStateAfterAction(undo.build(), UndoAction.UNDO_ACTION_REPAIR));
+            startStep(undo.clearSummary());
+            failStep(
+                    undo,
+                    "--cancel-client " + String.join(", ", result.getUnmatchedClientsList())
+                            + " matches no IMAP write in the undo's range and scope. Nothing has changed;"
+                            + " find the address with `mailbox history`, and correct the repair",
+                    undo.getGoal() != UndoGoal.UNDO_GOAL_MANUAL);
         } else {
             if (undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
                 undo.setFinishedMs(origin.getTimeMs()).setPaused(false);

@@ -66,7 +66,10 @@ public final class Incidents {
         }
         if (intruderHost != null) {
             try (MailboxReader reader = new MailboxReader(mailboxes.hijacked(), intruderHost)) {
-                runIntruder(new MailboxWriter(mailboxes.hijacked(), reader), generation);
+                // An undo is refused if the client that it cancels wrote nothing.
+                Waits.waitUntil(
+                        "an acknowledged write of the intruder",
+                        () -> runIntruder(new MailboxWriter(mailboxes.hijacked(), reader), generation));
             }
         }
     }
@@ -117,10 +120,12 @@ public final class Incidents {
         return !pendingOperationIds.isEmpty();
     }
 
-    private void runIntruder(MailboxWriter writer, int generation) {
+    /** Returns whether a write was acknowledged. */
+    private boolean runIntruder(MailboxWriter writer, int generation) {
         Frontend frontend = pickFrontend();
         Listing inbox = writer.reader().listFolder(frontend, "INBOX", random);
         int emailCount = 0;
+        boolean isAcknowledged = false;
         for (Listing.Message message : inbox == null ? List.<Listing.Message>of() : inbox.messages()) {
             EmailHistory email = writer.history().emailsBySubject().get(message.subject());
             if (email == null || email.kind() != EmailKind.STABLE || emailCount++ >= MAX_HIJACKED_EMAIL_COUNT) {
@@ -138,8 +143,10 @@ public final class Incidents {
                     break;
                 }
                 email.writes().add(write.cancelFrom(generation));
+                isAcknowledged |= write.outcome() == Outcome.ACKNOWLEDGED;
             }
         }
+        return isAcknowledged;
     }
 
     /** Returns the operation's id. */

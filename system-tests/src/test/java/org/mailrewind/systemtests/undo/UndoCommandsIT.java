@@ -9,6 +9,7 @@ import static org.mailrewind.systemtests.undo.Scripts.WORK;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.bench.cluster.CommandLineClient;
 import org.mailrewind.bench.cluster.CommandResult;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.ApiException;
@@ -239,6 +241,56 @@ class UndoCommandsIT extends UserFixture {
         checkRefusal("9999", "undo", "run", "--yes", "--to", "filter:9999");
         checkRefusal("op9999", "undo", "run", "--yes", "--to", "1h", "--cancel-operation", "op9999");
         checkRefusal("u9999", "undo", "run", "--yes", "--to", "1h", "--revert-undo", "u9999");
+    }
+
+    @Test
+    void clientWithoutAWriteIsRefusedAndCanBeCorrected() throws Exception {
+        String point = operator.setFilter(WORK);
+        deliverAll("mail");
+        user.runCommands("SELECT Work", "STORE 1 +FLAGS \\Answered");
+        checkRefusal(
+                "--cancel-client 127.0.0.9 matches no IMAP write",
+                "undo",
+                "run",
+                "--yes",
+                "--to",
+                point,
+                "--cancel-client",
+                "127.0.0.1",
+                "--cancel-client",
+                "127.0.0.9");
+        CLUSTER.run("undo", "rewind", "--to", point, "--mailbox", address);
+        CLUSTER.run("undo", "repair", "--cancel-client", "127.0.0.9");
+
+        checkRefusal("--cancel-client 127.0.0.9 matches no IMAP write", "undo", "replay");
+        checkRefusal("is rewound", "undo", "commit");
+        CLUSTER.run("undo", "repair", "--cancel-client", "127.0.0.1");
+        CLUSTER.run("undo", "replay");
+        CLUSTER.run("undo", "commit");
+
+        assertThat(user.describeMessages()).containsExactly("Work mail");
+    }
+
+    @Test
+    void commitAtATerminalShowsTheReportAndAsks() throws Exception {
+        String point = operator.setFilter(WORK);
+        deliverAll("mail");
+        CLUSTER.run("undo", "rewind", "--to", point, "--mailbox", address);
+        CLUSTER.run("undo", "repair", "--filter", CLUSTER.writeFile(INBOX));
+        CLUSTER.run("undo", "replay");
+
+        assertThat(commitAtTerminal("n")).containsPattern("moved +Work +INBOX").contains("nothing was committed");
+        assertThat(user.describeMessages()).containsExactly("Work mail");
+        commitAtTerminal("y");
+        assertThat(user.describeMessages()).containsExactly("INBOX mail");
+    }
+
+    /** Returns the output of {@code undo commit} on a pseudoterminal of util-linux's {@code script}. */
+    private static String commitAtTerminal(String answer) throws IOException {
+        ProcessBuilder builder = CLUSTER.getCommandLine().buildProcess("undo", "commit");
+        builder.command("script", "-qc", "'" + String.join("' '", builder.command()) + "'", "/dev/null")
+                .redirectInput(new File(CLUSTER.writeFile(answer + "\n")));
+        return CommandLineClient.capture(builder, TestCluster.TIMEOUT).stdout();
     }
 
     @Test

@@ -4,6 +4,7 @@ import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.store.ShardReader;
@@ -20,6 +21,9 @@ public final class LoggedProgress {
         UndoProgress.Builder progress = UndoProgress.newBuilder()
                 .setSequence(state.getSequence())
                 .setDone(state.getDone())
+                .setReportsMatchedClients(
+                        RulesVersion.fromStoredNumber(state.getRepair().getRulesVersion())
+                                .isAtLeast(RulesVersion.V3))
                 .setMailboxesTotal(hasResults ? results.getMailboxCount() : reader.getMailboxCount())
                 .setMailboxesDone(results.getMailboxCount())
                 .setVerbsTotal(reader.getPosition() - state.getRepair().getRewindPosition())

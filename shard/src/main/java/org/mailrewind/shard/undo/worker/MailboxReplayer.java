@@ -9,6 +9,8 @@ import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -19,6 +21,7 @@ import org.mailrewind.client.proto.MailboxTotal;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
@@ -68,6 +71,7 @@ public final class MailboxReplayer {
     private final RepairedIds repairedIds;
     private final boolean hasCutoverInWindow;
     private final VerdictTally verdicts = new VerdictTally();
+    private final Set<String> matchedClients = new TreeSet<>();
 
     /** Taken while the filter has the header in hand, which saves the notice a random read per change. */
     private final Long2ObjectMap<EmailDescription> descriptions = new Long2ObjectOpenHashMap<>(4);
@@ -149,7 +153,8 @@ public final class MailboxReplayer {
             reader.visitRecords(replay.getLastPosition(), (bytes, start, end) -> {
                 verbCount++;
                 countWork(end - start, isCancelled);
-                replay.accept(outline.read(bytes, start, end));
+                recordCancelledClient(outline.read(bytes, start, end));
+                replay.accept(outline);
             });
             replay.trackDivergentFolders(
                     new LiveMailboxAdapter(mailbox, () -> countWork(TRACKED_MESSAGE_SIZE_BYTES, isCancelled)));
@@ -159,6 +164,14 @@ public final class MailboxReplayer {
             previouslyChangedEmailIds = LongSets.EMPTY_SET;
         }
         return verbCount - previousVerbCount;
+    }
+
+    private void recordCancelledClient(RecordOutline outline) {
+        ByteString client = plan.getReplayPlan().getOpenRepair().findCancelledClient(outline);
+        // The totals are logged, and earlier releases do not know this field.
+        if (client != null && plan.hasVersion3(plan.getUndo())) {
+            matchedClients.add(ClientAddresses.format(client));
+        }
     }
 
     private void countWork(int sizeBytes, BooleanSupplier isCancelled) {
@@ -252,6 +265,7 @@ public final class MailboxReplayer {
     private UndoTotals getTotals(ChangeTally changes, int folderChangeCount) {
         UndoTotals.Builder totals =
                 UndoTotals.newBuilder().setVerbsReplayed(verbCount).setFolderChanges(folderChangeCount);
+        totals.addAllMatchedClients(matchedClients);
         verdicts.addTo(totals);
         changes.addTo(totals);
         UnchangedEmails.addTotals(replay.listUnchangedEmails(), totals);
