@@ -231,7 +231,7 @@ paths:
       requestBody: {content: {application/json: {schema: {required: [mailbox], properties: {mailbox: {type: string}}}}}}
       responses: {"200": {description: OK, content: {application/json: {schema: {properties: {alias: {type: string}, mailbox: {type: string}}}}}}}
     delete:
-      summary: Remove an alias
+      summary: Remove an alias. An unknown alias gets 404.
       responses: {"200": {description: OK, content: {application/json: {schema: {properties: {alias: {type: string}}}}}}}
 
   /api/v1/purges:

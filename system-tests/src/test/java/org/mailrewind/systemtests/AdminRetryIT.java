@@ -8,8 +8,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.systemtests.fixture.TestCluster;
 import org.mailrewind.systemtests.fixture.Transcript;
 
@@ -91,7 +95,68 @@ class AdminRetryIT {
                                 + entry.required("detail").asText()))
                 .contains("mailbox create late@example.com")
                 .doesNotContain("mailbox create taken@example.com")
-                .noneMatch(entry -> entry.startsWith("undo run") || entry.startsWith("mailbox delete"));
+                .noneMatch(entry -> entry.startsWith("undo run") || entry.startsWith("mailbox delete late@"));
+    }
+
+    @Test
+    void removalOfAnUnknownAliasIsRefusedUnlessItIsARetry() throws Exception {
+        String path = "aliases/removed@example.com";
+        send("storage1", "add", "PUT", path, "{\"mailbox\": \"" + CLUSTER.createMailbox() + "\"}");
+        send("storage1", "remove", "DELETE", path, "");
+
+        send("storage2", "remove", "DELETE", path, "");
+        sendExpecting(404, "storage2", "again", "DELETE", path, "");
+    }
+
+    @Test
+    void refusedBatchCreatesNoMailbox() throws Exception {
+        send(
+                "storage1",
+                "alias",
+                "PUT",
+                "aliases/batch7@example.com",
+                "{\"mailbox\": \"" + CLUSTER.createMailbox() + "\"}");
+        String accounts = IntStream.range(0, 20)
+                .mapToObj(index -> "{\"address\": \"batch" + index + "@example.com\", \"password\": \"{PLAIN}secret\"}")
+                .collect(Collectors.joining(","));
+
+        sendExpecting(409, "storage1", "batch", "POST", "mailboxes", "{\"mailboxes\": [" + accounts + "]}");
+
+        assertThat(CLUSTER.run("mailbox", "list").findValuesAsText("address"))
+                .isNotEmpty()
+                .noneMatch(address -> address.startsWith("batch") && !address.startsWith("batch7@"));
+    }
+
+    @Test
+    void deletedMailboxIsRefusedUnlessTheDeletionIsRetried() throws Exception {
+        String user = CLUSTER.createMailbox();
+        send("storage1", "first", "DELETE", "mailboxes/" + user, "");
+
+        send("storage2", "first", "DELETE", "mailboxes/" + user, "");
+        sendExpecting(404, "storage2", "second", "DELETE", "mailboxes/" + user, "");
+        sendExpecting(404, "storage2", "alias", "PUT", "aliases/orphan@example.com", "{\"mailbox\": \"" + user + "\"}");
+
+        assertThat(CLUSTER.run("audit", "list", "--search", "delete " + user).required("entries"))
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DELETE,mailboxes/nobody@example.com",
+        "DELETE,aliases/nobody@example.com",
+        "DELETE,notice",
+        "POST,undo/abort",
+        "DELETE,cluster/nodes/nobody",
+        "POST,cluster/nodes/nobody/drain"
+    })
+    void unknownBodyFieldIsRefused(String method, String path) throws Exception {
+        String response = sendExpecting(400, "storage1", "body", method, path, "{\"dry_run\": true}");
+        assertThat(response).contains("dry_run");
+    }
+
+    @Test
+    void emptyNoticeScopeIsRefused() throws Exception {
+        sendExpecting(400, "storage1", "scope", "POST", "notice?domain=", "{\"subject\": \"Repaired\"}");
     }
 
     @Test
@@ -125,7 +190,7 @@ class AdminRetryIT {
         sendExpecting(200, nodeName, key, method, path, body);
     }
 
-    private static void sendExpecting(
+    private static String sendExpecting(
             int expectedStatus, String nodeName, String key, String method, String path, String body) throws Exception {
         int port = CLUSTER.getStatus().getNode(nodeName).getAddress("admin").getPort();
         String token = Files.readString(CLUSTER.getCommandLine().getCluster().resolve("admin.token"))
@@ -136,5 +201,6 @@ class AdminRetryIT {
                 .build();
         HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
         assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
+        return response.body();
     }
 }

@@ -23,16 +23,8 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
     public void register(Router router) {
         router.addQuery("/cluster", _ -> describeCluster());
         router.addAction("POST", "/cluster/nodes", this::addNode);
-        router.addAction(
-                "POST",
-                "/cluster/nodes/{name}/drain",
-                request ->
-                        changeMembership(request, Command.newBuilder().setDrainNode(request.getPathParameter("name"))));
-        router.addAction(
-                "DELETE",
-                "/cluster/nodes/{name}",
-                request -> changeMembership(
-                        request, Command.newBuilder().setRemoveNode(request.getPathParameter("name"))));
+        router.addAction("POST", "/cluster/nodes/{name}/drain", this::drainNode);
+        router.addAction("DELETE", "/cluster/nodes/{name}", this::removeNode);
     }
 
     private JsonNode describeCluster() {
@@ -86,6 +78,16 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
                             + added.getName() + " at " + added.getRpcAddress() + " to cluster.storage_nodes on " + name
                             + ", restart " + name + ", and add the node again.");
         }
+    }
+
+    private JsonNode drainNode(Request request) throws InterruptedException {
+        request.readFields();
+        return changeMembership(request, Command.newBuilder().setDrainNode(request.getPathParameter("name")));
+    }
+
+    private JsonNode removeNode(Request request) throws InterruptedException {
+        request.readFields();
+        return changeMembership(request, Command.newBuilder().setRemoveNode(request.getPathParameter("name")));
     }
 
     private JsonNode changeMembership(Request request, Command.Builder command) throws InterruptedException {

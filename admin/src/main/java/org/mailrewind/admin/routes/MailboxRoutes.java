@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,8 @@ public record MailboxRoutes(Backend backend) {
     private static final int MAX_ENTRY_MAILBOX_COUNT = 250;
 
     private static final int MIN_PAGE_MAILBOX_COUNT = 1_000;
+    private static final int MAX_CONCURRENT_LOOKUP_COUNT = 64;
+    private static final int MAX_LISTED_CONFLICT_COUNT = 10;
 
     public void register(Router router) {
         router.addQuery("/mailboxes", this::listMailboxes);
@@ -51,7 +54,7 @@ public record MailboxRoutes(Backend backend) {
         router.addAction("PATCH", "/mailboxes/{address}", this::updateMailbox);
         router.addQuery("/mailboxes/{address}/history", this::getHistory);
         router.addAction("PUT", "/aliases/{alias}", this::setAlias);
-        router.addAction("DELETE", "/aliases/{alias}", request -> storeAlias(request, ""));
+        router.addAction("DELETE", "/aliases/{alias}", this::removeAlias);
     }
 
     /** Parses an address, and returns the spelling under which it has an account, or else the given one. */
@@ -78,10 +81,14 @@ public record MailboxRoutes(Backend backend) {
     }
 
     static Optional<Account> findAccount(Backend backend, String address) {
+        return startAccountLookup(backend, address).join();
+    }
+
+    private static CompletableFuture<Optional<Account>> startAccountLookup(Backend backend, String address) {
         ControlRequest.Builder request = ControlRequest.newBuilder()
                 .setListAccounts(ListAccounts.newBuilder().setAddress(address));
-        return backend.callShard(backend.findShard(address), request).getAccountsList().stream()
-                .findFirst();
+        return backend.startCall(backend.findShard(address), request, Backend.SHARD_TIMEOUT)
+                .thenApply(response -> response.getAccountsList().stream().findFirst());
     }
 
     /** Returns the address of a mailbox, deleted or not, and refuses an alias. */
@@ -92,6 +99,14 @@ public record MailboxRoutes(Backend backend) {
                     FailureCode.FAILURE_CODE_INVALID_ARGUMENT, address + " is an alias; name its mailbox, " + aliasOf);
         }
         return address;
+    }
+
+    /** Refuses an alias and a deleted mailbox. */
+    static void checkActiveMailbox(Backend backend, String address) {
+        if (getAccount(backend, checkMailbox(backend, address)).getDeleted()) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX, "there is no mailbox " + address + "; it is deleted");
+        }
     }
 
     /** Refuses a domain that has no mailbox, deleted or not. The search ends at the first one. */
@@ -149,6 +164,7 @@ public record MailboxRoutes(Backend backend) {
                 .map(this::parseAccount)
                 .forEach(
                         account -> accounts.putIfAbsent(new Address(account.getAddress()).getComparisonKey(), account));
+        backend.checkPrecondition(request, () -> checkAddressesAvailable(accounts.values()));
         backend.recordAction(
                 request,
                 "mailbox create",
@@ -178,6 +194,29 @@ public record MailboxRoutes(Backend backend) {
                         Backend.SHARD_TIMEOUT))));
         long createdCount = awaitCreations(request, calls);
         return Json.createObject().put("created", createdCount).put("existing", accounts.size() - createdCount);
+    }
+
+    /** A shard can refuse only its own part of a batch, so every address is checked before any is created. */
+    private void checkAddressesAvailable(Collection<Account> accounts) {
+        List<String> conflicts = accounts.stream()
+                .gather(Gatherers.windowFixed(MAX_CONCURRENT_LOOKUP_COUNT))
+                .flatMap(window ->
+                        window.stream()
+                                .map(account -> startAccountLookup(backend, account.getAddress()))
+                                .toList()
+                                .stream())
+                .flatMap(lookup -> lookup.join().stream())
+                .filter(account -> account.getDeleted() || !account.getAliasOf().isEmpty())
+                .limit(MAX_LISTED_CONFLICT_COUNT)
+                .map(account -> account.getAliasOf().isEmpty()
+                        ? "the mailbox " + account.getAddress()
+                                + " is deleted, and its address stays reserved while the deletion can be undone"
+                        : account.getAddress() + " is an alias of " + account.getAliasOf() + "; remove the alias first")
+                .toList();
+        if (!conflicts.isEmpty()) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_ALREADY_EXISTS, "no mailbox was created: " + String.join("; ", conflicts));
+        }
     }
 
     /** Returns the number of created mailboxes. After a refusal, the audit log lists only those of the other calls. */
@@ -266,8 +305,27 @@ public record MailboxRoutes(Backend backend) {
 
     private JsonNode setAlias(Request request) throws InterruptedException {
         String mailbox = resolveAddress(backend, request.readFields("mailbox").getText("mailbox"));
-        backend.checkPrecondition(request, () -> checkMailbox(backend, mailbox));
+        backend.checkPrecondition(request, () -> checkActiveMailbox(backend, mailbox));
         return storeAlias(request, mailbox).put("mailbox", mailbox);
+    }
+
+    private JsonNode removeAlias(Request request) throws InterruptedException {
+        request.readFields();
+        // Release 0.1.0's coordinator does not recognize a retry here, which would be refused after its removal.
+        if (backend.isUpgraded()) {
+            String alias = resolveAddress(backend, request.getPathParameter("alias"));
+            backend.checkPrecondition(request, () -> {
+                if (findAccount(backend, alias)
+                        .map(Account::getAliasOf)
+                        .orElse("")
+                        .isEmpty()) {
+                    throw new RefusedException(
+                            FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX,
+                            "there is no alias " + alias + "; `alias list` shows the aliases");
+                }
+            });
+        }
+        return storeAlias(request, "");
     }
 
     private ObjectNode storeAlias(Request request, String mailbox) throws InterruptedException {

@@ -37,10 +37,7 @@ public record NoticeRoutes(Backend backend) {
         router.addQuery("/notice", _ -> describeSettings());
         router.addQuery("/notice/preview", request -> NoticePreview.render(backend, request));
         router.addAction("POST", "/notice", this::setWording);
-        router.addAction(
-                "DELETE",
-                "/notice",
-                request -> submit(request, parseScope(request).setReplaces(true)));
+        router.addAction("DELETE", "/notice", this::resetWording);
     }
 
     /** Parses the field {@code notice} of an undo request. */
@@ -60,6 +57,11 @@ public record NoticeRoutes(Backend backend) {
         return submit(request, parseScope(request).setWording(wording).setReplaces(replaces));
     }
 
+    private JsonNode resetWording(Request request) throws InterruptedException {
+        request.readFields();
+        return submit(request, parseScope(request).setReplaces(true));
+    }
+
     private static NoticeWording parseWording(Fields fields) {
         NoticeWording.Builder wording = NoticeWording.newBuilder();
         try {
@@ -75,6 +77,12 @@ public record NoticeRoutes(Backend backend) {
     }
 
     private static SetNotice.Builder parseScope(Request request) {
+        for (String name : List.of("undo", "domain")) {
+            // An absent parameter selects the whole cluster.
+            if (request.queryParameters().getOrDefault(name, List.of()).contains("")) {
+                throw ApiException.invalid("the query parameter '" + name + "' must not be empty");
+            }
+        }
         SetNotice.Builder change = SetNotice.newBuilder();
         request.findParameter("undo").ifPresent(id -> change.setUndo(UndoRoutes.parseUndoId(id)));
         request.findParameter("domain")

@@ -49,8 +49,9 @@ public record OperationRoutes(Backend backend) {
     }
 
     private JsonNode deleteMailbox(Request request) throws InterruptedException {
+        request.readFields();
         String address = MailboxRoutes.getAddress(backend, request);
-        backend.checkPrecondition(request, () -> MailboxRoutes.checkMailbox(backend, address));
+        backend.checkPrecondition(request, () -> MailboxRoutes.checkActiveMailbox(backend, address));
         return runOperation(
                 request,
                 Command.newBuilder()
@@ -74,7 +75,7 @@ public record OperationRoutes(Backend backend) {
         }
         Backend.Precondition mailboxExists = () -> {
             if (!purge.getAddress().isEmpty()) {
-                MailboxRoutes.checkMailbox(backend, purge.getAddress());
+                MailboxRoutes.checkActiveMailbox(backend, purge.getAddress());
             }
         };
         if (dryRun) {

@@ -122,6 +122,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
     }
 
     private JsonNode act(Request request, UndoAction action) throws InterruptedException {
+        request.readFields();
         return change(request, ChangeUndo.newBuilder().setAction(action), 0);
     }
 

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
@@ -64,6 +65,9 @@ final class MailboxCommands extends BaseCommand {
             return firstSpellings.computeIfAbsent(address.getComparisonKey(), _ -> address.value());
         });
         AdminClient client = getClient();
+        if (entries.size() > CREATE_BATCH_MAILBOXES) {
+            checkAddressesAvailable(client, firstSpellings.keySet());
+        }
         AtomicLong hashedCount = new AtomicLong();
         long createdCount = 0;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
@@ -96,6 +100,20 @@ final class MailboxCommands extends BaseCommand {
                 Json.createObject().put("created", createdCount).put("existing", existingCount),
                 "Created " + formatCount(createdCount, "mailbox")
                         + (existingCount == 0 ? "." : "; " + formatCount(existingCount) + " already existed."));
+    }
+
+    /** The cluster checks only one batch at a time, so it would refuse a later batch after creating the earlier ones. */
+    private static void checkAddressesAvailable(AdminClient client, Set<String> comparisonKeys)
+            throws IOException, InterruptedException {
+        for (JsonNode account :
+                client.getAllPages(Resource.of("mailboxes"), "mailboxes").path("mailboxes")) {
+            String address = account.path("address").asText();
+            if ((account.hasNonNull("alias_of") || account.path("deleted").asBoolean())
+                    && comparisonKeys.contains(new Address(address).getComparisonKey())) {
+                throw new IOException("no mailbox was created: " + escapeText(address) + " is "
+                        + (account.hasNonNull("alias_of") ? "an alias" : "a deleted mailbox"));
+            }
+        }
     }
 
     @Command(name = "list", description = "List mailboxes and aliases.")

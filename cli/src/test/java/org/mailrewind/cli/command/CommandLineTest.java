@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -161,6 +165,43 @@ class CommandLineTest {
                 .isEqualTo(1);
         assertThat(errorOutput.toString()).contains("line 2");
         assertThat(requests).isEmpty();
+    }
+
+    @Test
+    void aliasInALaterBatchCreatesNoMailbox() throws IOException {
+        addReply(200, "{'mailboxes': [{'address': 'user5000@example.com', 'alias_of': 'ann@example.com'}]}");
+        String hash = PasswordHashes.hashPassword("secret");
+        Path file = Files.write(
+                directory.resolve("passwd"),
+                IntStream.rangeClosed(0, 5000)
+                        .mapToObj(index -> "user" + index + "@example.com:" + hash)
+                        .toList());
+
+        assertThat(execute("mailbox", "create", "--passwd-file", file.toString()))
+                .isEqualTo(1);
+
+        assertThat(errorOutput.toString()).contains("user5000@example.com is an alias");
+        assertThat(requests).map(Request::body).containsExactly("");
+    }
+
+    @Test
+    void passwordInputIsStrictUtf8WithoutAByteOrderMark() throws IOException {
+        addReply(200, "{}");
+        InputStream originalInput = System.in;
+        try {
+            System.setIn(new ByteArrayInputStream("pässword\n".getBytes(StandardCharsets.ISO_8859_1)));
+            assertThat(execute("mailbox", "set-password", "ann@example.com")).isEqualTo(1);
+            assertThat(errorOutput.toString()).contains("not UTF-8");
+            System.setIn(new ByteArrayInputStream("\uFEFFpässword\r\n".getBytes(UTF_8)));
+            assertThat(execute("mailbox", "set-password", "ann@example.com")).isZero();
+        } finally {
+            System.setIn(originalInput);
+        }
+        assertThat(requests).hasSize(1);
+        JsonNode sent = Json.parseObject(requests.getFirst().body().getBytes(UTF_8));
+        assertThat(PasswordHashes.verifyPassword(
+                        "pässword", sent.get("password").asText()))
+                .isTrue();
     }
 
     private int execute(String... arguments) {
