@@ -21,4 +21,5 @@ release corrects that. If a user deletes one of two copies and an export follows
 
 **Tests.** `BackupIT`: `repeatedExportRestoresDeletedMailOnceAndInItsLastFolders`,
 `importRecognizesTheUnquotedEmailThatRelease01Stored`.
-They failed without the fix.
+They failed without the fix, and the testers' scripts now exit with 0. That of tools-5 waited for feature level 2
+exactly, and now accepts a later one.

@@ -12,4 +12,4 @@ reader only after a failed download.
 other while it loads a download. Closing the reader after the load would miss the paths that skip the load. No cost.
 
 **Test.** `CheckpointDownloadTest.downloadIsDeletedByTheNextCheckpointAlthoughItsReaderIsNeverClosed`, which failed without
-the fix.
+the fix. The tester's script now exits with 0.

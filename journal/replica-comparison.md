@@ -24,5 +24,5 @@ wrong row; `ReplicatedShardTest` covers that case.
 
 ## Limits
 
-A bug that all replicas share is invisible. If two replicas are wrong in different ranges, the first can be rebuilt from
-the second, and the two then outvote the correct one. Both mismatches raise the alert.
+A bug that all replicas share is invisible. A rebuilt replica can inherit another one's error, so
+[it does not vote at first](bug-L5-copy-outvotes-correct-replica.md).

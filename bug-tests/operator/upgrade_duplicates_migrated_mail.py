@@ -34,7 +34,7 @@ def check_reruns(arguments):
             migrate_mail()
         cluster.launcher = LAUNCHER
         cluster.run_json("cluster", "restart")
-        wait_until(lambda: cluster.run_json("cluster", "status").get("feature_level") == 2, 90, "feature level 2")
+        wait_until(lambda: (cluster.run_json("cluster", "status").get("feature_level") or 0) >= 2, 90, "feature level 2 or later")
         if arguments.control:
             migrate_mail()
         migrate_mail()

@@ -1,7 +1,9 @@
 package org.mailrewind.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +52,13 @@ final class ConsistencyChecker {
             RpcMethod.of("shard.GetDigest", DigestReference.parser(), BytesValue.parser());
     private static final RpcMethod<DigestReference, Empty> REJECT_DIGEST =
             RpcMethod.of("shard.RejectDigest", DigestReference.parser(), Empty.parser());
+    private static final RpcMethod<DigestReference, Empty> CONFIRM_DIGEST =
+            RpcMethod.of("shard.ConfirmDigest", DigestReference.parser(), Empty.parser());
+    private static final RpcMethod<DigestReference, BoolValue> IS_DIGEST_INDEPENDENT =
+            RpcMethod.of("shard.IsDigestIndependent", DigestReference.parser(), BoolValue.parser());
+
+    /** Fewer voters that agree may be one replica and its copy. */
+    private static final int MIN_CONFIRMING_VOTER_COUNT = 3;
 
     private final Map<Integer, ShardReplica> replicas;
     private final NodeResources resources;
@@ -74,6 +84,21 @@ final class ConsistencyChecker {
             rebuildOwnReplica(reference);
             return completedFuture(Empty.getDefaultInstance());
         });
+        server.register(
+                CONFIRM_DIGEST,
+                reference -> supplyAsync(
+                        () -> {
+                            findDigests(reference).ifPresent(digests -> digests.confirmDigest(reference.getId()));
+                            return Empty.getDefaultInstance();
+                        },
+                        resources.requestPool));
+        server.register(
+                IS_DIGEST_INDEPENDENT,
+                reference -> supplyAsync(
+                        () -> BoolValue.of(findDigests(reference)
+                                .filter(digests -> digests.isIndependent(reference.getId()))
+                                .isPresent()),
+                        resources.requestPool));
     }
 
     /** Blocks until the voters have answered or timed out. Call it again after {@link #RANGE_INTERVAL}. */
@@ -135,6 +160,10 @@ final class ConsistencyChecker {
                         .toList();
         if (partitions.size() > 1) {
             handleMismatch(reference, start, partitions);
+        } else if (digests.size() >= Math.max(voters.size(), MIN_CONFIRMING_VOTER_COUNT)
+                && replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            // If a call is lost, the next pass repeats it.
+            voters.forEach(voter -> resources.rpcClient.call(voter, CONFIRM_DIGEST, reference, DIGEST_TIMEOUT));
         }
         comparedRanges.increment();
     }
@@ -173,22 +202,44 @@ final class ConsistencyChecker {
                 && partitions.getFirst().size() == 1
                 && partitions.getLast().size() >= 2;
         NodeAddress outlier = partitions.getFirst().getFirst();
+        boolean isOutvoted = hasSingleOutlier && countIndependentVoters(reference, partitions.getLast()) >= 2;
+        String action = "no replica is rebuilt unless the two others agree. Start any that is down";
+        if (isOutvoted) {
+            action = "the replica on " + outlier + " is rebuilt from the others. Check that machine's memory and disk";
+        } else if (hasSingleOutlier) {
+            action = "no replica is rebuilt, because one of those that agree may have copied these rows from the other."
+                    + " Check the memory and disks of all, and drain the faulty node";
+        }
         resources.alerts.reportMismatch(
                 reference.getShard(),
                 "the rows of shard " + reference.getShard() + " from key " + start + " differ between " + partitions
-                        + (hasSingleOutlier
-                                ? "; the replica on " + outlier
-                                        + " is rebuilt from the others. Check that machine's memory and disk"
-                                : "; no replica is rebuilt unless the two others agree. Start any that is down"));
-        if (hasSingleOutlier) {
+                        + "; " + action);
+        if (isOutvoted) {
             // If this call is lost, the next pass repeats it.
             var _ = resources.rpcClient.call(outlier, REJECT_DIGEST, reference, DIGEST_TIMEOUT);
         }
     }
 
+    /** A voter that does not answer, as one of release 0.2.0, does not count. */
+    private long countIndependentVoters(DigestReference reference, List<NodeAddress> voters) {
+        return voters.stream()
+                .filter(voter -> resources
+                        .rpcClient
+                        .call(voter, IS_DIGEST_INDEPENDENT, reference, DIGEST_TIMEOUT)
+                        .thenApply(BoolValue::getValue)
+                        .exceptionally(_ -> false)
+                        .join())
+                .count();
+    }
+
+    private Optional<ReplicaDigests> findDigests(DigestReference reference) {
+        return Optional.ofNullable(replicas.get(reference.getShard())).map(ShardReplica::getDigests);
+    }
+
     private ByteString getOwnDigest(DigestReference reference) {
-        ShardReplica replica = replicas.get(reference.getShard());
-        return replica == null ? ByteString.EMPTY : replica.getDigests().getDigest(reference.getId());
+        return findDigests(reference)
+                .map(digests -> digests.getDigest(reference.getId()))
+                .orElse(ByteString.EMPTY);
     }
 
     /** The local checkpoint may hold the same rows, so the state must come from a peer. */

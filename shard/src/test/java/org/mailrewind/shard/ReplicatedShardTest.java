@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -54,6 +55,7 @@ import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
+import org.mailrewind.store.kv.CopyMarker;
 import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.Snapshot;
@@ -279,6 +281,50 @@ class ReplicatedShardTest {
             }
         }
         return tables;
+    }
+
+    @Test
+    void replicaAndItsCopyDoNotOutvoteTheThird(@TempDir Path directory) throws Exception {
+        addStrayRow(nodes.getFirst(), "one");
+        copyRows(nodes.getFirst(), nodes.get(1), directory.resolve("checkpoint"));
+
+        checkMismatchOnlyAlerts();
+        assertThat(listAlerts()).allMatch(alert -> alert.contains("may have copied"));
+        assertThat(readStrayRow(nodes.getLast())).isEmpty();
+    }
+
+    @Test
+    void copyVotesOnceAllReplicasHaveAgreedOnItsRows(@TempDir Path directory) throws Exception {
+        copyRows(nodes.getFirst(), nodes.get(1), directory.resolve("checkpoint"));
+        CopyMarker marker = accessDatabase(nodes.get(1), database -> new CopyMarker(database.getGenerationDirectory()));
+        assertThat(marker.isConfirmed(null)).isFalse();
+        for (Node node : nodes) {
+            waitUntilServing(node);
+        }
+
+        level = FeatureLevel.RELEASE_0_3;
+
+        waitUntil(() -> marker.isConfirmed(null));
+        assertThat(sumCounters("mailrewind.shard.checksum.mismatches")).isZero();
+    }
+
+    /** Has the effect of a download on the rows of {@code target}. */
+    private void copyRows(Node source, Node target, Path checkpoint) throws Exception {
+        accessDatabase(source, database -> database.writeCheckpoint(checkpoint));
+        for (Node node : nodes) {
+            waitUntilServing(node);
+        }
+        accessDatabase(target, database -> {
+            try {
+                database.install(checkpoint);
+                return checkpoint;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        for (Node node : nodes) {
+            waitUntilServing(node);
+        }
     }
 
     @Test

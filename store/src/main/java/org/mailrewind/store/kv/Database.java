@@ -168,6 +168,9 @@ public final class Database implements AutoCloseable {
                 sync(Files.copy(file, temporary.resolve(name)));
             }
         }
+        if (!files.isEmpty()) {
+            new CopyMarker(temporary).createFile();
+        }
         sync(temporary);
         generationNumber++;
         Path next = Files.move(temporary, directory.resolve(Long.toString(generationNumber)));
