@@ -60,8 +60,13 @@ final class ShardRoute {
         this.leader = replicas.getFirst();
     }
 
+    /** Forgets a leader that {@code replicas} lacks, since a removed node may have joined another cluster. */
     synchronized void setReplicas(List<NodeAddress> replicas) {
         this.replicas = replicas;
+        if (leader != null && !replicas.contains(leader)) {
+            leader = null;
+        }
+        hintedLeader = null;
     }
 
     synchronized NodeAddress getPresumedLeader() {

@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.node;
 
+import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -69,6 +70,7 @@ public final class StorageAgent implements AutoCloseable {
     private final long startedMs = clockThread.getMonotonicMs();
     private final ThreadScheduler heartbeatThread = new ThreadScheduler("node-heartbeat");
     private final ThreadScheduler replicaThread = new ThreadScheduler("node-replicas");
+    private final ThreadScheduler discoveryThread = new ThreadScheduler("node-discovery");
     private final ThreadScheduler delayThread = new ThreadScheduler("node-delays");
     private final RaftNode raft;
     private final DelayMeter delayMeter;
@@ -159,6 +161,8 @@ public final class StorageAgent implements AutoCloseable {
         clockThread.execute(this::synchronizeClockRepeatedly);
         replicaThread.repeat(RECONCILE_INTERVAL_MS, this::reconcileReplicas);
         heartbeatThread.execute(this::joinCluster);
+        discoveryThread.repeat(
+                NodeMethods.HEARTBEAT_INTERVAL_MS, () -> discovery.offerTopology(raft.getAddress(), getTopology()));
         delayMeter.start();
     }
 
@@ -193,6 +197,7 @@ public final class StorageAgent implements AutoCloseable {
     @Override
     public void close() {
         heartbeatThread.close();
+        discoveryThread.close();
         delayThread.close();
         clockThread.close();
         replicaThread.close();
@@ -280,7 +285,7 @@ public final class StorageAgent implements AutoCloseable {
     private void joinCluster() {
         if (getTopology().getEpoch() == 0) {
             heartbeatThread.schedule(DISCOVERY_INTERVAL_MS, this::joinCluster);
-            discovery.findOrCreate().ifPresent(topologyStore::adopt);
+            discovery.findOrCreate(Duration.ofMillis(clockThread.getMonotonicMs() - startedMs)).ifPresent(topologyStore::adopt);
             clockThread.execute(this::synchronizeClock);
         } else {
             heartbeatThread.repeat(NodeMethods.HEARTBEAT_INTERVAL_MS, this::sendHeartbeat);
@@ -345,6 +350,7 @@ public final class StorageAgent implements AutoCloseable {
     }
 
     private TopologyResponse answerTopologyRequest(TopologyRequest request) {
+        discovery.recordOffer(request);
         TopologyResponse.Builder response = discovery.describeConfiguration();
         Topology topology = getTopology();
         if (topology.getEpoch() > request.getKnownEpoch()) {

@@ -1,5 +1,7 @@
 package org.mailrewind.coordinator.node;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +26,8 @@ import org.slf4j.LoggerFactory;
 final class TopologyDiscovery {
     private static final Logger LOG = LoggerFactory.getLogger(TopologyDiscovery.class);
     private static final int ATTEMPTS_PER_WARNING = 100;
+    /** Several intervals of {@link #offerTopology}. */
+    static final Duration OFFER_TIMEOUT = Duration.ofSeconds(3);
 
     private final RpcClient rpc;
     private final List<NodeAddress> seeds;
@@ -31,6 +35,7 @@ final class TopologyDiscovery {
     private final int shardCount;
     private final String initialClusterId;
     private final List<NodeAddress> silentSeeds;
+    private volatile @Nullable NodeAddress offeringNode;
     private int attemptCount;
 
     TopologyDiscovery(RpcClient rpc, StorageAgentOptions options) {
@@ -53,12 +58,15 @@ final class TopologyDiscovery {
     }
 
     /**
-     * For a node without a topology: returns the newest one that an initial node has. It creates the cluster only if
-     * every initial node answers that it has none and has the same configuration, so a node whose disk was emptied
-     * cannot start a second cluster.
+     * For a node without a topology: returns the newest one that an initial node or an offering node has. It creates the
+     * cluster only if every initial node answers that it has none and has the same configuration, so a node whose disk
+     * was emptied cannot start a second cluster.
+     *
+     * @param uptime how long this node has been able to receive offers
      */
-    Optional<Topology> findOrCreate() {
-        List<Optional<TopologyResponse>> responses = seeds.stream().map(seed -> request(rpc, seed, 0)).toList().stream()
+    Optional<Topology> findOrCreate(Duration uptime) {
+        List<NodeAddress> sources = Stream.concat(seeds.stream(), Stream.ofNullable(offeringNode)).toList();
+        List<Optional<TopologyResponse>> responses = sources.stream().map(source -> request(rpc, source, 0)).toList().stream()
                 .map(CompletableFuture::join)
                 .toList();
         Optional<Topology> newest = responses.stream()
@@ -78,6 +86,11 @@ final class TopologyDiscovery {
                 obstacles.add(seeds.get(index) + " is configured with other initial nodes or another shard count");
             }
         }
+        if (offeringNode != null) {
+            obstacles.add(offeringNode + " belongs to an existing cluster");
+        } else if (seeds.size() > 1 && uptime.compareTo(OFFER_TIMEOUT) < 0) {
+            obstacles.add("an existing cluster may yet offer its topology");
+        }
         if (obstacles.isEmpty()) {
             LOG.info(
                     "Creating cluster {} with {} storage nodes and {} shards",
@@ -95,6 +108,38 @@ final class TopologyDiscovery {
             LOG.warn("Cannot create the cluster yet: {}", String.join("; ", obstacles));
         }
         return Optional.empty();
+    }
+
+    /** Notes the offer in {@code request}, if it has one. Does not block. */
+    void recordOffer(TopologyRequest request) {
+        if (!request.getOfferingNode().isEmpty()) {
+            offeringNode = NodeAddress.parse(request.getOfferingNode());
+        }
+    }
+
+    /**
+     * Tells a random member that {@code self} has a topology, since all its seeds may have been removed. The
+     * coordinator's hosts also tell the removed seeds, which would otherwise create the cluster again. Does not block.
+     */
+    void offerTopology(NodeAddress self, Topology topology) {
+        List<NodeAddress> members = Topologies.listStorageNodes(topology).stream()
+                .map(Topologies::getAddress)
+                .toList();
+        if (!members.contains(self)) {
+            return;
+        }
+        List<NodeAddress> receivers = new ArrayList<>();
+        receivers.add(members.get(ThreadLocalRandom.current().nextInt(members.size())));
+        if (Topologies.listAddresses(topology, Topologies.listHosts(topology.getCoordinator())).contains(self)) {
+            seeds.stream().filter(seed -> !members.contains(seed)).forEach(receivers::add);
+        }
+        TopologyRequest offer = TopologyRequest.newBuilder()
+                .setKnownEpoch(Long.MAX_VALUE)
+                .setOfferingNode(self.toString())
+                .build();
+        for (NodeAddress receiver : receivers) {
+            var _ = rpc.call(receiver, NodeMethods.GET_TOPOLOGY, offer, NodeMethods.PROBE_TIMEOUT);
+        }
     }
 
     /** Returns the seeds that have not answered {@link #querySilentSeeds}. Does not block. */
@@ -132,7 +177,7 @@ final class TopologyDiscovery {
         return fetchNewer(rpc, seeds, known);
     }
 
-    private static CompletableFuture<Optional<TopologyResponse>> request(
+    static CompletableFuture<Optional<TopologyResponse>> request(
             RpcClient rpc, NodeAddress node, long knownEpoch) {
         TopologyRequest request =
                 TopologyRequest.newBuilder().setKnownEpoch(knownEpoch).build();

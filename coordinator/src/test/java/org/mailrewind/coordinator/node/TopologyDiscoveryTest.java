@@ -1,7 +1,11 @@
 package org.mailrewind.coordinator.node;
 
+import org.mailrewind.coordinator.placement.InitialTopology;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.coordinator.node.TopologyDiscovery.OFFER_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -37,11 +41,11 @@ class TopologyDiscoveryTest {
         TopologyDiscovery discovery = createDiscovery(4);
         serve(0, createEmptyResponse(4));
         serve(1, createEmptyResponse(4));
-        assertThat(discovery.findOrCreate()).isEmpty();
+        assertThat(discovery.findOrCreate(OFFER_TIMEOUT)).isEmpty();
         serve(2, createEmptyResponse(4));
-        assertThat(discovery.findOrCreate())
+        assertThat(discovery.findOrCreate(OFFER_TIMEOUT))
                 .isPresent()
-                .isEqualTo(createDiscovery(4).findOrCreate());
+                .isEqualTo(createDiscovery(4).findOrCreate(OFFER_TIMEOUT));
     }
 
     @ParameterizedTest
@@ -55,7 +59,7 @@ class TopologyDiscoveryTest {
                         .build());
         serve(2, createEmptyResponse(4));
 
-        assertThat(createDiscovery(4).findOrCreate().orElseThrow().getFeatureLevel())
+        assertThat(createDiscovery(4).findOrCreate(OFFER_TIMEOUT).orElseThrow().getFeatureLevel())
                 .isEqualTo(oldestLevel);
     }
 
@@ -83,14 +87,42 @@ class TopologyDiscoveryTest {
         serve(0, createEmptyResponse(4));
         serve(1, createEmptyResponse(4));
         serve(2, createEmptyResponse(8));
-        assertThat(createDiscovery(4).findOrCreate()).isEmpty();
+        assertThat(createDiscovery(4).findOrCreate(OFFER_TIMEOUT)).isEmpty();
     }
 
     @Test
     void emptiedNodeTakesTheNewestTopologyWhileAPeerIsDown() {
         serve(0, TopologyResponse.newBuilder().setTopology(createTopology(5)).build());
         serve(1, TopologyResponse.newBuilder().setTopology(createTopology(9)).build());
-        assertThat(createDiscovery(4).findOrCreate()).contains(createTopology(9));
+        assertThat(createDiscovery(4).findOrCreate(OFFER_TIMEOUT)).contains(createTopology(9));
+    }
+
+    @Test
+    void removedInitialNodesTakeTheOfferedTopologyInsteadOfCreatingOne() throws Exception {
+        NodeAddress member = new NodeAddress("node", 4);
+        Topology topology = InitialTopology.create(List.of(new InitialNode("n4", member, "").toDescription()), 4);
+        network.newServer(member)
+                .register(
+                        NodeMethods.GET_TOPOLOGY,
+                        _ -> completedFuture(TopologyResponse.newBuilder().setTopology(topology).build()));
+        TopologyDiscovery discovery = createDiscovery(4);
+        CompletableFuture<Void> offered = new CompletableFuture<>();
+        TopologyResponse emptyResponse = createEmptyResponse(4);
+        network.newServer(NODES.getFirst().rpcAddress()).register(NodeMethods.GET_TOPOLOGY, request -> {
+            discovery.recordOffer(request);
+            if (!request.getOfferingNode().isEmpty()) {
+                offered.complete(null);
+            }
+            return completedFuture(emptyResponse);
+        });
+        serve(1, emptyResponse);
+        serve(2, emptyResponse);
+        assertThat(discovery.findOrCreate(Duration.ZERO)).isEmpty();
+
+        new TopologyDiscovery(network.newClient(member), new StorageAgentOptions(directory, NODES, 4, Duration.ofMinutes(1)))
+                .offerTopology(member, topology);
+        offered.get(30, TimeUnit.SECONDS);
+        assertThat(discovery.findOrCreate(OFFER_TIMEOUT)).contains(topology);
     }
 
     @Test
