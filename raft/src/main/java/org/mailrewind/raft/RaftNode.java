@@ -34,6 +34,12 @@ public interface RaftNode extends AutoCloseable {
     default void setHosts(String groupId, List<NodeAddress> hosts) {}
 
     /**
+     * Names the installation that this node's data belongs to, or with the empty string none. The recovery fence ignores
+     * the replicas of any other. Call it before {@link #startGroup}. Does not block.
+     */
+    default void setInstallationId(String installationId) {}
+
+    /**
      * Stops a replica, after handing over leadership if it leads. On return the state machine receives no more calls.
      * Does nothing if the group is not running.
      */

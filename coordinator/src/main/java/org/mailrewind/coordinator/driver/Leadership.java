@@ -1,5 +1,8 @@
 package org.mailrewind.coordinator.driver;
 
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.model.FeatureLevel;
+import java.util.UUID;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -163,7 +166,15 @@ final class Leadership {
         }
         environment.scheduler().schedule(PLANNING_INTERVAL_MS, this::planRepeatedly);
         Topology stored = storedTopology.get();
-        if (stored.getEpoch() > environment.state().get().getTopology().getEpoch()) {
+        Topology logged = environment.state().get().getTopology();
+        Topology newest = stored.getEpoch() > logged.getEpoch() ? stored : logged;
+        if (newest.getInstallationId().isEmpty()
+                && Topologies.getFeatureLevel(newest).compareTo(FeatureLevel.RELEASE_0_3) >= 0) {
+            logCommand(Command.newBuilder()
+                    .setBootstrap(newest.toBuilder()
+                            .setEpoch(newest.getEpoch() + 1)
+                            .setInstallationId(UUID.randomUUID().toString())));
+        } else if (stored.getEpoch() > logged.getEpoch()) {
             logCommand(Command.newBuilder().setBootstrap(stored));
         } else {
             monitor.updateTopology();

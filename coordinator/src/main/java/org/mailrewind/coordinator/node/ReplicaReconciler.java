@@ -86,6 +86,11 @@ final class ReplicaReconciler {
         }
     }
 
+    /** See {@link RaftGroup#halt}. */
+    void haltReplicas(String reason) {
+        replicas.values().forEach(replica -> replica.getGroup().halt(reason));
+    }
+
     Optional<LocalReplica> findReplica(int group) {
         return Optional.ofNullable(replicas.get(group));
     }

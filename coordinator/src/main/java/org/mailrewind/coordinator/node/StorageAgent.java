@@ -71,12 +71,14 @@ public final class StorageAgent implements AutoCloseable {
     private final ThreadScheduler heartbeatThread = new ThreadScheduler("node-heartbeat");
     private final ThreadScheduler replicaThread = new ThreadScheduler("node-replicas");
     private final ThreadScheduler discoveryThread = new ThreadScheduler("node-discovery");
+    private final ThreadScheduler installationThread = new ThreadScheduler("node-installation");
     private final ThreadScheduler delayThread = new ThreadScheduler("node-delays");
     private final RaftNode raft;
     private final DelayMeter delayMeter;
     private final SlowNodes slowNodes;
     private final TopologyStore topologyStore;
     private final NodeIdentity identity;
+    private final InstallationCheck installationCheck;
     private final TopologyDiscovery discovery;
     private final CoordinatorClient coordinatorClient;
     private final GroupHost groupHost;
@@ -107,12 +109,14 @@ public final class StorageAgent implements AutoCloseable {
         delayMeter = new DelayMeter(delayThread, rpc, DelayMeter::getCollectionTime);
         coordinatorThread = new ThreadScheduler("coordinator", clock);
         topologyStore = new TopologyStore(options.directory(), topology -> {
+            raft.setInstallationId(topology.getInstallationId());
             shardMap = Topologies.toShardMap(topology);
             shardClient.updateShardMap(shardMap);
             Topologies.findByAddress(topology, raft.getAddress().toString())
                     .map(node -> Topologies.listAddresses(topology, Topologies.listPeers(topology, node.getId())))
                     .ifPresent(delayMeter::setPeers);
         });
+        installationCheck = new InstallationCheck(rpc, raft.getAddress());
         identity = new NodeIdentity(options.directory(), raft.getAddress());
         discovery = new TopologyDiscovery(rpc, options);
         coordinatorClient = new CoordinatorClient(rpc, topologyStore::get);
@@ -161,6 +165,7 @@ public final class StorageAgent implements AutoCloseable {
         clockThread.execute(this::synchronizeClockRepeatedly);
         replicaThread.repeat(RECONCILE_INTERVAL_MS, this::reconcileReplicas);
         heartbeatThread.execute(this::joinCluster);
+        installationThread.repeat(RECONCILE_INTERVAL_MS, () -> installationCheck.checkTopology(getTopology()));
         discoveryThread.repeat(
                 NodeMethods.HEARTBEAT_INTERVAL_MS, () -> discovery.offerTopology(raft.getAddress(), getTopology()));
         delayMeter.start();
@@ -198,6 +203,7 @@ public final class StorageAgent implements AutoCloseable {
     public void close() {
         heartbeatThread.close();
         discoveryThread.close();
+        installationThread.close();
         delayThread.close();
         clockThread.close();
         replicaThread.close();
@@ -208,9 +214,13 @@ public final class StorageAgent implements AutoCloseable {
     private void registerMethods(RpcServer server) {
         server.register(ShardMethods.GET_SHARD_MAP, request -> {
             ShardMap map = shardMap;
-            return completedFuture(map.getEpoch() > request.getKnownEpoch() ? map : ShardMap.getDefaultInstance());
+            // A front-end keeps the highest epoch, even if another installation has counted it.
+            boolean trusted = installationCheck.getVerdict() != InstallationCheck.Verdict.UNCHECKED && !isForeign();
+            return completedFuture(trusted && map.getEpoch() > request.getKnownEpoch() ? map : ShardMap.getDefaultInstance());
         });
-        server.register(NodeMethods.GET_TOPOLOGY, request -> completedFuture(answerTopologyRequest(request)));
+        server.register(NodeMethods.GET_TOPOLOGY, request -> isForeign()
+                        ? CompletableFuture.failedFuture(new IllegalStateException(InstallationCheck.FOREIGN_DESCRIPTION))
+                        : completedFuture(answerTopologyRequest(request)));
         server.register(
                 NodeMethods.GET_STATUS,
                 _ -> CompletableFuture.supplyAsync(this::createStatus, Thread::startVirtualThread));
@@ -276,10 +286,17 @@ public final class StorageAgent implements AutoCloseable {
             if (identity.wasListed()) {
                 reconciler.reconcile(topology, silentSeeds);
             }
+            if (isForeign()) {
+                reconciler.haltReplicas(InstallationCheck.FOREIGN_DESCRIPTION);
+            }
             if (Topologies.hasGroupOnOneNode(topology)) {
                 discovery.querySilentSeeds(topologyStore);
             }
         }
+    }
+
+    private boolean isForeign() {
+        return installationCheck.getVerdict() == InstallationCheck.Verdict.FOREIGN;
     }
 
     private void joinCluster() {
@@ -309,6 +326,9 @@ public final class StorageAgent implements AutoCloseable {
         slowNodes.adoptVerdicts(response.get());
         Topology newer = Topologies.decode(response.get().getTopology());
         topologyStore.adopt(newer);
+        if (isForeign()) {
+            return;
+        }
         reconciler.confirm(new ReplicaReconciler.Confirmation(
                 Math.max(report.getEpoch(), newer.getEpoch()),
                 sentMs,
@@ -356,7 +376,7 @@ public final class StorageAgent implements AutoCloseable {
         if (topology.getEpoch() > request.getKnownEpoch()) {
             response.setTopology(topology);
         }
-        return response.build();
+        return response.setInstallationId(topology.getInstallationId()).build();
     }
 
     private CompletableFuture<HeartbeatResponse> answerHeartbeat(NodeReport report) {

@@ -79,6 +79,11 @@ final class TopologyStore {
                     topology.getClusterId());
             return;
         }
+        if (!topology.getInstallationId().isEmpty()
+                && !candidate.getInstallationId().equals(topology.getInstallationId())) {
+            LOG.debug("Ignoring the topology of installation '{}'", candidate.getInstallationId());
+            return;
+        }
         try {
             write(candidate);
         } catch (IOException e) {

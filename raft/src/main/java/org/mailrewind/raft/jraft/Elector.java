@@ -415,6 +415,10 @@ final class Elector {
 
     /** Returns whether {@code response} describes this replica's history. */
     private boolean admitResponse(NodeAddress peer, ProbeResponse response) {
+        String ownId = context.getInstallationId();
+        if (!ownId.isEmpty() && !response.getInstallationId().isEmpty() && !ownId.equals(response.getInstallationId())) {
+            return false;
+        }
         if (admitTerm(response.getTerm(), response.getLeader())) {
             return fence.lifted()
                     || response.getFirstIndexesByTermMap().entrySet().stream()
@@ -499,6 +503,7 @@ final class Elector {
                                 ? historyGuard.commits().listTermStarts().stream()
                                         .collect(Collectors.toMap(LogPosition::term, LogPosition::index))
                                 : Map.of())
+                .setInstallationId(context.getInstallationId())
                 .setLeader(leading)
                 .setWouldVote(!leading
                         && leader == null

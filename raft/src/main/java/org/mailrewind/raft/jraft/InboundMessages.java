@@ -1,5 +1,6 @@
 package org.mailrewind.raft.jraft;
 
+import org.mailrewind.raft.fence.RecoveryFence;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -213,9 +214,7 @@ final class InboundMessages {
                         .setFenced(replica.isFenced() || context.syncMonitor().isLate())
                         .setLastLogIndex(replica.node.getLastIndex())
                         .setUnappliedEntries(replica.node.countUnappliedEntries())
-                        .setTerm(Math.max(
-                                replica.node.getTerm(),
-                                replica.elector.getFence().getTermFloor()));
+                        .setTerm(getAnnouncedTerm(replica));
             } else if (replica == null) {
                 Optional.ofNullable(replicas.get(group.getId()))
                         .ifPresent(supervisor ->
@@ -224,6 +223,12 @@ final class InboundMessages {
             response.addGroups(answer);
         }
         return CompletableFuture.completedFuture(response.build());
+    }
+
+    /** A higher term deposes the leader, so a replica keeps its own to itself until the voters have answered it. */
+    private static long getAnnouncedTerm(Incarnation<?, ?> replica) {
+        RecoveryFence.Floors floors = replica.elector.getFence().floors();
+        return floors == null ? 0 : Math.max(replica.node.getTerm(), floors.term());
     }
 
     private CompletableFuture<ProbeResponse> handleProbe(ProbeRequest request) {

@@ -1,5 +1,6 @@
 package org.mailrewind.raft.jraft;
 
+import java.util.concurrent.atomic.AtomicReference;
 import com.alipay.sofa.jraft.NodeManager;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -92,6 +93,7 @@ public final class JRaftNode implements RaftNode {
                 new ApplyMonitor(),
                 new TransferThrottle(settings.transferBytesPerSecond()),
                 new ConcurrentHashMap<>(),
+                new AtomicReference<>(""),
                 registry);
         JRaftNode node = new JRaftNode(context, groupsDirectory, log);
         NodeManager.getInstance()
@@ -200,6 +202,11 @@ public final class JRaftNode implements RaftNode {
     @Override
     public void setHosts(String groupId, List<NodeAddress> hosts) {
         context.hostsByGroup().put(groupId, List.copyOf(hosts));
+    }
+
+    @Override
+    public void setInstallationId(String installationId) {
+        context.installationId().set(installationId);
     }
 
     private GroupDirectory getDirectory(String groupId) {

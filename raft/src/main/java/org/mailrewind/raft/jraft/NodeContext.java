@@ -1,5 +1,7 @@
 package org.mailrewind.raft.jraft;
 
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +24,7 @@ record NodeContext(
         ApplyMonitor applyMonitor,
         TransferThrottle transferThrottle,
         Map<String, List<NodeAddress>> hostsByGroup,
+        AtomicReference<String> installationId,
         MeterRegistry registry) {
 
     /**
@@ -36,5 +39,9 @@ record NodeContext(
 
     int getElectionTicks() {
         return toTicks(settings.electionTimeout());
+    }
+
+    String getInstallationId() {
+        return Objects.requireNonNull(installationId.get());
     }
 }

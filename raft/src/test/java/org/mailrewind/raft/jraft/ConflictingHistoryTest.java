@@ -1,5 +1,6 @@
 package org.mailrewind.raft.jraft;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
 
@@ -92,6 +93,31 @@ class ConflictingHistoryTest {
         startAndWaitForConflict(first, "common", "recovered");
         cluster.append("later");
         discardAndRejoin(List.of(first), "common", "resumed", "later");
+    }
+
+    @Test
+    void diskOfAnEarlierInstallationStaysFenced() throws IOException {
+        cluster.nodes.forEach(Node::kill);
+        Path earlierDisk = root.resolve("earlier");
+        Files.move(first.directory, earlierDisk);
+        for (Node node : cluster.nodes) {
+            node.wipeDisk();
+            node.installationId = "later";
+            node.start();
+        }
+        cluster.append("current");
+        cluster.waitForValues("current");
+        first.kill();
+        first.wipeDisk();
+        Files.move(earlierDisk, first.directory);
+        first.installationId = "earlier";
+        first.start();
+
+        cluster.append("new");
+        assertThat(LeaderHandOver.waitUntil(() -> !first.group.getStatus().fenced(), Duration.ofSeconds(2)))
+                .as("the fence has lifted")
+                .isFalse();
+        assertThat(cluster.waitForLeader().state.copyValues()).containsExactly("current", "new");
     }
 
     @ParameterizedTest(name = "the leader has dropped the conflicting entries: {0}")

@@ -161,6 +161,7 @@ final class TestCluster implements AutoCloseable {
         /** The placement that this node knows at its next start. */
         List<Node> hosts = List.of();
 
+        String installationId = "installation";
         int logBytes = LOG_BYTES;
         Duration electionTimeout = Duration.ofMillis(500);
         Duration checkpointInterval = Duration.ofHours(1);
@@ -198,6 +199,7 @@ final class TestCluster implements AutoCloseable {
             client = network.newClient(address);
             raft = JRaftNode.open(
                     settings, server, client, new SimpleMeterRegistry(), () -> freeBytes - usedBytes.getAsLong());
+            raft.setInstallationId(installationId);
             raft.setHosts(GROUP, listAddresses(hosts));
             group = raft.startGroup(GROUP, initialVoters.contains(address) ? initialVoters : List.of(), state);
         }
