@@ -23,7 +23,9 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
         /** A demotion, damage to either remaining voter, and restarts of the one whose disk may be emptied. */
         DAMAGE_AND_DEMOTION,
         /** A demotion, restarts from a current or empty disk, and an operator who resumes from a majority. */
-        RESUMED_MAJORITY
+        RESUMED_MAJORITY,
+        /** One replica's log loses entries that its state has applied, without a trace, and another disk is emptied. */
+        CUT_LOG
     }
 
     /** The production rule, and weakened ones that must fail. */
@@ -34,22 +36,24 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
         NO_LOG_FLOOR,
         NO_TERM_FLOOR,
         DISCARD_FOR_ANY_PEER,
-        NO_DISCARDED_POSITION
+        NO_DISCARDED_POSITION,
+        NO_COMMITTED_POSITION
     }
 
     private static final List<NodeAddress> VOTERS = IntStream.rangeClosed(1, 3)
             .mapToObj(port -> new NodeAddress("node", port))
             .toList();
     private static final int NOBODY = -1;
-    private static final Disk EMPTY_DISK = new Disk(0, NOBODY, List.of(), LogPosition.EMPTY);
+    private static final Disk EMPTY_DISK = new Disk(0, NOBODY, List.of(), LogPosition.EMPTY, LogPosition.EMPTY);
     /** The replicas are symmetric, so letting only this one lose data covers every single-disk failure. */
     private static final int UNRELIABLE = 0;
 
+    private static final int CUTTABLE = 1;
     private static final int DEMOTABLE = 2;
 
     record Entry(int term, boolean demotion) {}
 
-    record Disk(int term, int vote, List<Entry> log, LogPosition discardedEntry) {
+    record Disk(int term, int vote, List<Entry> log, LogPosition discardedEntry, LogPosition committedEntry) {
         LogPosition getLastEntry() {
             return log.isEmpty()
                     ? LogPosition.EMPTY
@@ -74,15 +78,19 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
         }
 
         Disk withVote(int newTerm, int newVote) {
-            return new Disk(newTerm, newVote, log, discardedEntry);
+            return new Disk(newTerm, newVote, log, discardedEntry, committedEntry);
         }
 
         Disk withLog(List<Entry> newLog) {
-            return new Disk(term, vote, newLog, discardedEntry);
+            return new Disk(term, vote, newLog, discardedEntry, committedEntry);
         }
 
         Disk withDiscardedEntry(LogPosition entry) {
-            return new Disk(term, vote, log, entry);
+            return new Disk(term, vote, log, entry, committedEntry);
+        }
+
+        Disk applyLog() {
+            return new Disk(term, vote, log, discardedEntry, getLastEntry().max(committedEntry));
         }
 
         Disk appendEntry(boolean demotion) {
@@ -172,7 +180,7 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
                 rolledBack && disk.log().isEmpty() ? List.of() : disk.listVoters(),
                 rolledBack,
                 disk.discardedEntry(),
-                LogPosition.EMPTY,
+                disk.committedEntry(),
                 false,
                 List.of());
     }
@@ -192,7 +200,10 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
                 discardData(state, id, successors);
                 continue;
             }
-            if (scenario != Scenario.RESTORED_DISK) {
+            if (scenario == Scenario.CUT_LOG && id == CUTTABLE) {
+                cutAppliedLog(state, id, successors);
+            }
+            if (scenario == Scenario.DAMAGE_AND_DEMOTION || scenario == Scenario.RESUMED_MAJORITY) {
                 demoteVoter(state, id, successors);
             }
             if (scenario == Scenario.DAMAGE_AND_DEMOTION && id != DEMOTABLE) {
@@ -203,7 +214,7 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
             }
             campaign(state, id, successors);
             receiveResponse(state, id, successors);
-            if (scenario != Scenario.DAMAGE_AND_DEMOTION || id == UNRELIABLE) {
+            if (scenario == Scenario.RESTORED_DISK || scenario == Scenario.RESUMED_MAJORITY || id == UNRELIABLE) {
                 restart(state, id, successors);
             }
             for (int peer = 0; peer < VOTERS.size(); peer++) {
@@ -226,6 +237,21 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
                 && state.committed().equals(leader.disk().log())) {
             Step step = new Step(state).set(id, leader.disk().appendEntry(true), Role.LEADER, leader.fence());
             step.responses.remove(new Response(id, Role.LEADER));
+            successors.add(step.finish());
+        }
+    }
+
+    /** Applies a log that is committed as a whole, and restarts with any shorter part of it. */
+    private void cutAppliedLog(State state, int id, List<State> successors) {
+        Disk disk = state.get(id).disk();
+        if (state.restartCount() >= maxRestartCount || !isPrefix(disk.log(), state.committed())) {
+            return;
+        }
+        Disk applied = rule == Rule.NO_COMMITTED_POSITION ? disk : disk.applyLog();
+        for (int length = 0; length < disk.log().size(); length++) {
+            Disk cut = applied.withLog(List.copyOf(disk.log().subList(0, length)));
+            Step step = new Step(state).set(id, cut, Role.FOLLOWER, RecoveryFence.raise(VOTERS.get(id)));
+            step.restartCount++;
             successors.add(step.finish());
         }
     }

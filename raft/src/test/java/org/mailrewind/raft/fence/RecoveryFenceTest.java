@@ -76,6 +76,26 @@ class RecoveryFenceTest {
         assertThat(exploration.violation()).isEqualTo(expectedViolation);
     }
 
+    @ParameterizedTest
+    @CsvSource({"COMPLETE, ''", "NO_COMMITTED_POSITION, a leader lacks a committed entry"})
+    void cutLogBesideAnEmptiedDiskIsSafeOnlyWithTheCommittedPosition(Rule rule, String expectedViolation) {
+        Exploration exploration = explore(new RaftModel(Scenario.CUT_LOG, rule, 2, 2));
+        System.out.println(rule + " with a cut log " + exploration);
+        assertThat(exploration.violation()).isEqualTo(expectedViolation);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, true, true", "false, false, false, false", "false, true, true, false"})
+    void recreatedReplicasAreSafeOnlyIfTheyReportTheirHosts(
+            boolean reportsHosts, boolean reportsEmptyStart, boolean losesDisk, boolean expectedSafe) {
+        MoveModel model = new MoveModel(reportsHosts, reportsEmptyStart, losesDisk);
+        Set<MoveModel.State> states = model.listReachableStates();
+        System.out.println(model + " has " + states.size() + " states");
+        assertThat(states).hasSizeGreaterThan(100);
+        assertThat(states.stream().filter(model::allowsOutdatedLeader).findFirst())
+                .matches(violation -> violation.isEmpty() == expectedSafe);
+    }
+
     @Test
     void resumingFromAnIntactMajorityIsSafe() {
         Exploration exploration = explore(new RaftModel(
