@@ -21,5 +21,8 @@ position would miss a retired machine that is emptied and added again, and every
 
 **Cost.** An emptied voter waits if two hosts of a moving group are down.
 
-**Tests.** `OutdatedReplicaTest.recreatedReplicasDoNotElectANodeThatMissedTheMove` failed with the rule disabled.
+**Tests.** `OutdatedReplicaTest.recreatedReplicasDoNotElectANodeThatMissedTheMove` failed with this rule and that of
+two emptied voters disabled. `MoveModel` in `RecoveryFenceTest` finds the loss without both, and with a restored disk
+without this rule alone. It assumes that all members hold the new configuration before an old replica is deleted; the
+coordinator checks only that they are members, so one that lags through two whole moves is outside the argument.
 `recreated_replicas_lift_fence.py` exits with 0 in both scenarios.

@@ -19,4 +19,5 @@ on the apply thread, since every version of the file is true, and it also covers
 **Cost.** One 500-byte write without a sync per applied batch; not measured.
 
 **Tests.** `OutdatedReplicaTest.appliedCommandKeepsAStaleLogFromLeading` and `statusOfACutLogIncludesTheState` failed with
-the fix disabled. `fence_ignores_applied_state.py` and `force_recover_picks_stale_replica.py` exit with 0.
+the fix disabled, and the model check in `RecoveryFenceTest` finds the second loss without it.
+`fence_ignores_applied_state.py` and `force_recover_picks_stale_replica.py` exit with 0.

@@ -89,6 +89,35 @@ class RecoveryIT {
         }
     }
 
+    @Test
+    void returningNodesKeepTheirHistoryUntilTheOperatorDiscardsIt() throws Exception {
+        cluster = TestCluster.start("--shards", "1", "--frontends", "1");
+        String mailbox = cluster.createMailbox();
+        cluster.deliver(mailbox, "before the recovery");
+        cluster.waitUntilHealthy();
+        killTogether("storage2", "storage3");
+        waitForProblem("the coordinator has no leader");
+        waitForProblem("shards have no leader");
+        cluster.run("cluster", "force-recover", "--accept-data-loss");
+        cluster.deliver(mailbox, "after the recovery");
+        for (String name : List.of("storage2", "storage3")) {
+            cluster.startNode(name);
+            waitForProblem(name + " cannot serve the coordinator and shard 0: its history conflicts");
+        }
+        assertThat(cluster.execute("cluster", "force-recover", "--from", "storage2").stderr())
+                .contains("has a leader with another history");
+
+        JsonNode recovery = cluster.run("cluster", "force-recover", "--accept-data-loss");
+        assertThat(recovery.findValues("discarded"))
+                .hasSize(2)
+                .allMatch(names -> names.toString().equals("[\"storage2\",\"storage3\"]"));
+        cluster.waitUntilHealthy();
+        cluster.killNode("storage1");
+        try (MailClient client = cluster.login(mailbox)) {
+            assertThat(client.listMessages("INBOX")).hasSize(2);
+        }
+    }
+
     private Path getDataDirectory(String name) throws IOException {
         return Path.of(
                 cluster.getStatus().getNode(name).json().path("data_directory").asText());
