@@ -1,5 +1,7 @@
 package org.mailrewind.faulttests.cluster;
 
+import java.util.Locale;
+import java.nio.ByteBuffer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -29,6 +31,7 @@ public final class Disk {
     private static final long EXT4_IOC_SHUTDOWN = 0x8004587DL;
     private static final int EXT4_GOING_FLAGS_NOLOGFLUSH = 2;
     private static final int CORRUPTED_BYTES = 64;
+    private static final int ZEROED_LOG_BYTES = 4096;
     private static final int CORRUPTIONS_PER_BODY_SEGMENT = 8;
 
     private final Path image;
@@ -78,9 +81,14 @@ public final class Disk {
 
     /** Takes all free space. The node may be running. */
     public void fillSpace() throws IOException {
+        fillSpace(0);
+    }
+
+    /** Takes the free space above {@code remainingBytes}. The node may be running. */
+    public void fillSpace(long remainingBytes) throws IOException {
         long sizeBytes = 0;
         for (long stepBytes = 1L << 32; stepBytes >= 4096; stepBytes /= 2) {
-            if (Files.getFileStore(mountPoint).getUsableSpace() >= stepBytes) {
+            if (Files.getFileStore(mountPoint).getUsableSpace() - remainingBytes >= stepBytes) {
                 // It can run out of space itself, which is the purpose, so its exit status is ignored.
                 new ProcessBuilder("fallocate", "-o", "" + sizeBytes, "-l", "" + stepBytes, ballast.toString())
                         .start()
@@ -96,6 +104,18 @@ public final class Disk {
         Files.deleteIfExists(ballast);
         // Otherwise a later power loss could bring the file back.
         Programs.runProgram("sync", mountPoint);
+    }
+
+    /** Zeroes the last synced bytes of the Raft log, whose end follows the checksum in {@code log/synced}. */
+    public void zeroLogTail() throws IOException {
+        Path directory = getDataDirectory().resolve("raft/log");
+        ByteBuffer position = ByteBuffer.wrap(Files.readAllBytes(directory.resolve("synced"))).position(Integer.BYTES);
+        Path segment = directory.resolve(String.format(Locale.ROOT, "%016d.wal", position.getLong()));
+        int endOffset = position.getInt();
+        int startOffset = Math.max(0, endOffset - ZEROED_LOG_BYTES);
+        try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE, StandardOpenOption.SYNC)) {
+            channel.write(ByteBuffer.allocate(endOffset - startOffset), startOffset);
+        }
     }
 
     /** Inverts some bytes of a random file, and returns which. */

@@ -1,5 +1,6 @@
 package org.mailrewind.faulttests.fault;
 
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
@@ -34,6 +35,11 @@ public final class FaultInjector {
     /** The time that a restarted node is given to start and to win an election that it should not. */
     private static final Duration ELECTION_TIME = Duration.ofSeconds(8);
 
+    /** Both sides of the half of the default reserve, below which a node accepts no command. */
+    private static final long MIN_LOW_DISK_BYTES = 128 << 20;
+
+    private static final long MAX_LOW_DISK_BYTES = 480 << 20;
+
     private static final Duration DEMOTION_TIME = Duration.ofSeconds(13);
     private static final Duration SLOW_NODE_DETECTION_TIME = Duration.ofSeconds(5);
     private static final Duration STUTTER_PAUSE = Duration.ofMillis(50);
@@ -61,11 +67,7 @@ public final class FaultInjector {
         switch (fault.kind()) {
             case OLD_DISK, OLD_DISK_WITH_STALE_PEER -> {
                 if (!node.getDisk().hasBackup() || random.nextBoolean()) {
-                    node.sendSignal("STOP");
-                    Waits.sleep(Duration.ofMillis(100));
-                    node.getDisk().createBackup();
-                    node.sendSignal("CONT");
-                    waitUntilHealthy();
+                    freezeAndBackUp(node);
                     Waits.sleep(DIVERGENCE_TIME);
                 }
             }
@@ -152,8 +154,18 @@ public final class FaultInjector {
                 hold.run();
                 node.getDisk().releaseSpace();
             }
-            case CHANGE_MEMBERSHIP -> changeMembership(List.of());
-            case INTERRUPTED_MEMBERSHIP_CHANGE -> changeMembership(List.of(node));
+            case LOW_DISK -> {
+                node.getDisk().fillSpace(random.nextLong(MIN_LOW_DISK_BYTES, MAX_LOW_DISK_BYTES));
+                hold.run();
+                node.getDisk().releaseSpace();
+            }
+            case CHANGE_MEMBERSHIP -> changeMembership(List::of);
+            case INTERRUPTED_MEMBERSHIP_CHANGE -> changeMembership(() -> List.of(node));
+            case CLUSTER_POWER_LOSS_DURING_MOVE -> changeMembership(sandbox::getStorageNodes);
+            case OLD_DISK_ACROSS_MOVE -> restoreAcrossMove(node);
+            case DAMAGE_BEFORE_REPLACEMENTS -> replacePeersOfDamagedNode(node, peers, hold);
+            case DAMAGED_LOG_TAIL_WITH_RESUME -> resumeWithDamagedLogTail(node, peers);
+            case FORCED_RECOVERY -> forceRecoveryWithoutNode(node, peers, hold);
             case INTERRUPTED_RECOVERY -> interruptRecovery(node);
             case FLAPPING -> flapNodes();
             case READ_ERRORS, HUNG_DISK, SLOW_DISK -> holdDiskFault(kind, node, hold);
@@ -380,6 +392,68 @@ public final class FaultInjector {
         });
     }
 
+    private void restoreAcrossMove(Node node) throws IOException {
+        freezeAndBackUp(node);
+        changeMembership(List::of);
+        Waits.waitUntil("the end of the moves", () -> admin.requireHealthy() && admin.get("/cluster").required("moving_shards").asInt() == 0);
+        if (sandbox.getStorageNodes().contains(node)) {
+            node.kill();
+            node.getDisk().restoreBackup();
+            node.start();
+        }
+    }
+
+    private void freezeAndBackUp(Node node) throws IOException {
+        node.sendSignal("STOP");
+        Waits.sleep(Duration.ofMillis(100));
+        node.getDisk().createBackup();
+        node.sendSignal("CONT");
+        waitUntilHealthy();
+    }
+
+    private void replacePeersOfDamagedNode(Node node, List<Node> peers, Runnable hold) throws IOException {
+        LOG.info("Corrupted {} body segments", callWhileFrozen(node, () -> node.getDisk().corruptBodySegments(random)));
+        hold.run();
+        for (Node peer : peers.subList(0, 2)) {
+            waitUntilHealthy();
+            peer.kill();
+            peer.getDisk().eraseData();
+            peer.start();
+        }
+    }
+
+    /** The command may resume only the groups that lose nothing by it, which the checks of the mailboxes show. */
+    private void resumeWithDamagedLogTail(Node node, List<Node> peers) throws IOException {
+        Node stale = pickNode(peers);
+        Node damaged = pickNode(listOthers(peers, List.of(stale)));
+        stale.kill();
+        Waits.sleep(DIVERGENCE_TIME);
+        sandbox.getStorageNodes().forEach(Node::sendKillSignal);
+        sandbox.getStorageNodes().forEach(Node::awaitExit);
+        damaged.getDisk().zeroLogTail();
+        for (Node peer : peers) {
+            peer.start();
+        }
+        Waits.sleep(ELECTION_TIME);
+        JsonNode result = admin.post("/cluster/resume", Map.of());
+        LOG.info("`cluster resume` refused {} groups", result.required("refused").size());
+        node.start();
+    }
+
+    /** Two of a group's three voters remain, so the more current one has every acknowledged write. */
+    private void forceRecoveryWithoutNode(Node node, List<Node> peers, Runnable hold) throws IOException {
+        node.sendKillSignal();
+        crashNodes(peers, false, node::awaitExit);
+        node.getDisk().eraseData();
+        Waits.waitUntil("a plan in which only " + node + " is unreachable", () -> {
+            List<JsonNode> unreachable = admin.post("/cluster/force-recover", Map.of()).findValues("unreachable");
+            return !unreachable.isEmpty() && unreachable.stream().allMatch(names -> names.size() == 1);
+        });
+        admin.runCommand("cluster", "force-recover", "--accept-data-loss");
+        hold.run();
+        node.start();
+    }
+
     /** Starts a fault on each of {@code nodes}, and ends them in reverse order after {@code duration}. */
     private void overlapFaults(List<Node> nodes, Duration duration) {
         if (nodes.isEmpty()) {
@@ -459,7 +533,7 @@ public final class FaultInjector {
         });
     }
 
-    private void changeMembership(List<Node> crashingNodes) throws IOException {
+    private void changeMembership(Supplier<List<Node>> crashingNodes) throws IOException {
         List<Node> nodes = sandbox.getStorageNodes();
         if (nodes.size() == sandbox.getInitialNodeCount()) {
             Node node = sandbox.startStorageNode();
@@ -467,14 +541,14 @@ public final class FaultInjector {
             waitUntilListening(node);
             admin.runCommand(
                     "cluster", "add-node", node.getName(), "--address", node.getHost() + ":" + Sandbox.RPC_PORT);
-            crashAfterRandomDelay(crashingNodes);
+            crashAfterRandomDelay(crashingNodes.get());
             return;
         }
         // The first two stay, because the configuration files name only the initial nodes.
         Node node = pickNode(nodes.subList(2, nodes.size()));
         LOG.info("Draining {}", node);
         admin.runCommand("cluster", "drain-node", node.getName(), "--no-wait");
-        crashAfterRandomDelay(crashingNodes);
+        crashAfterRandomDelay(crashingNodes.get());
         Waits.waitUntil(
                 "the drain of " + node,
                 () -> admin.get("/cluster")

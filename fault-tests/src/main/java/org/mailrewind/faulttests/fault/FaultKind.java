@@ -59,7 +59,19 @@ public enum FaultKind {
     /** As {@link #CLUSTER_POWER_LOSS}, but the target stays down and the operator runs {@code cluster resume}. */
     POWER_LOSS_WITH_DEAD_NODE(false),
     /** Overlapping freezes, partitions, power losses and disk faults on two or three storage nodes. */
-    CONCURRENT_FAULTS(false);
+    CONCURRENT_FAULTS(false),
+    /** As {@link #CHANGE_MEMBERSHIP}, with a power loss of all storage nodes while replicas move. */
+    CLUSTER_POWER_LOSS_DURING_MOVE(false),
+    /** The target restarts from a copy that was made before a {@link #CHANGE_MEMBERSHIP}. */
+    OLD_DISK_ACROSS_MOVE(false),
+    /** The target's body segments are damaged while it runs. Then two peers get empty disks, one after the other. */
+    DAMAGE_BEFORE_REPLACEMENTS(false),
+    /** One peer misses writes, the other loses the end of its log, and {@code cluster resume} runs without the target. */
+    DAMAGED_LOG_TAIL_WITH_RESUME(false),
+    /** The target's free space falls below its reserve, but not to zero. */
+    LOW_DISK(false),
+    /** All storage nodes crash, the target's disk is lost, and the operator runs {@code cluster force-recover}. */
+    FORCED_RECOVERY(false);
 
     private final boolean applicableToFrontend;
 
