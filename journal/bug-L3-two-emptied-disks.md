@@ -10,11 +10,14 @@ third's stale mailbox, reused the UIDs, and was healthy.
 **Fix.** If two voters have started empty and any replica reports an applied command, the fence stays, and `cluster status`
 says why. The operator restores a disk or runs `cluster force-recover`.
 
+Three emptied replicas of a shard that had never moved even created it again, since its placement still named them as
+initial voters. `FoundedGroups` now ends that a few seconds after the group's first election.
+
 **Still open.** Two disks that are restored from copies, or one restored and one emptied, look like replicas that stopped
-earlier; what only they held leaves no evidence. If all replicas of a shard that never moved are emptied, they create it
-again.
+earlier; what only they held leaves no evidence.
 
 **Cost.** The group also waits when the third replica is current, since nothing proves that.
 
 **Tests.** `OutdatedReplicaTest.twoEmptiedVotersWaitForTheOperator` failed with the fix disabled.
+`RecoveryIT.shardWhoseReplicasAreAllEmptiedIsNotCreatedAgain` covers the second part.
 `two_emptied_disks_lose_mail_silently.py` exits with 0.

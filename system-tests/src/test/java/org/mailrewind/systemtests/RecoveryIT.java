@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import jakarta.mail.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.systemtests.fixture.Emails;
 import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.TestCluster;
@@ -104,7 +107,8 @@ class RecoveryIT {
             cluster.startNode(name);
             waitForProblem(name + " cannot serve the coordinator and shard 0: its history conflicts");
         }
-        assertThat(cluster.execute("cluster", "force-recover", "--from", "storage2").stderr())
+        assertThat(cluster.execute("cluster", "force-recover", "--from", "storage2")
+                        .stderr())
                 .contains("has a leader with another history");
 
         JsonNode recovery = cluster.run("cluster", "force-recover", "--accept-data-loss");
@@ -116,6 +120,41 @@ class RecoveryIT {
         try (MailClient client = cluster.login(mailbox)) {
             assertThat(client.listMessages("INBOX")).hasSize(2);
         }
+    }
+
+    @Test
+    void shardWhoseReplicasAreAllEmptiedIsNotCreatedAgain() throws Exception {
+        cluster = TestCluster.start("--shards", "1", "--frontends", "1");
+        cluster.deliver(cluster.createMailbox(), "acknowledged");
+        List<String> names = List.of("storage1", "storage2", "storage3");
+        List<Path> directories = new ArrayList<>();
+        for (String name : names) {
+            directories.add(getDataDirectory(name));
+        }
+        for (Path directory : directories) {
+            waitUntil("the stored topology records the shard's leader", () -> isFounded(directory));
+        }
+        killTogether(names.toArray(String[]::new));
+        for (Path directory : directories) {
+            Files.move(directory.resolve("raft"), directory.resolve("lost-raft"));
+            Files.move(directory.resolve("shards"), directory.resolve("lost-shards"));
+        }
+        for (String name : names) {
+            cluster.startNode(name);
+        }
+        waitForProblem("shard 0: no host of the group has its data");
+
+        cluster.run("cluster", "force-recover", "--accept-data-loss");
+        cluster.waitUntilHealthy();
+    }
+
+    private static boolean isFounded(Path dataDirectory) throws IOException {
+        ByteBuffer content = ChecksummedFiles.readContent(dataDirectory.resolve("cluster/topology.pb"))
+                .orElseThrow();
+        content.get(); // The marker of a feature level above the first.
+        Topology topology = Topology.parseFrom(content);
+        return topology.getShards(0).getChangedEpoch() > 1
+                && topology.getCoordinator().getChangedEpoch() > 1;
     }
 
     private Path getDataDirectory(String name) throws IOException {

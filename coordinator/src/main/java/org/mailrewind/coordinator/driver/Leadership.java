@@ -1,16 +1,15 @@
 package org.mailrewind.coordinator.driver;
 
-import org.mailrewind.coordinator.placement.Topologies;
-import org.mailrewind.model.FeatureLevel;
-import java.util.UUID;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.mailrewind.client.ControlClient;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
@@ -20,6 +19,7 @@ import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.coordinator.placement.FoundedGroups;
 import org.mailrewind.coordinator.placement.PlacementPlanner;
 import org.mailrewind.coordinator.placement.PlacementPlanner.GroupCondition;
 import org.mailrewind.coordinator.placement.Topologies;
@@ -104,13 +105,16 @@ final class NodeMonitor {
         }
         storageDetector.releaseNodes(nowMs);
         frontendDetector.releaseNodes(nowMs);
-        planPlacement(topology, nowMs).or(() -> planUpgrade(nowMs)).ifPresent(command -> {
-            updateInFlight = true;
-            environment
-                    .log()
-                    .apply(command)
-                    .whenComplete((_, _) -> environment.scheduler().execute(() -> updateInFlight = false));
-        });
+        planPlacement(topology, nowMs)
+                .or(() -> planUpgrade(nowMs))
+                .or(() -> planFounding(topology, nowMs))
+                .ifPresent(command -> {
+                    updateInFlight = true;
+                    environment
+                            .log()
+                            .apply(command)
+                            .whenComplete((_, _) -> environment.scheduler().execute(() -> updateInFlight = false));
+                });
     }
 
     private Optional<Command.Builder> planPlacement(Topology topology, long nowMs) {
@@ -121,6 +125,11 @@ final class NodeMonitor {
                     update.getDeadNodesList());
             return Command.newBuilder().setUpdatePlacement(update);
         });
+    }
+
+    private Optional<Command.Builder> planFounding(Topology topology, long nowMs) {
+        return FoundedGroups.planUpdate(topology, observeNodes(topology, nowMs))
+                .map(Command.newBuilder()::setUpdatePlacement);
     }
 
     private Optional<Command.Builder> planUpgrade(long nowMs) {

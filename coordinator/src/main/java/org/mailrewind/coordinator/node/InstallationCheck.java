@@ -17,8 +17,9 @@ import org.slf4j.LoggerFactory;
  * logs reuse the terms and indexes of this one. The recovery fence keeps the two apart; this decides which side stops.
  */
 final class InstallationCheck {
-    static final String FOREIGN_DESCRIPTION = "its data directory belongs to another installation than those of its peers;"
-            + " stop it, and give it the right directory or an empty one";
+    static final String FOREIGN_DESCRIPTION =
+            "its data directory belongs to another installation than those of its peers;"
+                    + " stop it, and give it the right directory or an empty one";
 
     private static final Logger LOG = LoggerFactory.getLogger(InstallationCheck.class);
     private static final int MAX_PEER_COUNT = 7;

@@ -1,10 +1,10 @@
 package org.mailrewind.coordinator.node;
 
-import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -216,10 +216,14 @@ public final class StorageAgent implements AutoCloseable {
             ShardMap map = shardMap;
             // A front-end keeps the highest epoch, even if another installation has counted it.
             boolean trusted = installationCheck.getVerdict() != InstallationCheck.Verdict.UNCHECKED && !isForeign();
-            return completedFuture(trusted && map.getEpoch() > request.getKnownEpoch() ? map : ShardMap.getDefaultInstance());
+            return completedFuture(
+                    trusted && map.getEpoch() > request.getKnownEpoch() ? map : ShardMap.getDefaultInstance());
         });
-        server.register(NodeMethods.GET_TOPOLOGY, request -> isForeign()
-                        ? CompletableFuture.failedFuture(new IllegalStateException(InstallationCheck.FOREIGN_DESCRIPTION))
+        server.register(
+                NodeMethods.GET_TOPOLOGY,
+                request -> isForeign()
+                        ? CompletableFuture.failedFuture(
+                                new IllegalStateException(InstallationCheck.FOREIGN_DESCRIPTION))
                         : completedFuture(answerTopologyRequest(request)));
         server.register(
                 NodeMethods.GET_STATUS,
@@ -302,7 +306,9 @@ public final class StorageAgent implements AutoCloseable {
     private void joinCluster() {
         if (getTopology().getEpoch() == 0) {
             heartbeatThread.schedule(DISCOVERY_INTERVAL_MS, this::joinCluster);
-            discovery.findOrCreate(Duration.ofMillis(clockThread.getMonotonicMs() - startedMs)).ifPresent(topologyStore::adopt);
+            discovery
+                    .findOrCreate(Duration.ofMillis(clockThread.getMonotonicMs() - startedMs))
+                    .ifPresent(topologyStore::adopt);
             clockThread.execute(this::synchronizeClock);
         } else {
             heartbeatThread.repeat(NodeMethods.HEARTBEAT_INTERVAL_MS, this::sendHeartbeat);

@@ -1,6 +1,5 @@
 package org.mailrewind.coordinator.node;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.coordinator.placement.InitialTopology;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.NodeDescription;
@@ -65,10 +65,12 @@ final class TopologyDiscovery {
      * @param uptime how long this node has been able to receive offers
      */
     Optional<Topology> findOrCreate(Duration uptime) {
-        List<NodeAddress> sources = Stream.concat(seeds.stream(), Stream.ofNullable(offeringNode)).toList();
-        List<Optional<TopologyResponse>> responses = sources.stream().map(source -> request(rpc, source, 0)).toList().stream()
-                .map(CompletableFuture::join)
-                .toList();
+        List<NodeAddress> sources =
+                Stream.concat(seeds.stream(), Stream.ofNullable(offeringNode)).toList();
+        List<Optional<TopologyResponse>> responses =
+                sources.stream().map(source -> request(rpc, source, 0)).toList().stream()
+                        .map(CompletableFuture::join)
+                        .toList();
         Optional<Topology> newest = responses.stream()
                 .flatMap(Optional::stream)
                 .filter(TopologyResponse::hasTopology)
@@ -130,7 +132,8 @@ final class TopologyDiscovery {
         }
         List<NodeAddress> receivers = new ArrayList<>();
         receivers.add(members.get(ThreadLocalRandom.current().nextInt(members.size())));
-        if (Topologies.listAddresses(topology, Topologies.listHosts(topology.getCoordinator())).contains(self)) {
+        if (Topologies.listAddresses(topology, Topologies.listHosts(topology.getCoordinator()))
+                .contains(self)) {
             seeds.stream().filter(seed -> !members.contains(seed)).forEach(receivers::add);
         }
         TopologyRequest offer = TopologyRequest.newBuilder()
@@ -177,8 +180,7 @@ final class TopologyDiscovery {
         return fetchNewer(rpc, seeds, known);
     }
 
-    static CompletableFuture<Optional<TopologyResponse>> request(
-            RpcClient rpc, NodeAddress node, long knownEpoch) {
+    static CompletableFuture<Optional<TopologyResponse>> request(RpcClient rpc, NodeAddress node, long knownEpoch) {
         TopologyRequest request =
                 TopologyRequest.newBuilder().setKnownEpoch(knownEpoch).build();
         return rpc.call(node, NodeMethods.GET_TOPOLOGY, request, NodeMethods.PROBE_TIMEOUT)

@@ -22,7 +22,9 @@ class InstallationCheckTest {
             .mapToObj(index -> new InitialNode("n" + index, new NodeAddress("node", index), ""))
             .toList();
     private static final Topology TOPOLOGY =
-            InitialTopology.create(NODES.stream().map(InitialNode::toDescription).toList(), 1).toBuilder()
+            InitialTopology.create(
+                            NODES.stream().map(InitialNode::toDescription).toList(), 1)
+                    .toBuilder()
                     .setInstallationId("own")
                     .build();
 
@@ -32,7 +34,9 @@ class InstallationCheckTest {
         InMemoryNetwork network = new InMemoryNetwork();
         List<String> peerIds = List.of(secondId, thirdId);
         for (int index = 0; index < peerIds.size(); index++) {
-            TopologyResponse response = TopologyResponse.newBuilder().setInstallationId(peerIds.get(index)).build();
+            TopologyResponse response = TopologyResponse.newBuilder()
+                    .setInstallationId(peerIds.get(index))
+                    .build();
             network.newServer(NODES.get(index + 1).rpcAddress())
                     .register(NodeMethods.GET_TOPOLOGY, _ -> completedFuture(response));
         }

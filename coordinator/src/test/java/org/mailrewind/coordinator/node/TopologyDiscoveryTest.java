@@ -1,12 +1,9 @@
 package org.mailrewind.coordinator.node;
 
-import org.mailrewind.coordinator.placement.InitialTopology;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.mailrewind.coordinator.node.TopologyDiscovery.OFFER_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.mailrewind.coordinator.node.TopologyDiscovery.OFFER_TIMEOUT;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -14,11 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.coordinator.placement.InitialTopology;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.TopologyResponse;
 import org.mailrewind.model.FeatureLevel;
@@ -104,7 +104,9 @@ class TopologyDiscoveryTest {
         network.newServer(member)
                 .register(
                         NodeMethods.GET_TOPOLOGY,
-                        _ -> completedFuture(TopologyResponse.newBuilder().setTopology(topology).build()));
+                        _ -> completedFuture(TopologyResponse.newBuilder()
+                                .setTopology(topology)
+                                .build()));
         TopologyDiscovery discovery = createDiscovery(4);
         CompletableFuture<Void> offered = new CompletableFuture<>();
         TopologyResponse emptyResponse = createEmptyResponse(4);
@@ -119,7 +121,8 @@ class TopologyDiscoveryTest {
         serve(2, emptyResponse);
         assertThat(discovery.findOrCreate(Duration.ZERO)).isEmpty();
 
-        new TopologyDiscovery(network.newClient(member), new StorageAgentOptions(directory, NODES, 4, Duration.ofMinutes(1)))
+        new TopologyDiscovery(
+                        network.newClient(member), new StorageAgentOptions(directory, NODES, 4, Duration.ofMinutes(1)))
                 .offerTopology(member, topology);
         offered.get(30, TimeUnit.SECONDS);
         assertThat(discovery.findOrCreate(OFFER_TIMEOUT)).contains(topology);

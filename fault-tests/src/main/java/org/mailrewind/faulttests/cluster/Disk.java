@@ -1,7 +1,5 @@
 package org.mailrewind.faulttests.cluster;
 
-import java.util.Locale;
-import java.nio.ByteBuffer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -11,6 +9,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -109,7 +109,8 @@ public final class Disk {
     /** Zeroes the last synced bytes of the Raft log, whose end follows the checksum in {@code log/synced}. */
     public void zeroLogTail() throws IOException {
         Path directory = getDataDirectory().resolve("raft/log");
-        ByteBuffer position = ByteBuffer.wrap(Files.readAllBytes(directory.resolve("synced"))).position(Integer.BYTES);
+        ByteBuffer position =
+                ByteBuffer.wrap(Files.readAllBytes(directory.resolve("synced"))).position(Integer.BYTES);
         Path segment = directory.resolve(String.format(Locale.ROOT, "%016d.wal", position.getLong()));
         int endOffset = position.getInt();
         int startOffset = Math.max(0, endOffset - ZEROED_LOG_BYTES);

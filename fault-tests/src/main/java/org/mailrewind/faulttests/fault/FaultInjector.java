@@ -1,6 +1,5 @@
 package org.mailrewind.faulttests.fault;
 
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
@@ -395,7 +395,10 @@ public final class FaultInjector {
     private void restoreAcrossMove(Node node) throws IOException {
         freezeAndBackUp(node);
         changeMembership(List::of);
-        Waits.waitUntil("the end of the moves", () -> admin.requireHealthy() && admin.get("/cluster").required("moving_shards").asInt() == 0);
+        Waits.waitUntil(
+                "the end of the moves",
+                () -> admin.requireHealthy()
+                        && admin.get("/cluster").required("moving_shards").asInt() == 0);
         if (sandbox.getStorageNodes().contains(node)) {
             node.kill();
             node.getDisk().restoreBackup();
@@ -412,7 +415,9 @@ public final class FaultInjector {
     }
 
     private void replacePeersOfDamagedNode(Node node, List<Node> peers, Runnable hold) throws IOException {
-        LOG.info("Corrupted {} body segments", callWhileFrozen(node, () -> node.getDisk().corruptBodySegments(random)));
+        LOG.info(
+                "Corrupted {} body segments",
+                callWhileFrozen(node, () -> node.getDisk().corruptBodySegments(random)));
         hold.run();
         for (Node peer : peers.subList(0, 2)) {
             waitUntilHealthy();
@@ -436,7 +441,8 @@ public final class FaultInjector {
         }
         Waits.sleep(ELECTION_TIME);
         JsonNode result = admin.post("/cluster/resume", Map.of());
-        LOG.info("`cluster resume` refused {} groups", result.required("refused").size());
+        LOG.info(
+                "`cluster resume` refused {} groups", result.required("refused").size());
         node.start();
     }
 
@@ -446,7 +452,8 @@ public final class FaultInjector {
         crashNodes(peers, false, node::awaitExit);
         node.getDisk().eraseData();
         Waits.waitUntil("a plan in which only " + node + " is unreachable", () -> {
-            List<JsonNode> unreachable = admin.post("/cluster/force-recover", Map.of()).findValues("unreachable");
+            List<JsonNode> unreachable =
+                    admin.post("/cluster/force-recover", Map.of()).findValues("unreachable");
             return !unreachable.isEmpty() && unreachable.stream().allMatch(names -> names.size() == 1);
         });
         admin.runCommand("cluster", "force-recover", "--accept-data-loss");

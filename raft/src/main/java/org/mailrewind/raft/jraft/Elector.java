@@ -157,6 +157,14 @@ final class Elector {
                             + " answer; start them, or run `cluster resume` if this disk was not restored from a copy")
                     : Optional.empty();
         }
+        if (current.findNewestVoters(own).isEmpty()
+                && !own.hosts().isEmpty()
+                && own.hosts().stream()
+                        .allMatch(host -> host.equals(context.address())
+                                || current.reports().containsKey(host))) {
+            return Optional.of(
+                    "no host of the group has its data; restore one of their disks, or see `cluster force-recover`");
+        }
         List<NodeAddress> emptied = current.listEmptiedQuorum(own);
         if (!emptied.isEmpty() && current.floors() == null) {
             return Optional.of("the voters " + emptied + " have all lost their data, and may have held acknowledged"
@@ -416,7 +424,9 @@ final class Elector {
     /** Returns whether {@code response} describes this replica's history. */
     private boolean admitResponse(NodeAddress peer, ProbeResponse response) {
         String ownId = context.getInstallationId();
-        if (!ownId.isEmpty() && !response.getInstallationId().isEmpty() && !ownId.equals(response.getInstallationId())) {
+        if (!ownId.isEmpty()
+                && !response.getInstallationId().isEmpty()
+                && !ownId.equals(response.getInstallationId())) {
             return false;
         }
         if (admitTerm(response.getTerm(), response.getLeader())) {

@@ -1,6 +1,5 @@
 package org.mailrewind.raft.jraft;
 
-import org.mailrewind.raft.fence.RecoveryFence;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -24,6 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.fence.RecoveryFence;
 import org.mailrewind.raft.proto.HeartbeatRequest;
 import org.mailrewind.raft.proto.HeartbeatResponse;
 import org.mailrewind.raft.proto.ProbeRequest;

@@ -1,11 +1,11 @@
 package org.mailrewind.raft.jraft;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.mailrewind.raft.RaftSettings;
 import org.mailrewind.raft.wal.LogWriter;
 import org.mailrewind.rpc.NodeAddress;

@@ -81,10 +81,12 @@ record MoveModel(boolean reportsHosts, boolean reportsEmptyStart, boolean losesD
             if (settled && !LOG.getLast().contains(id)) {
                 Set<Integer> recreatedIds = new HashSet<>(state.recreatedIds());
                 recreatedIds.add(id);
-                successors.add(new State(indexes, state.commitIndex(), Set.copyOf(recreatedIds), false).withLastIndex(id, 0));
+                successors.add(
+                        new State(indexes, state.commitIndex(), Set.copyOf(recreatedIds), false).withLastIndex(id, 0));
             }
             for (int index = 0; losesDisk && index < indexes.get(id); index++) {
-                successors.add(new State(indexes, state.commitIndex(), state.recreatedIds(), true).withLastIndex(id, index));
+                successors.add(
+                        new State(indexes, state.commitIndex(), state.recreatedIds(), true).withLastIndex(id, index));
             }
         }
         return successors;
@@ -106,7 +108,8 @@ record MoveModel(boolean reportsHosts, boolean reportsEmptyStart, boolean losesD
                 && canReachFence(state, candidateId, fence -> fence.allowsCampaign(TERM + 1))
                 && hasMajority(
                         voters,
-                        logAllowsVote.and(id -> canReachFence(state, id, fence -> fence.allowsVote(TERM + 1, lastEntry))));
+                        logAllowsVote.and(
+                                id -> canReachFence(state, id, fence -> fence.allowsVote(TERM + 1, lastEntry))));
     }
 
     private boolean canReachFence(State state, int id, Predicate<RecoveryFence> condition) {
@@ -138,7 +141,9 @@ record MoveModel(boolean reportsHosts, boolean reportsEmptyStart, boolean losesD
                     List.of());
         }
         List<NodeAddress> hosts = IntStream.range(0, NODES.size())
-                .filter(host -> state.recreatedIds().isEmpty() || host == id || LOG.getLast().contains(host))
+                .filter(host -> state.recreatedIds().isEmpty()
+                        || host == id
+                        || LOG.getLast().contains(host))
                 .mapToObj(NODES::get)
                 .toList();
         return new ReplicaReport(

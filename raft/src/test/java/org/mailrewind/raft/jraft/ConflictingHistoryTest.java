@@ -1,12 +1,12 @@
 package org.mailrewind.raft.jraft;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AutoClose;
