@@ -41,7 +41,8 @@ public final class Diffs {
                 .setReason(ChangeReason.CHANGE_REASON_DELETE_OVERRIDDEN)
                 .setCompensation(true)
                 .setAfter(message.toImage());
-        if (verb.hasMove()) {
+        // A repair can have filed the message into the disposal folder that the client names.
+        if (verb.hasMove() && !verb.getMove().getDestination().equals(message.folder())) {
             change.setKind(ChangeKind.CHANGE_KIND_MOVED)
                     .setBefore(
                             message.withFolder(verb.getMove().getDestination()).toImage());

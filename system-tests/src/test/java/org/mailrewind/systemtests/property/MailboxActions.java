@@ -374,9 +374,10 @@ final class MailboxActions {
             MessageKey key = message.named().key();
             if (entry.skipped().contains(key)) {
                 Placement kept = model.findMessage(key);
-                Placement requested = entry.verb() instanceof Verb.Move(String destination)
-                        ? new Placement(kept.emailId(), destination, kept.flags())
-                        : null;
+                Placement requested =
+                        entry.verb() instanceof Verb.Move(String destination) && !destination.equals(kept.folder())
+                                ? new Placement(kept.emailId(), destination, kept.flags())
+                                : null;
                 followUpRecords
                         .computeIfAbsent(message.forwardingUndo(), _ -> new HashMap<>())
                         .put(key, new Change(requested, kept, "delete-overridden", true));
