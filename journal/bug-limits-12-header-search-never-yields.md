@@ -6,8 +6,7 @@
 
 **Cause.** A search gave up its thread only between messages and inside text parts.
 
-**Fix.** It also does so before each key and each header field. Parsing one email's MIME structure still runs without a
-break.
+**Fix.** It also does so before each key and each header field.
 
 **Test.** `ResourceLimitTest.searchOfOneLargeHeaderEndsOnceItsClientHasLeft`, which failed without the fix.
 `bug-tests/limits/text_search_stalls_frontend.py` exits with 0 after the fix.

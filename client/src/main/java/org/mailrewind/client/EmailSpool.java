@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.OverloadedException;
 
 /**
  * Holds one email that passes through a front-end: in the heap up to one upload chunk, and in an unlinked file beyond
@@ -25,6 +26,10 @@ public final class EmailSpool implements AutoCloseable {
     /** All spools have one owner, because slow clients decide how long they are held. */
     private final MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(EmailSpool.class);
 
+    /** Covers the bytes after a file error. Null if that error must be thrown. */
+    private final MemoryBudget.@Nullable Reservation fallbackMemory;
+
+    private boolean hasFileFailed;
     private byte[] heapBytes = new byte[0];
     private int sizeBytes;
     private @Nullable FileChannel file;
@@ -32,6 +37,16 @@ public final class EmailSpool implements AutoCloseable {
 
     public EmailSpool(Path directory) {
         this.directory = directory;
+        this.fallbackMemory = null;
+    }
+
+    /**
+     * Creates a spool for a read, which must work on a full disk. If the file fails, the bytes go to the heap, in the share
+     * of {@code memoryOwner}; {@link OverloadedException} is thrown if the budget cannot cover them.
+     */
+    public EmailSpool(Path directory, Object memoryOwner) {
+        this.directory = directory;
+        this.fallbackMemory = MemoryBudget.PROCESS.openReservation(memoryOwner);
     }
 
     /** Appends and consumes the remaining bytes of {@code data}. */
@@ -41,15 +56,36 @@ public final class EmailSpool implements AutoCloseable {
             data.get(heapBytes, sizeBytes, data.remaining());
         } else {
             try {
-                writeFully(openFile(), data);
+                writeFully(openFile(), data.duplicate());
+                data.position(data.limit());
             } catch (IOException e) {
-                throw new UncheckedIOException("cannot spool an email in " + directory, e);
+                fallBackToHeap(e);
+                append(data);
             }
         }
         sizeBytes = newSize;
     }
 
+    private void fallBackToHeap(IOException failure) {
+        if (fallbackMemory == null) {
+            throw new UncheckedIOException("cannot spool an email in " + directory, failure);
+        }
+        hasFileFailed = true;
+        // The heap still has the bytes if they did not fit into the new file.
+        if (heapBytes.length < sizeBytes) {
+            tryGrowHeapBytes(sizeBytes);
+            getBytes().get(heapBytes, 0, sizeBytes);
+        }
+        closeFile();
+    }
+
     private boolean tryGrowHeapBytes(int minBytes) {
+        if (hasFileFailed && fallbackMemory != null) {
+            int grownBytes = Math.addExact(minBytes, minBytes / 2);
+            fallbackMemory.grow(grownBytes - heapBytes.length);
+            heapBytes = Arrays.copyOf(heapBytes, grownBytes);
+            return true;
+        }
         int capacityBytes = Math.min(Math.max(minBytes, 2 * heapBytes.length), EmailUploader.CHUNK_SIZE_BYTES);
         if (minBytes > capacityBytes || !memory.tryGrow(capacityBytes - heapBytes.length)) {
             return false;
@@ -63,7 +99,7 @@ public final class EmailSpool implements AutoCloseable {
         try {
             openFile();
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot spool an email in " + directory, e);
+            fallBackToHeap(e);
         }
     }
 
@@ -95,13 +131,21 @@ public final class EmailSpool implements AutoCloseable {
     @Override
     public void close() {
         memory.close();
+        if (fallbackMemory != null) {
+            fallbackMemory.close();
+        }
         if (mappings != null) {
             mappings.close();
             mappings = null;
         }
+        closeFile();
+    }
+
+    private void closeFile() {
         if (file != null) {
             try {
                 file.close();
+                file = null;
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot close a spooled email in " + directory, e);
             }

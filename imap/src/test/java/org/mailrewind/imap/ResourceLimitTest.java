@@ -108,6 +108,32 @@ class ResourceLimitTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FETCH 1 BODYSTRUCTURE",
+                "FETCH 1 BINARY.PEEK[1]",
+                "FETCH 1 BODY.PEEK[1]<1500000.100>",
+                "SEARCH BODY \"line 199999\""
+            })
+    void largeEmailIsReadWithoutSpoolSpace(String command) throws IOException {
+        ImapOptions options =
+                ImapOptions.defaults(SERVER.getOptions().spoolDirectory().resolve("missing"));
+        try (Listener listener = SERVER.bind(ListenerOptions.onLoopback("imap", 0), options);
+                TestClient client = new TestClient(listener.getLocalAddress());
+                TestClient control = SERVER.logIn(address)) {
+            String text = IntStream.range(0, 200_000)
+                    .mapToObj(index -> "line " + index + "\r\n")
+                    .collect(Collectors.joining());
+            control.append("INBOX", ("\r\n" + text).getBytes(UTF_8));
+            control.run("EXAMINE INBOX");
+            client.run(login);
+            client.run("EXAMINE INBOX");
+
+            assertThat(client.run(command)).isEqualTo(control.run(command));
+        }
+    }
+
     @Test
     void unusedSectionExpires() throws Exception {
         try (Listener listener =

@@ -26,6 +26,7 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxRequest.OperationCase;
 import org.mailrewind.client.proto.Selection;
+import org.mailrewind.model.OverloadedException;
 
 /** What a session sends to its shard, and how it answers when the shard fails. */
 class ShardContractTest {
@@ -250,6 +251,14 @@ class ShardContractTest {
                 .filteredOn(line -> line.endsWith("EXISTS"))
                 .containsExactly("* 4 EXISTS");
         assertThat(client.run("NOOP")).contains("* 5 EXISTS");
+    }
+
+    @Test
+    void refusedIdleLeavesTheSessionReadyForCommands() throws IOException {
+        SERVER.failRequests(MailboxRequest::hasPoll, new OverloadedException("no memory"));
+        assertThat(client.exchange("IDLE").getLast()).startsWith("t NO [UNAVAILABLE]");
+        removeFault();
+        client.run("NOOP");
     }
 
     @Test

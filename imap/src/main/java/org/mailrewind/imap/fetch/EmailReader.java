@@ -81,7 +81,8 @@ public final class EmailReader implements AutoCloseable {
     }
 
     EmailSpool createSpool() {
-        return new EmailSpool(session.getServices().spoolDirectory());
+        return new EmailSpool(
+                session.getServices().spoolDirectory(), session.getResources().getMemoryOwner());
     }
 
     /** Returns the first {@code sizeBytes} bytes, valid until this reader is closed. */

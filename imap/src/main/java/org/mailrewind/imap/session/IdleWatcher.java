@@ -39,8 +39,9 @@ public final class IdleWatcher {
     }
 
     public void start(String commandTag) {
-        tag = commandTag;
         reportChanges();
+        // A failure has completed the command, so the session must not wait for its DONE.
+        tag = commandTag;
     }
 
     /** Ends IDLE, and returns the tag of its command. */

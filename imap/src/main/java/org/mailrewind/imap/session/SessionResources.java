@@ -35,8 +35,11 @@ public final class SessionResources implements AutoCloseable {
 
     /** Returns a new account that counts towards the mailbox's share of the budget. */
     public MemoryAccount openAccount() {
-        return new MemoryAccount(Objects.requireNonNull(login, "the session is not authenticated")
-                .getAddress());
+        return new MemoryAccount(getMemoryOwner());
+    }
+
+    public Object getMemoryOwner() {
+        return Objects.requireNonNull(login, "the session is not authenticated").getAddress();
     }
 
     /** A search holds one permit while it examines an email. */
