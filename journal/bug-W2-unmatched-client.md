@@ -14,3 +14,4 @@ mailbox may hold a client's only verbs, so a skip disables the check.
 acknowledged, and a console test no longer cancels an unused address.
 
 **Test.** `UndoCommandsIT.clientWithoutAWriteIsRefusedAndCanBeCorrected`. `cancel_client_accepts_unknown_address.py` now exits 0.
+The Java tests failed without the fix.

@@ -10,3 +10,4 @@ operator's repair. Requiring the revision would break every program that follows
 **Cost.** One question, also for a script whose input and output are a terminal. `--revision` avoids it.
 
 **Test.** `UndoCommandsIT.commitAtATerminalShowsTheReportAndAsks`.
+The Java tests failed without the fix.

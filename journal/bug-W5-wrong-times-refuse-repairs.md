@@ -10,3 +10,4 @@ instead would put later records of the right clock before them. A wrong time tha
 be detected.
 
 **Test.** The two cases of `CommandsTest` with a clock error. `future_time_blocks_revert.py` now exits 0.
+The Java tests failed without the fix.

@@ -31,6 +31,7 @@ A transaction with several recipients does not record them all: a setting for a 
 **Cost.** A second scan for an email that becomes spam and has other header recipients, or that has a custom `X-Spam-*` field of
 rspamd's. Equal emails of separate transactions no longer share a scan. Some emails that were rescanned now keep their verdict.
 
-**Tests.** `RescannerTest`, `ScanInputTest` and two new cases of `RescanTest`. `RescannerTest` calls new classes, so it could not run
+**Tests.** `RescannerTest`, `ScanInputTest` and two new cases of `RescanTest`, which failed without the fix.
+`RescannerTest` calls new classes, so it could not run
 without the fix. The testers' eight scripts in `bug-tests/delivery` now exit 0. `rescan_changes_verdicts_of_unchanged_scanner.py` is
 new; its three cases fail on 0.2.0 and pass now. `RspamdRepliesTest` expected `X-Spam` for `rewrite subject`; that case moved to `RescannerTest` with the milter's behaviour.

@@ -9,3 +9,4 @@ replicas of two releases would differ. The corrected digits also appear in notic
 other notices' bytes stay the same.
 
 **Test.** `NoticeRendererTest.dateBefore1970IsValid`. `notice_date_before_1970.py` now exits 0.
+The Java tests failed without the fix.

@@ -9,3 +9,4 @@
 
 **Tests.** `DeliveryMetricsTest`, and `AlertRulesTest`, which runs `promtool test rules`. `deferred_alert_misses_outage.py` and
 `outage_alerts_need_a_live_node.py` now exit 0.
+The Java tests failed without the fix.

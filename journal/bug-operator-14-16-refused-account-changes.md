@@ -12,3 +12,4 @@
 **Tests.** `AdminRetryIT` (`refusedBatchCreatesNoMailbox`, `deletedMailboxIsRefusedUnlessTheDeletionIsRetried`,
 `removalOfAnUnknownAliasIsRefusedUnlessItIsARetry`) and `CommandLineTest.aliasInALaterBatchCreatesNoMailbox`.
 `refused_create_is_partly_applied.py` and `refused_deletion_is_audited.py` now exit 0.
+The Java tests failed without the fix.

@@ -11,3 +11,4 @@
 **Tests.** `AdminRetryIT.unknownBodyFieldIsRefused` and `emptyNoticeScopeIsRefused`, and
 `CommandLineTest.passwordInputIsStrictUtf8WithoutAByteOrderMark`. `request_body_is_ignored.py` and
 `set_password_keeps_byte_order_mark.py` now exit 0.
+The Java tests failed without the fix.

@@ -80,6 +80,11 @@ public final class Coordinator {
                 scheduler);
     }
 
+    /** Completes with the number of shards that an undo waits for; zero unless this replica leads. */
+    public CompletableFuture<Integer> countBlockedShards() {
+        return CompletableFuture.supplyAsync(() -> leadership == null ? 0 : leadership.countBlockedShards(), scheduler);
+    }
+
     private CompletableFuture<CoordinatorResponse> startRequest(CoordinatorRequest request) {
         Leadership current = leadership;
         if (current == null || group == null || !stateMachine.getState().hasTopology()) {
@@ -94,7 +99,7 @@ public final class Coordinator {
                     CoordinatorResponse.newBuilder().setFailure(refusal.get()).build());
         }
         return request.hasCommand()
-                ? current.logCommand(request.getCommand().toBuilder())
+                ? current.logOperatorCommand(request.getCommand().toBuilder())
                 : group.readBarrier().thenComposeAsync(_ -> current.answerQuery(request.getQuery()), scheduler);
     }
 

@@ -17,6 +17,7 @@ import org.mailrewind.coordinator.proto.HeartbeatResponse;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.state.EventOrder;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.FeatureLevel;
@@ -27,6 +28,7 @@ import org.mailrewind.raft.RaftGroup;
 /** One term of leadership: the tasks, the failure detector and the waiting queries. Runs on the scheduler's thread. */
 final class Leadership {
     private static final long PLANNING_INTERVAL_MS = 500;
+    private static final long CLOCK_OFFSET_POLL_INTERVAL_MS = 50;
     private static final int MAX_WAIT_MS = 60_000;
     private static final int MAX_WAITING_QUERY_COUNT = 1_000;
 
@@ -75,8 +77,7 @@ final class Leadership {
     void stop() {
         stopped = true;
         tasks.cancelAll();
-        waitingQueries.forEach(waiting -> waiting.response.completeExceptionally(
-                new RaftException(RaftException.Reason.NOT_LEADER, "the coordinator's leader has changed")));
+        waitingQueries.forEach(waiting -> waiting.response.completeExceptionally(createLeaderChangeError()));
     }
 
     void onStateChange() {
@@ -86,6 +87,33 @@ final class Leadership {
                 .filter(waiting -> !Queries.isInProgress(Queries.select(state, waiting.query)))
                 .toList()
                 .forEach(this::endWait);
+    }
+
+    /** Like {@link #logCommand}, but a new leader delays a command that records the clock skew until it knows that. */
+    CompletableFuture<CoordinatorResponse> logOperatorCommand(Command.Builder command) {
+        if (stopped) {
+            return CompletableFuture.failedFuture(createLeaderChangeError());
+        }
+        if (!(command.hasOpenUndo() || command.hasPurge() || command.hasDeleteMailbox()) || monitor.hasClockOffsets()) {
+            return logCommand(command);
+        }
+        CompletableFuture<Void> delay = new CompletableFuture<>();
+        environment.scheduler().schedule(CLOCK_OFFSET_POLL_INTERVAL_MS, () -> delay.complete(null));
+        return delay.thenCompose(_ -> logOperatorCommand(command));
+    }
+
+    /** Returns the number of shards that the latest undo waits for, as {@code undo status} lists them. */
+    int countBlockedShards() {
+        return States.findLatestUndo(environment.state().get())
+                .map(tasks::addProgress)
+                .map(undo -> undo.getFinishedMs() == 0
+                        ? undo.getSummary().getBlockedShardsCount()
+                        : undo.getStepPending() ? undo.getVerification().getBlockedShardsCount() : 0)
+                .orElse(0);
+    }
+
+    private static RaftException createLeaderChangeError() {
+        return new RaftException(RaftException.Reason.NOT_LEADER, "the coordinator's leader has changed");
     }
 
     CompletableFuture<CoordinatorResponse> logCommand(Command.Builder command) {
@@ -150,7 +178,14 @@ final class Leadership {
     }
 
     private CoordinatorResponse createResponse(Query query) {
-        CoordinatorState.Builder selection = Queries.select(environment.state().get(), query);
+        CoordinatorState state = environment.state().get();
+        CoordinatorState.Builder selection = Queries.select(state, query);
+        if (selection.getOperationsCount() > 0) {
+            EventOrder order = new EventOrder(state, environment.scheduler().getTimeMs());
+            selection
+                    .getOperationsBuilderList()
+                    .forEach(operation -> operation.setRewindTimeMs(order.getRewindTimeMs(operation)));
+        }
         int lastIndex = selection.getUndosCount() - 1;
         if (lastIndex >= 0) {
             selection.setUndos(lastIndex, tasks.addProgress(selection.getUndos(lastIndex)));

@@ -86,6 +86,15 @@ final class NodeMonitor {
         return node.getRole() == NodeRole.NODE_ROLE_STORAGE ? storageDetector : frontendDetector;
     }
 
+    /** Returns whether {@link #getClockSkewMs} covers every storage node that is up. */
+    boolean hasClockOffsets() {
+        return environment.scheduler().getMonotonicMs() - startedMs >= DOWN_TIMEOUT_MS
+                || environment.state().get().getTopology().getNodesList().stream()
+                        .filter(node ->
+                                node.getDescription().getRole() == NodeRole.NODE_ROLE_STORAGE && !node.getDead())
+                        .allMatch(node -> heartbeats.containsKey(node.getId()));
+    }
+
     /** Returns the largest difference between the cluster's time on this node and on a storage node that is up. */
     long getClockSkewMs() {
         long oldestMs = environment.scheduler().getMonotonicMs() - DOWN_TIMEOUT_MS;

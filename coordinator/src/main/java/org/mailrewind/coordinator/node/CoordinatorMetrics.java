@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -31,6 +32,22 @@ final class CoordinatorMetrics {
                                 .map(replica -> replica.getStateMachine().getFailedCommandCount())
                                 .orElse(0))
                 .description("Logged commands that threw an unexpected exception on this replica and were refused")
+                .register(registry);
+    }
+
+    /** The logged state lists blocked shards only once a step has ended, so the gauge asks the running step. */
+    static void registerBlockedShards(MeterRegistry registry, GroupHost groupHost) {
+        Gauge.builder(
+                        "mailrewind.coordinator.blocked.shards",
+                        () -> groupHost
+                                .findCoordinator()
+                                .map(coordinator -> coordinator
+                                        .countBlockedShards()
+                                        .thenApply(Integer::doubleValue)
+                                        .completeOnTimeout(Double.NaN, 1, TimeUnit.SECONDS)
+                                        .join())
+                                .orElse(0.0))
+                .description("Shards that an undo waits for")
                 .register(registry);
     }
 
@@ -105,14 +122,6 @@ final class CoordinatorMetrics {
                         state -> state.getTopology().getShardsList().stream()
                                 .filter(placement -> placement.getDepartingCount() > 0)
                                 .count())
-                .register(registry);
-        leaderGauge
-                .apply(
-                        "blocked.shards",
-                        state -> States.findLatestUndo(state)
-                                .filter(undo -> undo.getFinishedMs() == 0)
-                                .map(undo -> undo.getSummary().getBlockedShardsCount())
-                                .orElse(0))
                 .register(registry);
         for (UndoState undoState : EnumSet.complementOf(EnumSet.of(UndoState.UNRECOGNIZED))) {
             leaderGauge

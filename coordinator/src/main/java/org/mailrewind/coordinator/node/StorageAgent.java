@@ -156,6 +156,7 @@ public final class StorageAgent implements AutoCloseable {
                 agent.reconciler,
                 () -> agent.listLiveFrontends().size());
         CoordinatorMetrics.registerFailedCommands(registry, agent.groupHost);
+        CoordinatorMetrics.registerBlockedShards(registry, agent.groupHost);
         slowNodes.registerMetrics(registry);
         return agent;
     }

@@ -8,7 +8,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.coordinator.placement.InitialTopology;
 import org.mailrewind.coordinator.proto.Command;
@@ -34,9 +39,40 @@ class CoordinatorTest {
 
     private final CompletableFuture<ControlRequest> firstShardRequest = new CompletableFuture<>();
 
-    @Test
-    void rewindPointIsWidenedByTheLargestReportedClockOffset() {
+    private final CompletableFuture<ControlResponse> shardResponse = new CompletableFuture<>();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rewindPointIsWidenedByTheLargestReportedClockOffset(boolean opensBeforeHeartbeats) {
         Coordinator coordinator = startLeader();
+        CompletableFuture<CoordinatorResponse> earlyResponse = opensBeforeHeartbeats ? openUndo(coordinator) : null;
+        sendHeartbeats(coordinator);
+
+        CoordinatorResponse response = (earlyResponse != null ? earlyResponse : openUndo(coordinator)).join();
+
+        assertThat(response.getId()).isEqualTo(1);
+        assertThat(firstShardRequest.join().getDirectUndo().getRewindPoint().getTimeMs())
+                .isEqualTo(9_300);
+    }
+
+    @Test
+    @Timeout(60)
+    void unavailableShardCountsAsBlockedBeforeTheStepEnds() throws InterruptedException {
+        Coordinator coordinator = startLeader();
+        sendHeartbeats(coordinator);
+        openUndo(coordinator).join();
+        assertThat(coordinator.countBlockedShards().join()).isZero();
+
+        shardResponse.completeExceptionally(new UnavailableException("no leader", false));
+        while (coordinator.countBlockedShards().join() == 0) {
+            Thread.sleep(10);
+        }
+
+        assertThat(coordinator.getStateMachine().getState().getUndos(0).getStepPending())
+                .isTrue();
+    }
+
+    private static void sendHeartbeats(Coordinator coordinator) {
         List<Long> offsetsMs = List.of(0L, -700L, 300L);
         for (int index = 0; index < NODES.size(); index++) {
             NodeReport.Builder report =
@@ -44,18 +80,14 @@ class CoordinatorTest {
             assertThat(coordinator.handleHeartbeat(report.build()).join().getFromLeader())
                     .isTrue();
         }
+    }
 
+    private static CompletableFuture<CoordinatorResponse> openUndo(Coordinator coordinator) {
         OpenUndo.Builder undo =
                 OpenUndo.newBuilder().setRewindPoint(Point.newBuilder().setTimeMs(10_000));
-        CoordinatorResponse response = coordinator
-                .handle(CoordinatorRequest.newBuilder()
-                        .setCommand(Command.newBuilder().setOpenUndo(undo))
-                        .build())
-                .join();
-
-        assertThat(response.getId()).isEqualTo(1);
-        assertThat(firstShardRequest.join().getDirectUndo().getRewindPoint().getTimeMs())
-                .isEqualTo(9_300);
+        return coordinator.handle(CoordinatorRequest.newBuilder()
+                .setCommand(Command.newBuilder().setOpenUndo(undo))
+                .build());
     }
 
     private Coordinator startLeader() {
@@ -64,7 +96,7 @@ class CoordinatorTest {
                 scheduler,
                 (request, _) -> {
                     firstShardRequest.complete(request);
-                    return new CompletableFuture<>();
+                    return shardResponse;
                 },
                 () -> topology,
                 Duration.ofHours(1)));
