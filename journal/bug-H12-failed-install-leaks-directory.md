@@ -7,6 +7,9 @@
 **Cause.** `Database.replaceWith` moved the new generation into place and deleted the previous one, even if the new one
 did not open. Nothing deleted the new one.
 
-**Fix.** A generation that does not open is deleted, and the previous one stays current. No cost.
+**Fix.** A generation that does not open is deleted, and the previous one stays current. One that opens but whose rows
+cannot be decoded stayed too, because `ShardStateMachine.reopen` leaked its write buffer. That is closed now, as are the
+cursors that `WriteBuffer.scan` and `OverlayRows.scan` leaked on a failure; those two have no test. No cost.
 
-**Test.** `CheckpointScanTest.failedInstallKeepsTheRowsAndLeavesNoDirectory`, which failed without the fix. The bug has no script.
+**Tests.** `CheckpointScanTest.failedInstallKeepsTheRowsAndLeavesNoDirectory` and `FailedInstallTest`, which failed without
+the fix. The bug has no script.

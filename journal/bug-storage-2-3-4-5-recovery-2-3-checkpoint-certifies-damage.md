@@ -42,7 +42,8 @@ A checkpoint reads its new bytes twice, a download reads its files back before t
 the checkpoint twice. None of this was timed. A shard whose replicas all inherited the same damaged value from 0.2.0 now
 stops when the scrub or a client meets it, until `cluster force-recover`, as it already did for later damage on all replicas.
 
-The 30-byte header of a blob file has no checksum; only its magic number and version are checked.
+The 30-byte header of a blob file has no checksum; its fields are only checked for possible values. This fix at first missed
+[the MANIFEST](bug-fence-1-damaged-manifest-rolls-back.md).
 
 ## Tests
 

@@ -39,7 +39,12 @@ final class OverlayRows implements Rows {
             return base.scan(family, from, to);
         }
         Cursor overlay = base.scan(STATE, toOverlayKey(from), toOverlayKey(to));
-        return new MergingCursor(base.scan(STATE, from, to), new OverlayCursor(overlay));
+        try {
+            return new MergingCursor(base.scan(STATE, from, to), new OverlayCursor(overlay));
+        } catch (RuntimeException e) {
+            overlay.close();
+            throw e;
+        }
     }
 
     @Override

@@ -170,7 +170,16 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
                 checkpoint.linkFilesInto(staging);
                 stateMachine.installCheckpoint(staging);
                 directory.clearStagingDirectory();
-                commandIndex = Math.max(manifest.getCommandIndex(), stateMachine.getAppliedIndex());
+                long appliedIndex = stateMachine.getAppliedIndex();
+                if (appliedIndex != 0 && appliedIndex < manifest.getCommandIndex()) {
+                    // A reset would install it again, and the log has no entries for the gap.
+                    listener.fail(
+                            RecoveryAction.REBUILD_FROM_PEERS,
+                            new IOException(checkpoint + " holds entries up to " + appliedIndex + " instead of "
+                                    + manifest.getCommandIndex()));
+                    return false;
+                }
+                commandIndex = Math.max(manifest.getCommandIndex(), appliedIndex);
             }
             return true;
 

@@ -18,6 +18,7 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     final AtomicInteger installCount = new AtomicInteger();
     final AtomicInteger resetCount = new AtomicInteger();
     volatile boolean failNextApply;
+    volatile boolean checkpointLacksValues;
     volatile boolean tracksAppliedIndex = true;
     /** The size of a sparse file in each checkpoint. */
     volatile long checkpointPaddingBytes;
@@ -51,8 +52,9 @@ final class ListStateMachine implements StateMachine<String, Integer> {
 
     @Override
     public CompletableFuture<Void> writeCheckpoint(Path directory) throws IOException {
-        Files.write(Files.createDirectory(directory).resolve("values"), copyValues());
-        Files.writeString(directory.resolve("index"), Long.toString(appliedIndex));
+        Files.write(
+                Files.createDirectory(directory).resolve("values"), checkpointLacksValues ? List.of() : copyValues());
+        Files.writeString(directory.resolve("index"), Long.toString(checkpointLacksValues ? 1 : appliedIndex));
         if (checkpointPaddingBytes > 0) {
             try (RandomAccessFile padding =
                     new RandomAccessFile(directory.resolve("padding").toFile(), "rw")) {

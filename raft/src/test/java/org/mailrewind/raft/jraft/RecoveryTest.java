@@ -307,6 +307,19 @@ class RecoveryTest {
     }
 
     @Test
+    void checkpointThatHoldsLessThanItsIndexIsReplacedFromPeers() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node node = cluster.listOthers(cluster.waitForLeader()).getFirst();
+            node.state.checkpointLacksValues = true;
+            node.group.writeCheckpoint().join();
+            node.state.checkpointLacksValues = false;
+            node.group.reportCorruption(new IOException("injected failure"));
+            cluster.append("b");
+            cluster.waitForValues("a", "b");
+        }
+    }
+
+    @Test
     void leaderWithAFullDiskHandsOver() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
             Node full = cluster.waitForLeader();

@@ -31,6 +31,7 @@ import org.mailrewind.store.kv.CheckpointScan;
 import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.StorageException;
 import org.mailrewind.store.kv.ValuePointer;
+import org.mailrewind.store.kv.WriteBuffer;
 import org.mailrewind.store.segment.ReplaySegments;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,8 +101,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         this.undoApplier = undoApplier;
         this.listener = listener;
         this.checkpointExecutor = checkpointExecutor;
-        shard = new ShardWriter(database.openWriteBuffer(), listener);
-        applier = new CommandApplier(shard, undoApplier, listener::onCommandFailure);
+        reopen();
     }
 
     /** Any thread may call this. */
@@ -273,8 +273,15 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     }
 
     private void reopen() {
-        shard = new ShardWriter(database.openWriteBuffer(), listener);
-        applier = new CommandApplier(shard, undoApplier, listener::onCommandFailure);
+        WriteBuffer rows = database.openWriteBuffer();
+        try {
+            shard = new ShardWriter(rows, listener);
+            applier = new CommandApplier(shard, undoApplier, listener::onCommandFailure);
+        } catch (RuntimeException e) {
+            // An open buffer would keep these rows on disk after they are replaced.
+            rows.close();
+            throw e;
+        }
     }
 
     /** Call it after the Raft group has stopped, and before closing the database. */

@@ -9,13 +9,17 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.zip.CRC32C;
+import org.rocksdb.CompressionType;
 
 /** Verifies a blob file of RocksDB, for which the Java binding has no reader (db/blob/blob_log_format.h). */
 final class BlobFile {
     private static final int MAGIC_NUMBER = 2395959;
     private static final int VERSION = 1;
     private static final int HEADER_BYTES = 30;
+    private static final Set<Byte> COMPRESSION_TYPES =
+            Set.of(CompressionType.NO_COMPRESSION.getValue(), CompressionType.LZ4_COMPRESSION.getValue());
 
     /** The sizes of the key and the value, an expiry time, the checksum of those three, and that of key and value. */
     private static final int RECORD_HEADER_BYTES = 32;
@@ -33,7 +37,7 @@ final class BlobFile {
         try (DataInputStream in =
                 new DataInputStream(new BufferedInputStream(new FileInputStream(file.toFile()), BUFFER_BYTES))) {
             ByteBuffer header = readFields(in, HEADER_BYTES);
-            checkIntact(file, header.getInt() == MAGIC_NUMBER && header.getInt() == VERSION);
+            checkIntact(file, isValidHeader(header));
             byte[] buffer = new byte[BUFFER_BYTES];
             for (long remainingBytes = Files.size(file) - HEADER_BYTES; remainingBytes > FOOTER_BYTES; ) {
                 ByteBuffer record = readFields(in, RECORD_HEADER_BYTES);
@@ -58,6 +62,17 @@ final class BlobFile {
         }
     }
 
+    /** The header has no checksum. After the version come the family, an expiry flag, the compression and an expiry range. */
+    private static boolean isValidHeader(ByteBuffer header) {
+        return header.getInt() == MAGIC_NUMBER
+                && header.getInt() == VERSION
+                && Integer.compareUnsigned(header.getInt(), Family.values().length) < 0
+                && header.get() == 0
+                && COMPRESSION_TYPES.contains(header.get())
+                && header.getLong() == 0
+                && header.getLong() == 0;
+    }
+
     private static ByteBuffer readFields(DataInputStream in, int byteCount) throws IOException {
         byte[] bytes = new byte[byteCount];
         in.readFully(bytes);
@@ -71,11 +86,12 @@ final class BlobFile {
         return maskChecksum((int) checksum.getValue()) == fields.getInt(offset);
     }
 
-    private static int maskChecksum(int checksum) {
+    /** Returns the form in which RocksDB stores a CRC-32C. */
+    static int maskChecksum(int checksum) {
         return Integer.rotateRight(checksum, 15) + CHECKSUM_MASK;
     }
 
-    private static void checkIntact(Path file, boolean intact) {
+    static void checkIntact(Path file, boolean intact) {
         if (!intact) {
             throw new StorageException(StorageException.Kind.CORRUPT, file + " fails its checksum", null);
         }

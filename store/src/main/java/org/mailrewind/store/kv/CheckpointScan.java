@@ -15,7 +15,7 @@ import org.rocksdb.SstFileReader;
 
 /**
  * Verifies the files of a checkpoint against the checksums that were computed in memory, before the bytes were written:
- * those of table blocks, blobs and segment values.
+ * those of table blocks, blobs, the MANIFEST and segment values.
  */
 public final class CheckpointScan {
     /** Obtains a damaged value from a peer. */
@@ -66,6 +66,8 @@ public final class CheckpointScan {
                     verifyTable(engine, file);
                 } else if (name.endsWith(".blob")) {
                     BlobFile.verifyRecords(file);
+                } else if (name.startsWith(ManifestFile.NAME_PREFIX)) {
+                    ManifestFile.verifyRecords(file);
                 }
             }
         }

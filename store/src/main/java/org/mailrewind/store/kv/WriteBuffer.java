@@ -76,15 +76,16 @@ public final class WriteBuffer implements Rows, AutoCloseable {
 
     @Override
     public Cursor scan(Family family, byte[] from, byte[] to) {
-        Cursor committed = generation.scan(readOptions, family, from, to);
         if (Arrays.compareUnsigned(from, to) >= 0) {
-            return committed;
+            return generation.scan(readOptions, family, from, to);
         }
         List<Write> writes =
                 new ArrayList<>(indexWrites(family).subMap(from, to).values());
         if (family.hasLargeValues()) {
             writes.replaceAll(write -> new Write(write.key(), segments.loadValue(family, write.value())));
         }
+        // It is opened last, because a failure to load a value would leak it.
+        Cursor committed = generation.scan(readOptions, family, from, to);
         return writes.isEmpty() ? committed : new MergingCursor(committed, new WriteCursor(writes));
     }
 

@@ -8,6 +8,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointScanTest {
     private static final int VALUE_BYTES = 3000;
@@ -69,13 +70,12 @@ class CheckpointScanTest {
         return value;
     }
 
-    /** The first 30 bytes of a blob file have no checksum. */
     @ParameterizedTest
-    @CsvSource({".sst, 0", ".blob, 30", ".segment, 0"})
-    void findsAFlippedByteAnywhereAndNamesItsFile(String suffix, int startOffset) throws IOException {
+    @ValueSource(strings = {".sst", ".blob", ".segment"})
+    void findsAFlippedByteAnywhereAndNamesItsFile(String suffix) throws IOException {
         Path file = findLargestFile(suffix);
         List<Long> missedOffsets = new ArrayList<>();
-        for (long offset = startOffset; offset < Files.size(file); offset += Files.size(file) / 200) {
+        for (long offset = 0; offset < Files.size(file); offset += Files.size(file) / 200) {
             flipByte(file, offset);
             CheckpointScan scan = new CheckpointScan(checkpoint, Map.of(), NO_PEER, () -> false);
             try {
@@ -90,6 +90,44 @@ class CheckpointScanTest {
         }
         assertThat(missedOffsets).as("of %d bytes", Files.size(file)).isEmpty();
         verifyCheckpoint(Map.of(), NO_PEER);
+    }
+
+    @Test
+    void findsAFlippedByteOrAZeroedTailInTheManifest() throws IOException {
+        Path file = findManifest();
+        byte[] intact = Files.readAllBytes(file);
+        for (int offset = 0; offset < intact.length; offset++) {
+            byte[] flipped = intact.clone();
+            flipped[offset] ^= 0x40;
+            byte[] zeroed = Arrays.copyOf(Arrays.copyOf(intact, offset), intact.length);
+            for (byte[] content : List.of(flipped, zeroed)) {
+                if (!Arrays.equals(content, intact)) {
+                    Files.write(file, content);
+                    assertThatThrownBy(() -> verifyCheckpoint(Map.of(), NO_PEER), "offset %d", offset)
+                            .hasMessageContaining(file + " fails its checksum");
+                }
+            }
+        }
+    }
+
+    @Test
+    void acceptsAManifestOfSeveralBlocks() throws IOException {
+        // Each flush records its file's first and last key.
+        for (int index = 0; index < 3; index++) {
+            try (WriteBuffer rows = database.openWriteBuffer()) {
+                rows.put(Family.HISTORY, Arrays.copyOf(getKey(index), 20_000), getKey(index));
+                rows.commit();
+            }
+            checkpoint = root.resolve("checkpoint-" + index);
+            database.writeCheckpoint(checkpoint);
+            verifyCheckpoint(Map.of(), NO_PEER);
+        }
+        assertThat(Files.size(findManifest())).isGreaterThan(64 << 10);
+    }
+
+    private Path findManifest() throws IOException {
+        return checkpoint.resolve(
+                Files.readString(checkpoint.resolve("CURRENT")).strip());
     }
 
     @Test

@@ -1,0 +1,54 @@
+package org.mailrewind.store.kv;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/**
+ * Verifies the MANIFEST of a checkpoint (RocksDB's db/log_format.h). RocksDB takes a damaged length or zeroed bytes for the
+ * end of an interrupted write, and opens an earlier state. A checkpoint's copy always ends with a complete record.
+ */
+final class ManifestFile {
+    static final String NAME_PREFIX = "MANIFEST-";
+
+    private static final int BLOCK_BYTES = 32 << 10;
+
+    /** The checksum of the type and the content, the content's length, and the type. */
+    private static final int FRAGMENT_HEADER_BYTES = 7;
+
+    private static final byte FULL_FRAGMENT = 1;
+    private static final byte LAST_FRAGMENT = 4;
+
+    private ManifestFile() {}
+
+    /** @throws StorageException unless the file consists of intact records */
+    static void verifyRecords(Path file) {
+        ByteBuffer content;
+        try {
+            content = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+        } catch (IOException e) {
+            throw StorageException.of(file, e);
+        }
+        byte type = 0;
+        for (int offset = 0; offset < content.limit(); ) {
+            int blockEnd = offset - offset % BLOCK_BYTES + BLOCK_BYTES;
+            if (blockEnd - offset < FRAGMENT_HEADER_BYTES) {
+                offset = blockEnd;
+                continue;
+            }
+            int typeOffset = offset + FRAGMENT_HEADER_BYTES - 1;
+            BlobFile.checkIntact(file, typeOffset < content.limit());
+            int end = typeOffset + 1 + Short.toUnsignedInt(content.getShort(offset + Integer.BYTES));
+            BlobFile.checkIntact(file, end <= Math.min(blockEnd, content.limit()));
+            CRC32C checksum = new CRC32C();
+            checksum.update(content.slice(typeOffset, end - typeOffset));
+            BlobFile.checkIntact(file, BlobFile.maskChecksum((int) checksum.getValue()) == content.getInt(offset));
+            type = content.get(typeOffset);
+            offset = end;
+        }
+        BlobFile.checkIntact(file, type == FULL_FRAGMENT || type == LAST_FRAGMENT);
+    }
+}
