@@ -231,7 +231,16 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             }
             session.getWriter().flush();
         }
-        Thread.yield();
+        long pauseNanos = SlicePacer.PROCESS.finishSlice(nowNanos - sliceStartNanos, nowNanos);
+        if (pauseNanos == 0) {
+            Thread.yield();
+        } else {
+            try {
+                Thread.sleep(Duration.ofNanos(pauseNanos));
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        }
         sliceStartNanos = System.nanoTime();
     }
 

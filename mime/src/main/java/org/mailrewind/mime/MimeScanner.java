@@ -13,7 +13,7 @@ import java.util.function.IntConsumer;
  */
 final class MimeScanner {
     private static final int NO_DELIMITER = -1;
-    private static final int LINES_PER_PROGRESS_CALL = 64;
+    private static final int LINES_PER_PROGRESS_CALL = 4;
 
     private final ByteBuffer email;
     private final int limit;

@@ -44,6 +44,7 @@ class WriteLimiterTest {
 
         startedWrites.getFirst().complete(0);
 
+        assertThat(expired).isCompletedExceptionally();
         assertThatThrownBy(expired::join).hasCauseInstanceOf(OverloadedException.class);
         assertThat(startedWrites).hasSize(2);
     }

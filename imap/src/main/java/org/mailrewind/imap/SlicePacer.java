@@ -1,0 +1,36 @@
+package org.mailrewind.imap;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Keeps a quarter of the carrier threads' time free of long commands. Yielding is not enough: a carrier takes tasks from
+ * one queue for as long as that has any, so a few threads that yield in turn starve those that an event loop wakes.
+ * Thread-safe.
+ */
+final class SlicePacer {
+    static final SlicePacer PROCESS = new SlicePacer(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+
+    /** A longer slice has mostly waited for a shard or for its client. */
+    private static final long MAX_COUNTED_SLICE_NANOS = Duration.ofMillis(10).toNanos();
+
+    private final int carrierCount;
+
+    /** When the slices so far would have ended, had they had exactly their share of the carriers. */
+    private final AtomicLong endNanos;
+
+    SlicePacer(int carrierCount, long nowNanos) {
+        this.carrierCount = carrierCount;
+        endNanos = new AtomicLong(nowNanos);
+    }
+
+    /** Counts a slice that ends at {@code nowNanos}, and returns how long its thread must pause, which may be zero. */
+    long finishSlice(long sliceNanos, long nowNanos) {
+        long countedNanos = Math.min(sliceNanos, MAX_COUNTED_SLICE_NANOS);
+        long startNanos = nowNanos - countedNanos;
+        long shareNanos = countedNanos * 4 / (3L * carrierCount);
+        long newEndNanos =
+                endNanos.updateAndGet(previous -> (previous - startNanos > 0 ? previous : startNanos) + shareNanos);
+        return Math.max(0, newEndNanos - nowNanos);
+    }
+}
