@@ -20,3 +20,4 @@ evaluated again in every later replay, so either could change an earlier undo's 
 **Cost.** The nine variants match only themselves.
 
 **Test.** `RegexPatternTest` compiles every character that has a case mapping, and a wide range.
+Both cases timed out with the correction removed. Both scripts were run again and pass.

@@ -18,3 +18,4 @@ used to throw, so no earlier verdict changes.
 **Cost.** In a mailbox with 17,000 folders, filters create none.
 
 **Tests.** `ReplayShortcutsTest.filterCreatesNoFolderAtItsLimit`, `DecodingVersionTest.excessKeywordsAreARuntimeError`.
+Both failed with their checks disabled. Both scripts were run again and pass.

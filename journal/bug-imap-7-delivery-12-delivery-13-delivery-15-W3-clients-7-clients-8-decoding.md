@@ -22,3 +22,5 @@ deliveries that were filtered just before the rise and logged after it.
 
 **Tests.** `DecodingVersionTest` checks each case under both versions, so it also shows the old behaviour failing.
 `MimePartTest` covers the boundary and the UTF-7 stream, and `ReplayShortcutsTest` a repair of each rules version.
+The last failed with the version fixed to the latest. The six scripts were run again and pass; that of clients-8 now expects
+the refusal of `\<`. W3 has no script.

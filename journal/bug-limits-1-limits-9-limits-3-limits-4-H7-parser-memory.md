@@ -31,3 +31,5 @@ An email that needs over 30% of the heap to filter is deferred instead of attemp
 
 **Test.** `FilterMemoryTest` runs the costliest emails and scripts under a heap of 128 MiB, and compares the heap after a
 full collection with the reservation. `HeaderBlockTest` checks that address lists are parsed lazily.
+They failed with the meter disabled and with an eager address list; they use new methods, so they were not run on 0.2.0.
+The four scripts were run again and pass. H7 has no script.

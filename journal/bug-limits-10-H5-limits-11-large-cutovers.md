@@ -28,3 +28,5 @@ with 64 KiB of keywords built a command of 66 MB.
 later rewind point or a larger heap.
 
 **Test.** Five cases of `CappedHeapTest`, under a heap of 96 MiB.
+All five failed with the meter, the page limit and the keyword count disabled. The scripts of limits-10 (also with `--trace`)
+and limits-11 were run again and pass.

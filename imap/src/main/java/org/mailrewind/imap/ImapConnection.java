@@ -214,7 +214,6 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     }
 
     @Override
-    @SuppressWarnings("ThreadPriorityCheck") // A virtual thread gives up its carrier only by yielding or blocking.
     public void yieldIfDue() {
         long nowNanos = System.nanoTime();
         if (nowNanos - sliceStartNanos < TIME_SLICE_NANOS) {
@@ -231,15 +230,10 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             }
             session.getWriter().flush();
         }
-        long pauseNanos = SlicePacer.PROCESS.finishSlice(nowNanos - sliceStartNanos, nowNanos);
-        if (pauseNanos == 0) {
-            Thread.yield();
-        } else {
-            try {
-                Thread.sleep(Duration.ofNanos(pauseNanos));
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-            }
+        try {
+            Thread.sleep(Duration.ofNanos(SlicePacer.PROCESS.finishSlice(nowNanos - sliceStartNanos, nowNanos)));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
         sliceStartNanos = System.nanoTime();
     }

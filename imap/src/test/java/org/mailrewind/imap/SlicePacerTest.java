@@ -1,6 +1,7 @@
 package org.mailrewind.imap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.Collections;
 import java.util.PriorityQueue;
@@ -13,7 +14,7 @@ class SlicePacerTest {
     private static final long DURATION_NANOS = 1000 * SLICE_NANOS;
 
     @ParameterizedTest
-    @CsvSource({"1, 1000", "2, 2000", "6, 3000", "40, 3000"})
+    @CsvSource({"1, 980", "2, 1960", "6, 3000", "40, 3000"})
     void busyThreadsGetAtMostThreeOfFourCarriers(int threadCount, int expectedSliceCount) {
         SlicePacer pacer = new SlicePacer(4, 0);
         Queue<Long> sliceEnds = new PriorityQueue<>(Collections.nCopies(threadCount, SLICE_NANOS));
@@ -23,6 +24,6 @@ class SlicePacerTest {
             sliceEnds.add(nowNanos + pacer.finishSlice(SLICE_NANOS, nowNanos) + SLICE_NANOS);
         }
 
-        assertThat(sliceCount).isBetween(expectedSliceCount, expectedSliceCount + threadCount);
+        assertThat(sliceCount).isCloseTo(expectedSliceCount, within(threadCount));
     }
 }

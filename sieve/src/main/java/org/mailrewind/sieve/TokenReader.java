@@ -119,8 +119,11 @@ final class TokenReader {
     }
 
     FeatureLevel getRequiredLevel() {
-        return Stream.of("duplicate", "regex", "spamtest", "spamtestplus", "variables")
-                        .anyMatch(this::hasExtension)
+        // Release 0.2.0 never finishes compiling some keys, and a variable can make any key one of them.
+        if (hasExtension("regex")) {
+            return FeatureLevel.RELEASE_0_3;
+        }
+        return Stream.of("duplicate", "spamtest", "spamtestplus", "variables").anyMatch(this::hasExtension)
                 ? FeatureLevel.RELEASE_0_2
                 : FeatureLevel.RELEASE_0_1;
     }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.mime.DecodingVersion;
+import org.mailrewind.model.FeatureLevel;
 
 /** A single quote stands for a double one, and a tilde for a line break. */
 class DecodingVersionTest {
@@ -68,6 +69,13 @@ class DecodingVersionTest {
         assertThatThrownBy(() -> SieveScript.compileNewTest(test, _ -> {})).hasMessageContaining("word boundary");
         assertThat(holds(test, SENDER, "Subject: <a>~~", DecodingVersion.LATEST))
                 .isTrue();
+    }
+
+    @Test
+    void regexNeedsLevel3() throws SieveSyntaxException {
+        assertThat(SieveScript.compile("require \"regex\";").getRequiredLevel()).isEqualTo(FeatureLevel.RELEASE_0_3);
+        assertThat(SieveScript.compile("require \"variables\";").getRequiredLevel())
+                .isEqualTo(FeatureLevel.RELEASE_0_2);
     }
 
     @Test

@@ -154,11 +154,13 @@ public final class Backend {
 
     /** Refuses a script that a node could not compile, also after it has gone back to its earlier release. */
     String checkFilterAvailable(String source) {
-        if (!Topologies.getFeatureLevel(getTopology())
-                .isAtLeast(Arguments.compileFilter(source).getRequiredLevel())) {
+        FeatureLevel level = Arguments.compileFilter(source).getRequiredLevel();
+        if (!Topologies.getFeatureLevel(getTopology()).isAtLeast(level)) {
+            String requirement = level == FeatureLevel.RELEASE_0_3
+                    ? "regex needs release 0.3.0"
+                    : "variables, spamtest and duplicate need release 0.2.0";
             throw new ApiException(
-                    ApiException.Code.CONFLICT,
-                    "regex, variables, spamtest and duplicate need release 0.2.0 on every node; finish the upgrade first");
+                    ApiException.Code.CONFLICT, requirement + " on every node; finish the upgrade first");
         }
         return source;
     }
