@@ -19,5 +19,5 @@ earlier; what only they held leaves no evidence.
 **Cost.** The group also waits when the third replica is current, since nothing proves that.
 
 **Tests.** `OutdatedReplicaTest.twoEmptiedVotersWaitForTheOperator` failed with the fix disabled.
-`RecoveryIT.shardWhoseReplicasAreAllEmptiedIsNotCreatedAgain` covers the second part.
+`RecoveryIT.shardWhoseReplicasAreAllEmptiedIsNotCreatedAgain` covers the second part, and failed with it disabled.
 `two_emptied_disks_lose_mail_silently.py` exits with 0.

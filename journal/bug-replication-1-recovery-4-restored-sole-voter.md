@@ -21,4 +21,5 @@ waits for its hosts or for `cluster resume`.
 
 **Tests.** `OutdatedReplicaTest.restoredSoleVoterWaitsForItsHosts` and `soleVoterResumesWithoutItsHosts` failed with the
 rule disabled. `restored_survivor_loses_mail.py` exits with 0. So does `restored_sole_voter_loses_mail.py` in both
-scenarios, with its set-up changed to the new procedure and its checks unchanged. Only that script covers the seeds' part.
+scenarios, with its set-up changed to the new procedure and its checks unchanged. `PlacementIT.soleFounderRestoredFromBeforeTheGrowthWaitsForItsSeed` covers
+the seeds' part, and failed with it disabled.

@@ -139,6 +139,11 @@ public interface RaftGroup<A, R> {
     /** Takes this replica out of service until the process restarts, and erases nothing. */
     void halt(String reason);
 
+    /** Returns the index of the last command that the state of a running replica contains, or else 0. */
+    default long getStateIndex() {
+        return 0;
+    }
+
     /** Returns whether this replica is out of service, or has lost log entries and not yet regained them. */
     default boolean isDamaged() {
         return false;

@@ -20,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.systemtests.fixture.Emails;
@@ -76,6 +77,33 @@ class PlacementIT {
         assertInboxesHoldAcknowledgedMail();
         assertThat(cluster.run("undo", "verify").at("/verification/state").asText())
                 .isEqualTo("passed");
+    }
+
+    @Test
+    void soleFounderRestoredFromBeforeTheGrowthWaitsForItsSeed() throws Exception {
+        cluster = TestCluster.start("--storage-nodes", "1", "--shards", "1", "--frontends", "1");
+        List<String> mailboxes = cluster.createMailboxes(MAILBOX_COUNT);
+        Path dataDirectory = Path.of(getNode("storage1").path("data_directory").asText());
+        Path backup = dataDirectory.resolveSibling("backup");
+        cluster.killNode("storage1");
+        FileUtils.copyDirectory(dataDirectory.toFile(), backup.toFile());
+        cluster.startNode("storage1");
+        cluster.waitUntilHealthy();
+        cluster.run("cluster", "add-node");
+        waitUntilBalanced(2);
+        mailboxes.forEach(this::sendUntilAcknowledged);
+
+        cluster.killNode("storage2");
+        cluster.killNode("storage1");
+        Files.move(dataDirectory, dataDirectory.resolveSibling("lost"));
+        Files.move(backup, dataDirectory);
+        cluster.startNode("storage1");
+        waitUntil(
+                "storage1 waits for its seed",
+                () -> cluster.execute("cluster", "status").stdout().contains("it was the only voter"));
+        cluster.startNode("storage2");
+        cluster.waitUntilHealthy();
+        assertInboxesHoldAcknowledgedMail();
     }
 
     @Test

@@ -27,6 +27,7 @@ import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverResponse;
 import org.mailrewind.coordinator.proto.ResumeRequest;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.rpc.RpcClient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -255,15 +256,37 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                 .toArray(CompletableFuture[]::new));
     }
 
-    /** Returns the replica with the most current log, and among equals one without damage. */
+    /**
+     * Returns the replica of the latest epoch with the most current log, and among equals one without damage. A log that
+     * ends before another replica's state lacks committed entries, whatever its term. A term of 0 is unknown.
+     */
+    static Optional<ClusterSurvey.Replica> findMostCurrentReplica(List<ClusterSurvey.Replica> replicas) {
+        long latestTerm = replicas.stream()
+                .mapToLong(replica -> replica.report().getLastLogTerm())
+                .max()
+                .orElse(0);
+        List<ClusterSurvey.Replica> candidates = replicas.stream()
+                .filter(replica -> replica.report().getLastLogTerm() == 0
+                        || Epochs.isSameEpoch(replica.report().getLastLogTerm(), latestTerm))
+                .toList();
+        long committedIndex = candidates.stream()
+                .mapToLong(replica -> replica.report().getStateIndex())
+                .max()
+                .orElse(0);
+        return candidates.stream()
+                .max(Comparator.comparing((ClusterSurvey.Replica replica) ->
+                                replica.report().getLastLogIndex() >= committedIndex)
+                        .thenComparingLong(replica -> replica.report().getLastLogTerm())
+                        .thenComparingLong(replica -> replica.report().getLastLogIndex())
+                        .thenComparing(replica -> !replica.isDamaged()));
+    }
+
     private static ClusterSurvey.Replica chooseSurvivor(ClusterSurvey survey, int group, Optional<String> nodeName) {
         String name = Topologies.describeGroup(group);
-        return survey.listReplicas(group).stream()
-                .filter(replica -> nodeName.map(replica.getNodeName()::equals).orElse(true))
-                .max(Comparator.comparingLong((ClusterSurvey.Replica replica) ->
-                                replica.report().getLastLogTerm())
-                        .thenComparingLong(replica -> replica.report().getLastLogIndex())
-                        .thenComparing(replica -> !replica.isDamaged()))
+        return findMostCurrentReplica(survey.listReplicas(group).stream()
+                        .filter(replica ->
+                                nodeName.map(replica.getNodeName()::equals).orElse(true))
+                        .toList())
                 .orElseThrow(() -> new ApiException(
                         ApiException.Code.CONFLICT,
                         nodeName.isPresent()

@@ -88,6 +88,7 @@ final class LocalReplica {
                 .setRecovering(isRecovering(status))
                 .setFailure(group.findFailure().orElse(""))
                 .setOutOfService(status.role() == GroupStatus.Role.RECOVERING)
+                .setStateIndex(group.getStateIndex())
                 .setDamaged(group.isDamaged())
                 .setConflicting(group.hasConflictingHistory())
                 .setLastLogTerm(status.lastLogTerm())

@@ -1,5 +1,6 @@
 package org.mailrewind.raft.fence;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -111,9 +112,15 @@ public record RecoveryFence(
                 .toList();
     }
 
-    /** Returns the latest entry that some replica has reported as committed. */
+    /** Returns a lower bound on the latest committed entry. A state without any record of its term still has its index. */
     public LogPosition findCommittedEntry(ReplicaReport own) {
-        return streamReports(own).map(ReplicaReport::committedEntry).reduce(LogPosition.EMPTY, LogPosition::max);
+        List<LogPosition> entries =
+                streamReports(own).map(ReplicaReport::committedEntry).toList();
+        LogPosition latest = Collections.max(entries);
+        return entries.stream()
+                .filter(entry -> entry.term() == 0)
+                .map(entry -> new LogPosition(latest.term(), entry.index()))
+                .reduce(latest, LogPosition::max);
     }
 
     /**

@@ -185,7 +185,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     }
 
     /** Returns a lower bound on the position of the last command that the state machine contains. */
-    private LogPosition findStateEntry() {
+    LogPosition findStateEntry() {
         long index = driver.getCommandIndex();
         LogPosition lastEntry = node.getLastEntry();
         long loggedTerm = index > lastEntry.index() ? lastEntry.term() : 0;

@@ -200,6 +200,12 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
+    public long getStateIndex() {
+        Incarnation<A, R> running = supervisor.getRunning();
+        return running == null ? 0 : running.findStateEntry().index();
+    }
+
+    @Override
     public boolean isDamaged() {
         Incarnation<A, R> running = supervisor.getRunning();
         return running == null || running.isDamaged();

@@ -122,6 +122,22 @@ class RecoveryFenceTest {
     }
 
     @Test
+    void stateWithoutATermStillRaisesTheLogFloor() {
+        List<NodeAddress> voters = NODES.subList(0, 3);
+        LogPosition staleEntry = new LogPosition(2, 10);
+        ReplicaReport stale =
+                new ReplicaReport(2, staleEntry, voters, false, LogPosition.EMPTY, staleEntry, false, voters);
+        ReplicaReport stateOnly = new ReplicaReport(
+                0, LogPosition.EMPTY, List.of(), true, LogPosition.EMPTY, new LogPosition(0, 30), true, voters);
+
+        RecoveryFence fence = RecoveryFence.raise(NODES.get(0))
+                .withReport(NODES.get(1), stale, stale)
+                .withReport(NODES.get(2), stateOnly, stale);
+        assertThat(fence.allowsVote(3, staleEntry)).isFalse();
+        assertThat(fence.allowsVote(3, new LogPosition(2, 30))).isTrue();
+    }
+
+    @Test
     void replicaThatKnowsNoVotersStaysFenced() {
         ReplicaReport empty = new ReplicaReport(0, LogPosition.EMPTY, List.of());
         RecoveryFence fence = RecoveryFence.raise(NODES.get(0)).withReport(NODES.get(1), empty, empty);

@@ -1,0 +1,47 @@
+package org.mailrewind.admin.routes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.coordinator.proto.Node;
+import org.mailrewind.coordinator.proto.ReplicaReport;
+
+class RecoveryRoutesTest {
+    private static ClusterSurvey.Replica createReplica(long lastTerm, long lastIndex, long stateIndex) {
+        return new ClusterSurvey.Replica(
+                Node.getDefaultInstance(),
+                ReplicaReport.newBuilder()
+                        .setLastLogTerm(lastTerm)
+                        .setLastLogIndex(lastIndex)
+                        .setStateIndex(stateIndex)
+                        .build());
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "a later term beats a longer tail,        3,          20, 10, 2, 90, 10",
+        "a state without a term beats a short log, 0,          30, 30, 2, 10, 10",
+        "a log that reaches that state beats it,  2,          35, 10, 0, 30, 30",
+        "a later epoch beats a longer history,    4294967297, 20, 20, 2, 90, 90"
+    })
+    void survivorIsTheMostCurrentReplica(
+            String description,
+            long term,
+            long index,
+            long stateIndex,
+            long otherTerm,
+            long otherIndex,
+            long otherStateIndex) {
+        ClusterSurvey.Replica expected = createReplica(term, index, stateIndex);
+        List<ClusterSurvey.Replica> replicas = List.of(expected, createReplica(otherTerm, otherIndex, otherStateIndex));
+
+        assertThat(RecoveryRoutes.findMostCurrentReplica(replicas))
+                .as(description)
+                .contains(expected);
+        assertThat(RecoveryRoutes.findMostCurrentReplica(replicas.reversed()))
+                .as(description)
+                .contains(expected);
+    }
+}
