@@ -78,8 +78,11 @@ final class RetentionSchedule {
         long minWindowMs = Math.min(MIN_WINDOW_MS, windowMs);
         long horizonMs = findAffordableHorizonMs(shard);
         // The horizon cannot pass the retention clock, which lags after an outage, so that catches up as far as needed.
-        long advanceMs = Math.max(elapsedMs, horizonMs + minWindowMs - shard.getRetentionClockMs());
-        long clockMs = Math.min(shard.getTimeMs(), shard.getRetentionClockMs() + advanceMs);
+        // Otherwise it stops at the shard's last known time: any more would take the horizon beyond its target.
+        long advanceMs = Math.max(
+                Math.min(elapsedMs, shard.getTimeMs() - shard.getRetentionClockMs()),
+                horizonMs + minWindowMs - shard.getRetentionClockMs());
+        long clockMs = shard.getRetentionClockMs() + advanceMs;
         return advance.setElapsedMs(advanceMs)
                 .setWindowMs(Math.clamp(clockMs - horizonMs, minWindowMs, windowMs))
                 .setOverBudget(true);
@@ -89,6 +92,13 @@ final class RetentionSchedule {
     private long findAffordableHorizonMs(ShardReader shard) {
         double affordableFraction = 0.9 * (double) budgetBytes / (double) shard.getRetainedBytes();
         long verbCount = shard.getPosition() - shard.getHorizonPosition();
-        return shard.findTimeAfter(shard.getPosition() - (long) (affordableFraction * (double) verbCount));
+        long position = shard.getPosition() - (long) (affordableFraction * (double) verbCount);
+        long horizonMs = shard.findTimeAfter(position);
+        long limitMs = shard.limitToPins(horizonMs);
+        long spanEnd = shard.findUnpinnedPosition(position);
+        // A committed undo's span goes whole, but only once nothing before it is left to reclaim.
+        boolean isBlocked =
+                limitMs <= shard.getHorizonMs() || shard.getPositionBefore(limitMs) <= shard.getHorizonPosition();
+        return isBlocked && spanEnd != Long.MAX_VALUE ? shard.findTimeAfter(spanEnd) : horizonMs;
     }
 }

@@ -1,5 +1,8 @@
 package org.mailrewind.shard;
 
+import org.mailrewind.model.FeatureLevel;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
@@ -63,11 +66,80 @@ class RetentionScheduleTest {
         }
     }
 
+    /** 3 large verbs precede a committed undo's span of 100 small ones, or lie at its start. */
+    @ParameterizedTest
+    @CsvSource({"3, 3", "0, 103"})
+    void fullBudgetReclaimsWhatPrecedesACommittedUndoFirst(long spanStart, long expectedHorizon, @TempDir Path directory)
+            throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory);
+                ShardWriter shard = openShard(database)) {
+            logVerbs(shard, 3, 9000);
+            logVerbs(shard, 100, 1);
+            shard.pinHistory(1, spanStart, 103);
+            logVerbs(shard, 5, 1);
+
+            for (int stepCount = 0; stepCount < 20; stepCount++) {
+                runSchedule(shard);
+            }
+
+            assertThat(shard.getRetainedBytes()).isLessThan(BUDGET_BYTES);
+            assertThat(shard.getHorizonPosition()).isEqualTo(expectedHorizon);
+        }
+    }
+
+    @Test
+    void idleShardReclaimsNoMoreThanItsBudgetRequires(@TempDir Path directory) throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory);
+                ShardWriter shard = openShard(database)) {
+            logVerbs(shard, 200, 100);
+            assertThat(shard.getRetainedBytes()).isGreaterThan(BUDGET_BYTES);
+
+            for (int stepCount = 0; stepCount < 20; stepCount++) {
+                nowMs += STEP_MS;
+                runCommands(shard);
+            }
+
+            assertThat(shard.getRetainedBytes()).isBetween(BUDGET_BYTES * 3 / 4, BUDGET_BYTES);
+        }
+    }
+
+    private ShardWriter openShard(Database database) {
+        ShardWriter shard = new ShardWriter(database.openWriteBuffer(), (_, _) -> {});
+        shard.raiseFeatureLevel(FeatureLevel.LATEST);
+        shard.createMailbox(new StoredAccount(MAILBOX, ADDRESS, "", "", 0), 0);
+        return shard;
+    }
+
+    /** The verbs are 10 ms apart. */
+    private void logVerbs(ShardWriter shard, int count, int nameLength) {
+        Verb.Builder verb = Verb.newBuilder().setSubscribe(Subscribe.newBuilder().setName("x".repeat(nameLength)));
+        for (int index = 0; index < count; index++) {
+            nowMs += 10;
+            advanceTime(shard);
+            shard.findMailboxWriter(MAILBOX)
+                    .applyVerb(HistoryRecord.newBuilder().setVerb(verb), Set.of());
+        }
+    }
+
+    private void advanceTime(ShardWriter shard) {
+        shard.advanceTime(1_800_000_000_000L + nowMs + totalOutageMs);
+    }
+
     private void runSchedule(ShardWriter shard) {
         nowMs += STEP_MS;
-        shard.advanceTime(1_800_000_000_000L + nowMs + totalOutageMs);
+        advanceTime(shard);
+        runCommands(shard);
+    }
+
+    /** On an idle shard, the leader plans with the time of the previous entry. */
+    private void runCommands(ShardWriter shard) {
         for (int i = 0; i < 3; i++) {
             Command.Builder command = schedule.planNextCommand(shard, nowMs);
+            if (command != null) {
+                advanceTime(shard);
+            }
             if (command != null && command.hasReclaim()) {
                 new Reclaimer(shard, WINDOW.toMillis())
                         .reclaim(command.getReclaim().getCandidatesList());

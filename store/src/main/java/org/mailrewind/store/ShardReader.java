@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
@@ -131,6 +132,35 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
             }
         }
         return lowMs;
+    }
+
+    /**
+     * Returns {@code timeMs}, or the earlier time at which a pin stops the horizon: just after the last verb before its
+     * span. The result is not after the present horizon if that cannot advance.
+     */
+    public long limitToPins(long timeMs) {
+        List<HistoryPin> pins = HistoryPin.listAll(rows);
+        pins.sort(Comparator.comparingLong(HistoryPin::from).reversed());
+        long limitMs = timeMs;
+        for (HistoryPin pin : pins) {
+            if (limitMs > getHorizonMs() && pin.contains(getPositionBefore(limitMs))) {
+                long startMs = findTimeAfter(pin.from());
+                // The span's first verb can share its millisecond with the last one before it.
+                limitMs = getPositionBefore(startMs) > pin.from() ? startMs - 1 : startMs;
+            }
+        }
+        return limitMs;
+    }
+
+    /** Returns the first position from {@code position} on that no pin contains, or {@link Long#MAX_VALUE}. */
+    public long findUnpinnedPosition(long position) {
+        List<HistoryPin> pins = HistoryPin.listAll(rows);
+        pins.sort(Comparator.comparingLong(HistoryPin::from));
+        long unpinned = position;
+        for (HistoryPin pin : pins) {
+            unpinned = pin.contains(unpinned) ? pin.to() : unpinned;
+        }
+        return unpinned;
     }
 
     private OptionalLong findFirstPosition(char tag, long from) {

@@ -308,12 +308,15 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
 
     /**
      * Advances the retention clock by up to {@code elapsedMs}, and then the horizon to {@code windowMs} before it,
-     * unless a pin forbids that position.
+     * or as near to that as the pins allow.
      */
     public void advanceHorizon(long elapsedMs, long windowMs, boolean overBudget) {
         counters.retentionClockMs = Math.min(counters.timeMs, counters.retentionClockMs + elapsedMs);
         counters.overBudget = overBudget;
         long horizonMs = counters.retentionClockMs - windowMs;
+        if (horizonMs > counters.horizonMs && getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            horizonMs = limitToPins(horizonMs);
+        }
         if (horizonMs <= counters.horizonMs) {
             return;
         }
@@ -326,19 +329,12 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     }
 
     private boolean isPinned(long position) {
-        try (Cursor cursor = buffer.scanPrefix(META, Keys.start(Keys.PIN).build())) {
-            while (cursor.next()) {
-                Decoder pin = new Decoder(cursor.getValue());
-                long from = pin.readVarint();
-                long to = pin.readVarint();
-                // At `from` itself the horizon's time could pass the time that an open undo has resolved to `from`.
-                boolean pinsStart = to == Long.MAX_VALUE && getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
-                if ((position > from || (position == from && pinsStart)) && position < to) {
-                    return true;
-                }
-                if (to <= counters.horizonPosition) {
-                    buffer.delete(META, cursor.getKey());
-                }
+        for (HistoryPin pin : HistoryPin.listAll(buffer)) {
+            if (position > pin.from() && position < pin.to()) {
+                return true;
+            }
+            if (pin.to() <= counters.horizonPosition) {
+                unpinHistory(pin.undo());
             }
         }
         return false;
