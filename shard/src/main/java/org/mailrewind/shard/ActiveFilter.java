@@ -8,6 +8,7 @@ import org.mailrewind.sieve.SieveScript;
 final class ActiveFilter {
     private final long version;
     private final String source;
+    private final BodyTestCache bodyTests = new BodyTestCache();
     private volatile @Nullable SieveScript script;
 
     ActiveFilter(long version, String source) {
@@ -17,6 +18,10 @@ final class ActiveFilter {
 
     long getVersion() {
         return version;
+    }
+
+    BodyTestCache getBodyTests() {
+        return bodyTests;
     }
 
     /** Two threads may both compile it, which is harmless. */

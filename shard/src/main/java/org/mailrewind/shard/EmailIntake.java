@@ -1,5 +1,8 @@
 package org.mailrewind.shard;
 
+import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.sieve.BodyTestResults;
+import java.util.function.Function;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -153,8 +156,7 @@ final class EmailIntake {
             DuplicateTests duplicates =
                     new DuplicateTests(hash -> new TrackedIdTable(mailbox.get()).findTimeMs(hash), replica.getTimeMs());
             Map<String, Boolean> existenceByFolder = new LinkedHashMap<>();
-            command.setFilterVersion(filter.getVersion())
-                    .setVerdict(FilterEvaluator.evaluateReserved(
+            Function<@Nullable BodyTestResults, Verdict> runFilter = bodyTests -> FilterEvaluator.evaluateReserved(
                             filter.getScript(),
                             deliver.getEnvelope(),
                             IncomingEmail.getSizeBytes(content),
@@ -164,7 +166,12 @@ final class EmailIntake {
                                     FolderNames.normalize(name),
                                     folder -> mailbox.get().getFolders().find(folder) != null),
                             duplicates,
-                            memory))
+                            bodyTests,
+                            memory);
+            command.setFilterVersion(filter.getVersion())
+                    .setVerdict(filter.getScript().readsBody()
+                            ? filter.getBodyTests().runFilter(deliver, runFilter::apply)
+                            : runFilter.apply(null))
                     .addAllTrackedIdHashes(duplicates.getTrackedHashes());
             if (replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
                 command.addAllDuplicateTests(duplicates.getTests());

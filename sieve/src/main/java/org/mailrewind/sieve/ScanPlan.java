@@ -79,6 +79,7 @@ final class ScanPlan {
         private final Map<Scope, PendingSearch> latestSearches = new HashMap<>();
         private final LongConsumer memory;
         private boolean isNewScript;
+        private int bodyTestCount;
         private long substringBytes;
         private long prefilterBytes;
         private boolean readsFolders;
@@ -96,6 +97,11 @@ final class ScanPlan {
 
         int addHeader(String lowerCaseName) {
             return headerSlots.computeIfAbsent(lowerCaseName, _ -> headerSlots.size());
+        }
+
+        /** Returns the test's index in {@link BodyTestResults}. */
+        int addBodyTest() {
+            return bodyTestCount++;
         }
 
         int addSource(ValueSource source) {

@@ -1,5 +1,6 @@
 package org.mailrewind.sieve;
 
+import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 import org.mailrewind.mime.EmailSource;
@@ -15,6 +16,7 @@ import org.mailrewind.mime.EmailSource;
  * @param email each of its methods is called at most once, and only when a {@code body} test is reached
  * @param folderExists answers {@code mailboxexists}
  * @param duplicates answers the tests of RFC 7352
+ * @param bodyTests holds the results of the same script's earlier runs on this email, and gets those of this one
  */
 public record SieveInput(
         String sender,
@@ -23,7 +25,20 @@ public record SieveInput(
         ByteBuffer headers,
         EmailSource email,
         Predicate<String> folderExists,
-        DuplicateTracker duplicates) {
+        DuplicateTracker duplicates,
+        @Nullable BodyTestResults bodyTests) {
+    /** Describes a run that shares no results with another. */
+    public SieveInput(
+            String sender,
+            String recipient,
+            long sizeBytes,
+            ByteBuffer headers,
+            EmailSource email,
+            Predicate<String> folderExists,
+            DuplicateTracker duplicates) {
+        this(sender, recipient, sizeBytes, headers, email, folderExists, duplicates, null);
+    }
+
     /** Describes a delivery that duplicates no other. */
     public SieveInput(
             String sender,

@@ -155,7 +155,18 @@ final class TestCompiler {
     private Condition compileBody(Token name) throws SieveSyntaxException {
         reader.checkExtension(name, "body");
         MatchOptions options = new MatchOptions(reader, name);
-        return compileKeys(List.of(options.getBodySource()), options);
+        List<Token> keys = reader.readStringList("a key in quotes");
+        Condition condition = compileKeys(List.of(options.getBodySource()), keys, options);
+        if (reader.hasVariables(keys)) {
+            return condition;
+        }
+        int testIndex = plan.addBodyTest();
+        return evaluation -> {
+            BodyTestResults results = evaluation.getInput().bodyTests();
+            return results == null
+                    ? condition.holds(evaluation)
+                    : results.computeIfAbsent(testIndex, () -> condition.holds(evaluation));
+        };
     }
 
     private Condition compileHasFlag(Token name) throws SieveSyntaxException {
@@ -230,7 +241,11 @@ final class TestCompiler {
     }
 
     private Condition compileKeys(List<ValueSource> sources, MatchOptions options) throws SieveSyntaxException {
-        List<Token> keys = reader.readStringList("a key in quotes");
+        return compileKeys(sources, reader.readStringList("a key in quotes"), options);
+    }
+
+    private Condition compileKeys(List<ValueSource> sources, List<Token> keys, MatchOptions options)
+            throws SieveSyntaxException {
         // RFC 5173 section 6: a body test sets no match variables.
         boolean captures = reader.hasExtension("variables")
                 && options.getMatchType().hasCaptures()

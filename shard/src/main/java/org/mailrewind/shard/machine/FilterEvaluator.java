@@ -1,5 +1,7 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.sieve.BodyTestResults;
+import org.jspecify.annotations.Nullable;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -94,7 +96,7 @@ public final class FilterEvaluator {
                 ? MemoryBudget.PROCESS.openReservation(Thread.currentThread())
                 : reserveMemory(FilterEvaluator.class, sizeBytes, MEMORY_TIMEOUT)
                         .join()) {
-            return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists, duplicates, memory);
+            return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists, duplicates, null, memory);
         }
     }
 
@@ -107,9 +109,10 @@ public final class FilterEvaluator {
             EmailSource email,
             Predicate<String> folderExists,
             DuplicateTracker duplicates,
+            @Nullable BodyTestResults bodyTests,
             MemoryBudget.Reservation memory) {
         SieveInput input = new SieveInput(
-                envelope.getSender(), envelope.getRecipient(), sizeBytes, header, email, folderExists, duplicates);
+                envelope.getSender(), envelope.getRecipient(), sizeBytes, header, email, folderExists, duplicates, bodyTests);
         Verdict.Builder verdict = Verdict.newBuilder();
         for (SieveTarget sieveTarget : script.evaluate(input, new MemoryMeter(memory))) {
             Target.Builder target =
