@@ -1,5 +1,7 @@
 package org.mailrewind.model;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,35 +21,40 @@ public final class ReplayMarks {
      */
     record Surplus(MessageId id, String folder, boolean isAbsentLive) {}
 
+    /**
+     * A message that the live mailbox has and this timeline lacks.
+     *
+     * @param originalEmailId the email on which a deletion reinstates it: its own, or that of its Append's source
+     */
+    record Fallback(MessageId id, EmailId emailId, EmailId originalEmailId, String folder) {}
+
     final Map<MessageId, String> returnFolders = new HashMap<>();
     private final Map<EmailId, List<Surplus>> surplusByEmail = new HashMap<>();
 
     /** The messages in a folder that their Deliver does not record, until a verb names them or a Cutover comes. */
     private final Map<EmailId, List<MessageId>> sparesByEmail = new HashMap<>();
 
-    /** The missing messages that an earlier Cutover gave the live mailbox, with their folders there. */
-    private final Map<EmailId, Map<MessageId, String>> fallbacksByEmail = new HashMap<>();
+    private final Map<MessageId, Fallback> fallbacksById = new HashMap<>();
+
+    /** By {@link Fallback#originalEmailId}. */
+    private final Map<EmailId, Set<MessageId>> fallbackIdsByEmail = new HashMap<>();
 
     /** Returns whether the message has a return folder, or is surplus, spare or a fallback. */
     public boolean isMarked(MessageId id) {
         return (!returnFolders.isEmpty() && returnFolders.containsKey(id))
                 || isSurplus(id)
-                || (!sparesByEmail.isEmpty()
-                        && listSpares(getDeliveredEmailId(id)).contains(id))
-                || (!fallbacksByEmail.isEmpty()
-                        && fallbacksByEmail
-                                .getOrDefault(getDeliveredEmailId(id), Map.of())
-                                .containsKey(id));
+                || isSpare(id)
+                || (!fallbacksById.isEmpty() && fallbacksById.containsKey(id));
     }
 
     /** Returns false if {@link #hasReinstatable} is false for every email. */
     public boolean hasAnyReinstatable() {
-        return hasAnySurplus() || !fallbacksByEmail.isEmpty();
+        return hasAnySurplus() || !fallbacksById.isEmpty();
     }
 
     /** Returns whether deleting a message of the email reinstates another one. */
     public boolean hasReinstatable(EmailId emailId) {
-        return hasSurplus(emailId) || (!fallbacksByEmail.isEmpty() && fallbacksByEmail.containsKey(emailId));
+        return hasSurplus(emailId) || (!fallbacksById.isEmpty() && fallbackIdsByEmail.containsKey(emailId));
     }
 
     private boolean hasAnySurplus() {
@@ -71,8 +78,7 @@ public final class ReplayMarks {
                 .values()
                 .forEach(entries -> entries.replaceAll(
                         surplus -> new Surplus(surplus.id(), surplus.folder(), !existsLive.test(surplus.id()))));
-        fallbacksByEmail.values().forEach(folders -> folders.keySet().removeIf(existsLive.negate()));
-        fallbacksByEmail.values().removeIf(Map::isEmpty);
+        List.copyOf(fallbacksById.keySet()).stream().filter(existsLive.negate()).forEach(this::removeFallback);
     }
 
     boolean isSurplus(MessageId id) {
@@ -105,22 +111,29 @@ public final class ReplayMarks {
         return entries == null ? List.of() : entries;
     }
 
-    void addFallback(MessageId id, String folder) {
-        fallbacksByEmail
-                .computeIfAbsent(getDeliveredEmailId(id), _ -> new LinkedHashMap<>(2))
-                .put(id, folder);
+    void addFallback(Fallback fallback) {
+        removeFallback(fallback.id());
+        fallbacksById.put(fallback.id(), fallback);
+        fallbackIdsByEmail
+                .computeIfAbsent(fallback.originalEmailId(), _ -> new LinkedHashSet<>(2))
+                .add(fallback.id());
     }
 
     void removeFallback(MessageId id) {
-        Map<MessageId, String> folders =
-                fallbacksByEmail.isEmpty() ? null : fallbacksByEmail.get(getDeliveredEmailId(id));
-        if (folders != null && folders.remove(id) != null && folders.isEmpty()) {
-            fallbacksByEmail.remove(getDeliveredEmailId(id));
+        Fallback fallback = fallbacksById.isEmpty() ? null : fallbacksById.remove(id);
+        if (fallback != null) {
+            fallbackIdsByEmail.computeIfPresent(
+                    fallback.originalEmailId(), (_, ids) -> ids.remove(id) && ids.isEmpty() ? null : ids);
         }
     }
 
-    Map<MessageId, String> removeAllFallbacks(EmailId emailId) {
-        return Objects.requireNonNullElse(fallbacksByEmail.remove(emailId), Map.of());
+    List<Fallback> removeAllFallbacks(EmailId originalEmailId) {
+        Set<MessageId> ids = fallbackIdsByEmail.remove(originalEmailId);
+        return ids == null ? List.of() : ids.stream().map(fallbacksById::remove).toList();
+    }
+
+    public boolean isSpare(MessageId id) {
+        return !sparesByEmail.isEmpty() && listSpares(getDeliveredEmailId(id)).contains(id);
     }
 
     void addSpare(MessageId id) {
@@ -144,7 +157,7 @@ public final class ReplayMarks {
         sparesByEmail.clear();
     }
 
-    /** The position of a message that a Deliver created is its email's id. No other message is ever surplus, spare or a fallback. */
+    /** The position of a message that a Deliver created is its email's id. No other message is ever surplus or spare. */
     private static EmailId getDeliveredEmailId(MessageId id) {
         return new EmailId(id.getPosition());
     }

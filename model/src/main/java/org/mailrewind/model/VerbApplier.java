@@ -82,12 +82,34 @@ public final class VerbApplier {
     public void markFallbacks(Cutover cutover) {
         for (ChangeRecord change : cutover.getDiff().getChangesList()) {
             MessageId id = new MessageId(change.getMessageId());
+            EmailId emailId = new EmailId(change.getEmailId());
             if (change.hasAfter()
                     && id.getPosition() == change.getEmailId()
                     && state.getMessage(id) == null
                     && !marks.isSurplus(id)
-                    && !state.isDiscarded(new EmailId(change.getEmailId()))) {
-                marks.addFallback(id, change.getAfter().getFolder());
+                    && !state.isDiscarded(emailId)) {
+                marks.addFallback(new ReplayMarks.Fallback(id, emailId, emailId, change.getAfter().getFolder()));
+            }
+        }
+    }
+
+    /** Rule 2: notes a verb that a repair cancels. Whoever deletes the source of a cancelled copy may rely on that copy. */
+    public void skipCancelled(HistoryRecordOrBuilder record, RulesVersion rulesVersion) {
+        Verb verb = record.getVerb();
+        for (int index = 0; index < verb.getMessagesCount(); index++) {
+            NamedMessage named = verb.getMessages(index);
+            if (verb.hasExpunge() || verb.hasDeleteFolder() || verb.hasPurge()) {
+                marks.removeFallback(new MessageId(named.getMessageId()));
+            } else if (rulesVersion.isAtLeast(RulesVersion.V3)
+                    && (verb.hasCopy() || (verb.hasAppend() && named.getBodyShown()))) {
+                String folder = verb.hasCopy()
+                        ? verb.getCopy().getDestination()
+                        : verb.getAppend().getFolder();
+                marks.addFallback(new ReplayMarks.Fallback(
+                        MessageId.of(record.getPosition(), index),
+                        new EmailId(verb.hasCopy() ? named.getEmailId() : record.getPosition()),
+                        new EmailId(named.getEmailId()),
+                        state.hasFolder(folder) ? folder : FolderNames.JUNK));
             }
         }
     }
@@ -450,7 +472,7 @@ public final class VerbApplier {
                     reinstateUnnamed(surplus.id(), emailId, surplus.folder());
                 }
             }
-            marks.removeAllFallbacks(emailId).forEach((id, folder) -> reinstateUnnamed(id, emailId, folder));
+            marks.removeAllFallbacks(emailId).forEach(fallback -> reinstateUnnamed(fallback.id(), fallback.emailId(), fallback.folder()));
         }
         deletedEmailIds.clear();
     }

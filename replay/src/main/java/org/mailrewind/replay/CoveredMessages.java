@@ -1,5 +1,7 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.ReplayMarks;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.mailrewind.model.Flags;
@@ -13,7 +15,7 @@ final class CoveredMessages {
     private CoveredMessages() {}
 
     /** Returns {@code record} with those messages added to its verb, or unchanged if it has another verb. */
-    static HistoryRecord addTo(HistoryRecord record, Divergence divergence) {
+    static HistoryRecord addTo(HistoryRecord record, Divergence divergence, ReplayMarks marks) {
         if (!record.getVerb().hasConfirmSeen()) {
             return record;
         }
@@ -26,7 +28,7 @@ final class CoveredMessages {
                     && Flags.hasAny(message.liveFlags, Flags.SEEN)
                     && !excludedIds.contains(message.id);
             if (isCovered
-                    && (message.resolveRepairedFolder() == null || !Flags.hasAny(message.repairedFlags, Flags.SEEN))) {
+                    && (message.resolveRepairedFolder() == null || !Flags.hasAny(message.repairedFlags, Flags.SEEN) || marks.isSpare(new MessageId(message.id)))) {
                 verb.addMessages(NamedMessage.newBuilder()
                         .setMessageId(message.id)
                         .setEmailId(message.emailId.value())

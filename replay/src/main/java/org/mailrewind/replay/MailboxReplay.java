@@ -279,8 +279,11 @@ public final class MailboxReplay {
         }
         List<MessageImages> images = loadBeforeImages(record);
         if (cancelling == null) {
-            applier.apply(CoveredMessages.addTo(record, divergence), chooseRulesVersion(record));
-        } else if (isCancelledNow) {
+            applier.apply(CoveredMessages.addTo(record, divergence, applier.getMarks()), chooseRulesVersion(record));
+        } else {
+            applier.skipCancelled(record, repairs.getRulesVersion(record.getPosition()));
+        }
+        if (isCancelledNow) {
             divergence.getTouchedMessages().forEach(message -> message.hasCancelledVerb = true);
         }
         divergence.changedVerdicts.observeVerb(record, divergence.getTouchedMessages(), images.size());

@@ -81,6 +81,8 @@ final class FullReplay implements RuleListener {
                 idsOfCancelledVerbs.addAll(listNamedAndCreated(record));
             }
             if (repairs.stream().anyMatch(repair -> isCancelled(repair, record))) {
+                applier.skipCancelled(record, findRulesVersion(mailbox, position));
+                inputs.skipCancelled(record);
                 continue;
             }
             appliedRecords.add(record);

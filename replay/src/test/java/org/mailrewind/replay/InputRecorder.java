@@ -17,7 +17,14 @@ import org.mailrewind.model.proto.HistoryRecord;
 final class InputRecorder {
     private final Set<VerbInput> usedInputs = EnumSet.noneOf(VerbInput.class);
     private final Set<MessageId> messageIds = new HashSet<>();
+    private final Set<Long> cancelledPositions = new HashSet<>();
     private final Set<String> folders = new HashSet<>();
+
+    /** Forgets the calls for a cancelled verb, which replay never skips. Its copies can become fallback messages. */
+    void skipCancelled(HistoryRecord record) {
+        cancelledPositions.add(record.getPosition());
+        folders.clear();
+    }
 
     void recordCall(String methodName, Object[] arguments) {
         switch (methodName) {
@@ -56,13 +63,13 @@ final class InputRecorder {
         folders.clear();
     }
 
-    private static VerbInput classifyMessage(MessageId id, HistoryRecord record) {
+    private VerbInput classifyMessage(MessageId id, HistoryRecord record) {
         if (id.getPosition() == record.getPosition()
                 || id.getPosition() == record.getVerb().getDeliver().getRepeatOf()
                 || record.getImagesList().stream().anyMatch(images -> images.getMessageId() == id.value())) {
             return VerbInput.OWN_MESSAGES;
         }
-        return record.getImagesList().stream().anyMatch(images -> images.getEmailId() == id.getPosition())
+        return cancelledPositions.contains(id.getPosition()) || record.getImagesList().stream().anyMatch(images -> images.getEmailId() == id.getPosition())
                 ? VerbInput.SURPLUS_MESSAGES
                 : VerbInput.WHOLE_MAILBOX;
     }

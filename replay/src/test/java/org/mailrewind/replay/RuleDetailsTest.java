@@ -139,6 +139,18 @@ class RuleDetailsTest extends ReplayScenario {
         assertMessages("Archive");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelledCopyStaysIfItsSourceIsDeleted(boolean isAppend) {
+        MessageId id = mailbox.deliver("INBOX");
+        mailbox.log(fetchBody(), id);
+        HistoryRecord copy = mailbox.log(isAppend ? append("Work") : copyTo("Work"), id);
+        deleteMessage(id);
+
+        assertRecords(mailbox.runUndo(mailbox.createCancelRepair(start, copy)));
+        assertMessages("Work");
+    }
+
     @Test
     void restoredMailboxReportsWhatTheRepairRemovesFromIt() {
         mailbox.deliver("INBOX");

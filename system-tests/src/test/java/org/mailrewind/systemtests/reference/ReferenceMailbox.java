@@ -289,10 +289,14 @@ public final class ReferenceMailbox {
         boolean enforcesQuota = overQuota && disabledRules.contains(Rule.RULE_11_LIMITS);
         Timeline timeline = new Timeline(disabledRules, startsSubscribed);
         for (Entry entry : history) {
-            if (isCancelled(entry, repairs) || (enforcesQuota && entry.verb() instanceof Verb.Copy)) {
+            int version = findRulesVersion(entry.position());
+            if (isCancelled(entry, repairs)) {
+                timeline.skipCancelled(entry, version);
                 continue;
             }
-            int version = findRulesVersion(entry.position());
+            if (enforcesQuota && entry.verb() instanceof Verb.Copy) {
+                continue;
+            }
             timeline.rulesVersion =
                     disabledRules.contains(Rule.RULE_12_FORWARDED_VERBS) ? version : entry.getRulesVersion(version);
             if (entry.verb() instanceof Verb.Deliver deliver) {

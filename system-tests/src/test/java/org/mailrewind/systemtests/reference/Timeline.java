@@ -26,6 +26,9 @@ final class Timeline {
     /** The last time that rule 2, 6, 7, 8 or 10 affected a message. */
     record Event(long position, String reason) {}
 
+    /** A missing message that a deletion on the email {@code originalEmailId} reinstates. */
+    private record Fallback(long emailId, long originalEmailId, String folder) {}
+
     final Map<MessageKey, Placement> messages = new TreeMap<>();
     final Set<String> folders = new TreeSet<>(Set.of(INBOX, "Junk", "Trash", "Sent", "Drafts", "Archive"));
     final Map<MessageKey, Event> events = new HashMap<>();
@@ -49,8 +52,7 @@ final class Timeline {
 
     private final Set<MessageKey> spares = new TreeSet<>();
 
-    /** Each fallback message, and its folder in the live mailbox. */
-    private final Map<MessageKey, String> fallbacks = new TreeMap<>();
+    private final Map<MessageKey, Fallback> fallbacks = new TreeMap<>();
 
     private final Set<MessageKey> surplusAbsentLive = new HashSet<>();
 
@@ -240,9 +242,29 @@ final class Timeline {
                     && !surplus.containsKey(key)
                     && !discardedEmails.contains(placement.emailId())
                     && isEnabled(Rule.RULE_2_DELETION_REINSTATES_FALLBACK)) {
-                fallbacks.put(key, placement.folder());
+                fallbacks.put(key, new Fallback(key.position(), key.position(), placement.folder()));
             }
         });
+    }
+
+    /** Rule 2, for a verb that a repair cancels and whose position has rules version {@code version}. */
+    void skipCancelled(Entry entry, int version) {
+        for (Named named : entry.messages()) {
+            MessageKey copyKey = new MessageKey(entry.position(), entry.messages().indexOf(named));
+            boolean marksCopy = version >= 3 && isEnabled(Rule.RULE_2_CANCELLED_COPY_IS_FALLBACK);
+            switch (entry.verb()) {
+                case Verb.Expunge _, Verb.DeleteFolder _, Verb.Purge _ -> fallbacks.remove(named.key());
+                case Verb.Copy(String folder) when marksCopy ->
+                    fallbacks.put(copyKey, new Fallback(named.emailId(), named.emailId(), getFolderOrJunk(folder)));
+                case Verb.Append(String folder, _) when marksCopy && named.bodyShown() ->
+                    fallbacks.put(copyKey, new Fallback(entry.position(), named.emailId(), getFolderOrJunk(folder)));
+                default -> {}
+            }
+        }
+    }
+
+    private String getFolderOrJunk(String folder) {
+        return folders.contains(folder) ? folder : "Junk";
     }
 
     /** Rule 4. */
@@ -313,8 +335,9 @@ final class Timeline {
             }
         }
         for (MessageKey key : List.copyOf(fallbacks.keySet())) {
-            if (deletedEmails.contains(key.position())) {
-                reinstateMessage(entry, key, key.position(), fallbacks.remove(key));
+            if (deletedEmails.contains(fallbacks.get(key).originalEmailId())) {
+                Fallback fallback = fallbacks.remove(key);
+                reinstateMessage(entry, key, fallback.emailId(), fallback.folder());
             }
         }
         deletedEmails.clear();
