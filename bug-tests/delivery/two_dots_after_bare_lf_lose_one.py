@@ -1,0 +1,31 @@
+#!/usr/bin/env python3
+"""A sender that stuffs dots only after CRLF loses one of two dots that follow a bare LF.
+
+A sender that stuffs after every LF sends the same bytes for a line with one dot, and needs that dot removed.
+The control's line has one dot, which is kept.
+Expected: the stored body equals the sent one. Got: one dot less.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+from mail_cluster import Cluster, SmtpClient, build_email, require_equal, run_script
+
+MAILBOX = "ann@example.com"
+
+
+def find_violation(options):
+    body = "first\n.second\r\n" if options.control else "first\n..second\r\n"
+    with Cluster(options.base_port, shard_count=1) as cluster:
+        cluster.create_mailboxes(MAILBOX)
+        with SmtpClient(cluster.frontend["lmtp_port"]) as client:
+            for command in ("MAIL FROM:<sender@example.org>", f"RCPT TO:<{MAILBOX}>", "DATA"):
+                client.send_command(command)
+            client.connection.sendall(build_email("report", body=body) + b".\r\n")
+            require_equal(client.read_reply()[:3], "250", "reply to the content")
+        ((_, _, stored),) = cluster.fetch_messages(MAILBOX)
+        return None if stored.endswith(body.encode()) else f"the stored email ends with {stored[-20:]!r}"
+
+
+if __name__ == "__main__":
+    run_script(find_violation)
