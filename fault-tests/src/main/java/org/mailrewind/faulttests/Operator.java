@@ -156,6 +156,12 @@ final class Operator {
                 () -> sendStep("/undo/replay", Map.of()),
                 () -> waitForState(id, "replayed"));
         injectPlannedFault(plan, UndoPlan.Phase.REPLAYED);
+        if (admin.getFeatureLevel() != rulesVersion) {
+            // After an upgrade, a commit needs a replay under the new rules.
+            rulesVersion = admin.getFeatureLevel();
+            sendStep("/undo/replay", Map.of());
+            waitForState(id, "replayed");
+        }
         if (replacedRevision != null
                 && !admin.post("/undo/commit", Map.of("repair_revision", replacedRevision))
                         .has("code")) {

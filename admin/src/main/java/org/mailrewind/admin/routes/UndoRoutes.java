@@ -1,5 +1,8 @@
 package org.mailrewind.admin.routes;
 
+import org.mailrewind.client.proto.ControlResponse;
+import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
@@ -148,7 +151,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
                 open.getRepair().getUntil());
         backend.checkPrecondition(request, () -> {
             checkScope(backend, open.getScope());
-            checkRetained(open.getRewindPoint());
+            checkRetained(open.getRewindPoint(), open.getScope());
         });
         return backend.submit(request, Command.newBuilder().setOpenUndo(open));
     }
@@ -176,21 +179,31 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
     }
 
     /** Refuses a point behind the retention horizon before an undo is opened for it. */
-    private void checkRetained(Point point) throws InterruptedException {
-        boolean refused =
-                backend
-                        .startCallOnEveryShard(ControlRequest.newBuilder().setResolvePoint(point), POINT_CHECK_TIMEOUT)
-                        .stream()
-                        .anyMatch(call -> call.handle((_, error) -> error instanceof RefusedException refusal
-                                        && refusal.getCode() == FailureCode.FAILURE_CODE_POINT_UNAVAILABLE)
-                                .join());
-        if (refused && isKnownPoint(point)) {
-            long horizonMs = backend
-                    .startCallOnEveryShard(
-                            ControlRequest.newBuilder().setGetRetention(GetRetention.getDefaultInstance()),
-                            Backend.SHARD_TIMEOUT)
-                    .stream()
-                    .mapToLong(call -> call.join().getRetention().getHorizonMs())
+    private void checkRetained(Point point, UndoScope scope) throws InterruptedException {
+        List<CompletableFuture<ControlResponse>> calls =
+                backend.startCallOnEveryShard(ControlRequest.newBuilder().setResolvePoint(point), POINT_CHECK_TIMEOUT);
+        List<Integer> refusingShards = IntStream.range(0, calls.size())
+                .filter(shard -> calls.get(shard)
+                        .handle((_, error) -> error instanceof RefusedException refusal
+                                && refusal.getCode() == FailureCode.FAILURE_CODE_POINT_UNAVAILABLE)
+                        .join())
+                .boxed()
+                .toList();
+        // Only a shard knows whether it has a mailbox of a domain. If it has, it refuses the undo itself.
+        boolean mayConcernAll = scope.getAddressesCount() == 0
+                && (scope.getDomainsCount() == 0 || refusingShards.size() == calls.size());
+        List<Integer> blockingShards = mayConcernAll
+                ? refusingShards
+                : scope.getAddressesList().stream()
+                        .map(backend::findShard)
+                        .filter(refusingShards::contains)
+                        .toList();
+        if (!blockingShards.isEmpty() && isKnownPoint(point)) {
+            List<CompletableFuture<ControlResponse>> retentions = backend.startCallOnEveryShard(
+                    ControlRequest.newBuilder().setGetRetention(GetRetention.getDefaultInstance()),
+                    Backend.SHARD_TIMEOUT);
+            long horizonMs = blockingShards.stream()
+                    .mapToLong(shard -> retentions.get(shard).join().getRetention().getHorizonMs())
                     .max()
                     .orElseThrow();
             throw new RefusedException(

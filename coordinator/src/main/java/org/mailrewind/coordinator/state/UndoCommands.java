@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.state;
 
+import org.mailrewind.coordinator.proto.UndoOrBuilder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -73,6 +74,11 @@ final class UndoCommands {
         Undo target = getTarget(request);
         if (request.getAction() == UndoAction.UNDO_ACTION_COMMIT) {
             checkReviewed(target, request.getRepairRevision());
+            if (hasOutdatedReplay(target)) {
+                throw Refusals.createConflict("undo " + Names.formatUndo(target.getId())
+                        + " was replayed under the undo rules of an earlier release, which can lose mail. Nothing was"
+                        + " committed; run `undo replay`, review `undo report`, then run `undo commit`");
+            }
         }
         Undo.Builder undo = target.toBuilder();
         addSkippedAddresses(undo, request.getSkippedAddressesList());
@@ -131,6 +137,13 @@ final class UndoCommands {
                     + ". Nothing was committed; review `undo report`, then run `undo commit --revision "
                     + undo.getRepairRevision() + "`");
         }
+    }
+
+    /** Returns whether the undo awaits its commit with a replay that began before the rise to feature level 3. */
+    private boolean hasOutdatedReplay(UndoOrBuilder undo) {
+        return undo.getState() == UndoState.UNDO_STATE_REPLAYED
+                && undo.getReplaySequence() == 0
+                && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3);
     }
 
     /** A filter that an operator sets after the repair ends the range of the repair's filter, and stays active. */
@@ -244,7 +257,8 @@ final class UndoCommands {
         if (undo.getPaused() || undo.getStepPending() || undo.getGoal() == UndoGoal.UNDO_GOAL_MANUAL) {
             return;
         }
-        if (undo.getState() == UndoState.UNDO_STATE_REWOUND) {
+        if (undo.getState() == UndoState.UNDO_STATE_REWOUND
+                || (undo.getGoal() == UndoGoal.UNDO_GOAL_COMMIT && hasOutdatedReplay(undo))) {
             applyAction(undo, UndoAction.UNDO_ACTION_REPLAY, undo.getRepair());
         } else if (undo.getState() == UndoState.UNDO_STATE_REPLAYED && undo.getGoal() == UndoGoal.UNDO_GOAL_COMMIT) {
             applyAction(undo, UndoAction.UNDO_ACTION_COMMIT, undo.getRepair());

@@ -435,6 +435,32 @@ class CommandsTest {
     }
 
     @Test
+    void replayFromBeforeTheUpgradeMustBeRepeatedBeforeTheCommit() {
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
+        endAllSteps();
+        raiseFeatureLevel();
+        assertThat(getRefusal(createCommit(0))).contains("run `undo replay`");
+
+        submit(createChange(UNDO_ACTION_REPLAY));
+        endAllSteps();
+        submit(createCommit(0));
+
+        assertThat(getStateName()).isEqualTo("committing");
+    }
+
+    @Test
+    void runRepeatsAReplayFromBeforeTheUpgradeByItself() {
+        submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        endStep();
+        raiseFeatureLevel();
+
+        endStep();
+        assertThat(getStateName()).isEqualTo("replaying");
+        endStep();
+        assertThat(getStateName()).isEqualTo("committing");
+    }
+
+    @Test
     void refusedRevisionLeavesTheUndoOpen() {
         raiseFeatureLevel();
         submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo;
 
+import org.mailrewind.client.proto.UndoStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,21 @@ class RepeatReplayTest extends UndoFixture {
         runUndo(createFilterRepair("if header :is \"Subject\" \"invoice\" { discard; }"));
 
         assertThat(listMessages()).isEmpty();
+    }
+
+    @Test
+    void repeatedReplayAdoptsThePresentRules() {
+        featureLevel = FeatureLevel.RELEASE_0_2;
+        activateFilter(DISCARD_ALIAS);
+        deliverTwice("own");
+        assertThat(replayUndo(createFilterRepair(DISCARD_ALIAS)).getChanges()).isOne();
+        featureLevel = FeatureLevel.LATEST;
+
+        directive.setReplaySequence(directive.getSequence() + 1);
+        runStep(UndoStep.UNDO_STEP_REPLAY);
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
     @Test

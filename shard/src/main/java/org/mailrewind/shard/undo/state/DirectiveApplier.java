@@ -1,5 +1,8 @@
 package org.mailrewind.shard.undo.state;
 
+import org.mailrewind.client.proto.UndoScope;
+import org.mailrewind.client.proto.Point;
+import java.util.function.ToLongFunction;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_ABORT;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_COMMIT;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REPLAY;
@@ -36,6 +39,28 @@ public final class DirectiveApplier {
         if (directive.getSequence() <= current.getSequence()) {
             return;
         }
+        try {
+            applyNewDirective(directive, current, transaction, false);
+        } catch (RefusedException refusal) {
+            if (refusal.getCode() != FailureCode.FAILURE_CODE_POINT_UNAVAILABLE
+                    || !isOutOfScope(directive.getScope(), transaction.getReader())) {
+                throw refusal;
+            }
+            applyNewDirective(directive, current, transaction, true);
+        }
+    }
+
+    /** Each shard has its own retention budget, so one that an undo does not concern must not shorten its window. */
+    private static boolean isOutOfScope(UndoScope scope, ShardReader reader) {
+        return reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
+                && !scope.equals(UndoScope.getDefaultInstance())
+                && ScopeMailboxes.listIds(reader, scope, () -> false).stream()
+                        .allMatch(id -> reader.findMailbox(id) == null);
+    }
+
+    /** @param startsNow whether the step ignores all history so far */
+    private static void applyNewDirective(
+            UndoDirective directive, UndoState current, ShardTransaction transaction, boolean startsNow) {
         boolean sameUndo = directive.getUndo() == current.getRepair().getUndo();
         boolean sameStep = sameUndo && directive.getStep() == current.getStep();
         if (current.getStep() == UNDO_STEP_COMMIT && !current.getDone() && !sameStep) {
@@ -44,13 +69,20 @@ public final class DirectiveApplier {
         transaction.activateFilter(directive.getActiveFilter());
 
         ResolvedRepair repair = switch (directive.getStep()) {
-            case UNDO_STEP_REWIND, UNDO_STEP_REPLAY -> resolveRepair(directive, current, transaction);
+            case UNDO_STEP_REWIND, UNDO_STEP_REPLAY -> resolveRepair(directive, current, transaction, startsNow);
             case UNDO_STEP_COMMIT -> sameStep ? current.getRepair() : getReplayedRepair(directive, current);
             case UNDO_STEP_ABORT -> {
                 checkNotCommitted(directive.getUndo(), transaction.getReader());
                 yield ResolvedRepair.newBuilder().setUndo(directive.getUndo()).build();
             }
-            case UNDO_STEP_VERIFY -> getCommittedRepair(directive.getUndo(), transaction.getReader());
+            case UNDO_STEP_VERIFY ->
+                startsNow
+                        ? ResolvedRepair.newBuilder()
+                                .setUndo(directive.getUndo())
+                                .setScope(directive.getScope())
+                                .setRewindPosition(transaction.getReader().getPosition())
+                                .build()
+                        : getCommittedRepair(directive.getUndo(), transaction.getReader());
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown undo step " + directive.getStepValue());
         };
         UndoState.Builder next = current.toBuilder()
@@ -59,12 +91,14 @@ public final class DirectiveApplier {
                 .clearSkippedAddresses()
                 .addAllSkippedAddresses(directive.getSkippedAddressesList());
         boolean repeatsVerification = current.getDone() && directive.getStep() == UndoStep.UNDO_STEP_VERIFY;
-        boolean repeatsReplay =
-                directive.getStep() == UNDO_STEP_REPLAY && directive.getReplaySequence() > current.getStepId();
-        if (!sameStep || !repair.equals(current.getRepair()) || repeatsVerification || repeatsReplay) {
+        if (!sameStep || !repair.equals(current.getRepair()) || repeatsVerification || repeatsReplay(directive, current)) {
             beginStep(directive, repair, next, transaction);
         }
         UndoRows.writeState(transaction, next.build());
+    }
+
+    private static boolean repeatsReplay(UndoDirective directive, UndoState current) {
+        return directive.getStep() == UNDO_STEP_REPLAY && directive.getReplaySequence() > current.getStepId();
     }
 
     public static void applyFinish(FinishStep finish, ShardTransaction transaction) {
@@ -126,30 +160,37 @@ public final class DirectiveApplier {
 
     /** Resolves each point once, so that a repeated directive cannot move it. */
     private static ResolvedRepair resolveRepair(
-            UndoDirective directive, UndoState current, ShardTransaction transaction) {
+            UndoDirective directive, UndoState current, ShardTransaction transaction, boolean startsNow) {
         ShardReader reader = transaction.getReader();
         checkNotCommitted(directive.getUndo(), reader);
-        Repair repair = directive.getRepair().toBuilder()
-                .clearSupersedingFilterVersion()
-                .build();
         boolean isOpen = current.getRepair().getUndo() == directive.getUndo() && current.getStep() != UNDO_STEP_ABORT;
         ResolvedRepair.Builder resolved = current.getRepair().toBuilder();
         if (!isOpen) {
-            resolved.clear()
-                    .setUndo(directive.getUndo())
-                    .setRewindPosition(transaction.resolvePoint(directive.getRewindPoint()));
+            resolved.clear().setUndo(directive.getUndo());
         }
+        if (startsNow) {
+            resolved.setStartsLate(true).setRewindPosition(reader.getPosition());
+        } else if (!isOpen) {
+            resolved.setRewindPosition(transaction.resolvePoint(directive.getRewindPoint()));
+        }
+        Repair.Builder requested = directive.getRepair().toBuilder().clearSupersedingFilterVersion();
+        if (resolved.getStartsLate()) {
+            requested.clearRevertedUndos();
+        }
+        Repair repair = requested.build();
+        ToLongFunction<Point> resolvePoint =
+                resolved.getStartsLate() ? point -> resolveOrClamp(point, transaction) : transaction::resolvePoint;
         boolean isNewRepair = !isOpen || !repair.equals(resolved.getRepair());
-        if (isNewRepair || current.getStep() != UNDO_STEP_REPLAY) {
+        if (isNewRepair || current.getStep() != UNDO_STEP_REPLAY || repeatsReplay(directive, current)) {
             resolved.setRulesVersion(
                     RulesVersion.forFeatureLevel(reader.getFeatureLevel()).getStoredNumber());
         }
         if (isNewRepair) {
             resolved.setRepair(repair)
-                    .setSincePosition(repair.hasSince() ? transaction.resolvePoint(repair.getSince()) : 0)
+                    .setSincePosition(repair.hasSince() ? resolvePoint.applyAsLong(repair.getSince()) : 0)
                     .clearUntilPosition();
             if (repair.hasUntil()) {
-                resolved.setUntilPosition(transaction.resolvePoint(repair.getUntil()));
+                resolved.setUntilPosition(resolvePoint.applyAsLong(repair.getUntil()));
             }
             repair.getRevertedUndosList().forEach(undo -> getCommittedRepair(undo, reader));
             resolved.setRescanEndPosition(repair.hasRescan() ? reader.getPosition() : 0);
@@ -161,6 +202,14 @@ public final class DirectiveApplier {
                                 ? supersedingVersion - 1
                                 : directive.getActiveFilter().getVersion())
                 .build();
+    }
+
+    private static long resolveOrClamp(Point point, ShardTransaction transaction) {
+        try {
+            return transaction.resolvePoint(point);
+        } catch (RefusedException _) {
+            return transaction.getReader().getHorizonPosition();
+        }
     }
 
     /** A coordinator that lost the commit in a forced recovery can ask for an earlier step, or an abort. */

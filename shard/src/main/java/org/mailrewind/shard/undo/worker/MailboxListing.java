@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.worker;
 
+import org.mailrewind.shard.undo.state.ScopeMailboxes;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -25,8 +26,6 @@ import org.mailrewind.store.StoredAccount;
  * @param dormantCount the number of further mailboxes, which have no verb in the window
  */
 public record MailboxListing(List<MailboxId> ids, long dormantCount) {
-    private static final int ACCOUNT_PAGE_SIZE = 4096;
-
     public static MailboxListing read(ShardView view, UndoState state, ShardPlan plan, BooleanSupplier isCancelled) {
         UndoScope scope = state.getRepair().getScope();
         // A verification trusts no derived file, and a commit at feature level RELEASE_0_1 cuts every mailbox over.
@@ -34,7 +33,7 @@ public record MailboxListing(List<MailboxId> ids, long dormantCount) {
                 ? view.findMailboxIdsWrittenAfter(plan.getStartPosition())
                 : null;
         if (writtenIds == null) {
-            return new MailboxListing(listScope(view, scope, isCancelled), 0);
+            return new MailboxListing(ScopeMailboxes.listIds(view, scope, isCancelled), 0);
         }
         if (scope.equals(UndoScope.getDefaultInstance())) {
             return new MailboxListing(
@@ -42,32 +41,9 @@ public record MailboxListing(List<MailboxId> ids, long dormantCount) {
                     Math.max(0, view.getMailboxCount() - writtenIds.length));
         }
         LongSet written = new LongOpenHashSet(writtenIds);
-        List<MailboxId> inScope = listScope(view, scope, isCancelled);
+        List<MailboxId> inScope = ScopeMailboxes.listIds(view, scope, isCancelled);
         List<MailboxId> ids =
                 inScope.stream().filter(id -> written.contains(id.value())).toList();
         return new MailboxListing(ids, inScope.size() - ids.size());
-    }
-
-    private static List<MailboxId> listScope(ShardView view, UndoScope scope, BooleanSupplier isCancelled) {
-        if (scope.getAddressesCount() > 0 && scope.getDomainsCount() == 0) {
-            return scope.getAddressesList().stream()
-                    .map(address -> MailboxId.of(new Address(address)))
-                    .distinct()
-                    .filter(id -> view.findAccount(id) != null)
-                    .sorted(Comparator.comparing(MailboxId::value, Long::compareUnsigned))
-                    .toList();
-        }
-        List<MailboxId> ids = new ArrayList<>();
-        List<StoredAccount> page = view.listAccounts(null, ACCOUNT_PAGE_SIZE);
-        while (!page.isEmpty()) {
-            if (isCancelled.getAsBoolean()) {
-                throw new CancellationException("the step has stopped");
-            }
-            page.stream()
-                    .filter(account -> UndoScopes.contains(scope, account.address()))
-                    .forEach(account -> ids.add(account.id()));
-            page = view.listAccounts(page.getLast().id(), ACCOUNT_PAGE_SIZE);
-        }
-        return ids;
     }
 }
