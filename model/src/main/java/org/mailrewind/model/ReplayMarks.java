@@ -1,14 +1,14 @@
 package org.mailrewind.model;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The return folders (rule 4), surplus and spare messages (rule 1) and fallback messages (rule 2) of one timeline. The live timeline has none, so no
@@ -34,16 +34,21 @@ public final class ReplayMarks {
     /** The messages in a folder that their Deliver does not record, until a verb names them or a Cutover comes. */
     private final Map<EmailId, List<MessageId>> sparesByEmail = new HashMap<>();
 
+    /** The copies that got a return folder since the last Cutover, and their delivered sources. */
+    private final Map<MessageId, MessageId> sourceIdsByCopy = new HashMap<>();
+
+    private final Set<MessageId> copySourceIds = new HashSet<>();
     private final Map<MessageId, Fallback> fallbacksById = new HashMap<>();
 
     /** By {@link Fallback#originalEmailId}. */
     private final Map<EmailId, Set<MessageId>> fallbackIdsByEmail = new HashMap<>();
 
-    /** Returns whether the message has a return folder, or is surplus, spare or a fallback. */
+    /** Returns whether the message has a return folder, or is surplus, spare, a fallback or such a copy's source. */
     public boolean isMarked(MessageId id) {
         return (!returnFolders.isEmpty() && returnFolders.containsKey(id))
                 || isSurplus(id)
                 || isSpare(id)
+                || (!copySourceIds.isEmpty() && copySourceIds.contains(id))
                 || (!fallbacksById.isEmpty() && fallbacksById.containsKey(id));
     }
 
@@ -119,12 +124,14 @@ public final class ReplayMarks {
                 .add(fallback.id());
     }
 
-    void removeFallback(MessageId id) {
+    /** Returns whether the message was a fallback. */
+    boolean removeFallback(MessageId id) {
         Fallback fallback = fallbacksById.isEmpty() ? null : fallbacksById.remove(id);
         if (fallback != null) {
             fallbackIdsByEmail.computeIfPresent(
                     fallback.originalEmailId(), (_, ids) -> ids.remove(id) && ids.isEmpty() ? null : ids);
         }
+        return fallback != null;
     }
 
     List<Fallback> removeAllFallbacks(EmailId originalEmailId) {
@@ -153,8 +160,21 @@ public final class ReplayMarks {
         return sparesByEmail.getOrDefault(emailId, List.of());
     }
 
-    void clearSpares() {
+    void addCopy(MessageId copyId, MessageId sourceId) {
+        sourceIdsByCopy.put(copyId, sourceId);
+        copySourceIds.add(sourceId);
+    }
+
+    @Nullable
+    MessageId findSourceId(MessageId copyId) {
+        return sourceIdsByCopy.get(copyId);
+    }
+
+    /** Ends the marks that a replay which starts after a Cutover could not know. */
+    void clearAtCutover() {
         sparesByEmail.clear();
+        sourceIdsByCopy.clear();
+        copySourceIds.clear();
     }
 
     /** The position of a message that a Deliver created is its email's id. No other message is ever surplus or spare. */

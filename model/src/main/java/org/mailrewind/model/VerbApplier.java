@@ -2,7 +2,9 @@ package org.mailrewind.model;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,9 @@ public final class VerbApplier {
     /** The emails with surplus or fallback messages on which a deletion by the current verb has taken effect. */
     private final List<EmailId> deletedEmailIds = new ArrayList<>();
 
+    /** The fallback messages that the current verb names and that a filter created beside another message. */
+    private final Set<MessageId> namedSecondMessageIds = new HashSet<>();
+
     // Of the current verb.
     private long position;
     private RulesVersion version = RulesVersion.LATEST;
@@ -61,9 +66,13 @@ public final class VerbApplier {
     /** Applies the verb of {@code record}. A Cutover's diff is not part of this: see {@link DiffApplier}. */
     public void apply(HistoryRecordOrBuilder record, RulesVersion rulesVersion) {
         beginVerb(record, rulesVersion);
+        namedSecondMessageIds.clear();
         for (NamedMessage named : record.getVerb().getMessagesList()) {
-            marks.removeSpare(new MessageId(named.getMessageId()));
-            marks.removeFallback(new MessageId(named.getMessageId()));
+            MessageId id = new MessageId(named.getMessageId());
+            marks.removeSpare(id);
+            if (marks.removeFallback(id) && id.getPosition() == named.getEmailId() && id.getOrdinal() > 0) {
+                namedSecondMessageIds.add(id);
+            }
         }
         VerbDefinition.of(record.getVerb().getActionCase()).effect.accept(this, record.getVerb());
         reinstateSurplusMessages();
@@ -88,7 +97,8 @@ public final class VerbApplier {
                     && state.getMessage(id) == null
                     && !marks.isSurplus(id)
                     && !state.isDiscarded(emailId)) {
-                marks.addFallback(new ReplayMarks.Fallback(id, emailId, emailId, change.getAfter().getFolder()));
+                marks.addFallback(new ReplayMarks.Fallback(
+                        id, emailId, emailId, change.getAfter().getFolder()));
             }
         }
     }
@@ -287,7 +297,7 @@ public final class VerbApplier {
 
     /** @param flags the message's flags after the verb, unless rule 6 skips it */
     private Message addDeletedFlag(Message message, NamedMessage named, FlagSet flags) {
-        if (!protection.skipsDeletion(message, named)) {
+        if (!skipsDeletion(message, named)) {
             recordDeletion(message);
             return protection.replaceFlags(message, named, flags);
         }
@@ -295,6 +305,18 @@ public final class VerbApplier {
                 ? flags
                 : Flags.withSystemBits(flags, flags.getSystem() & ~Flags.DELETED);
         return keepFromDeletion(protection.replaceFlags(message, named, keptFlags));
+    }
+
+    /** Rule 6. A copy need not return to a folder that still holds its source, which then needs protection again. */
+    private boolean skipsDeletion(Message message, NamedMessage named) {
+        String returnFolder = marks.returnFolders.get(message.id());
+        MessageId sourceId = returnFolder == null ? null : marks.findSourceId(message.id());
+        Message source = sourceId == null ? null : state.getMessage(sourceId);
+        if (source != null && source.folder().equals(returnFolder) && !Flags.hasAny(source.flags(), Flags.DELETED)) {
+            marks.returnFolders.remove(message.id());
+            state.putMessage(InteractionFlags.remove(source, InteractionFlags.COPIED));
+        }
+        return protection.skipsDeletion(message, named);
     }
 
     void copy(Verb verb) {
@@ -314,6 +336,11 @@ public final class VerbApplier {
     private Message useAsCopySource(Message loaded, NamedMessage named, Message copy) {
         Message source = protection.decideOpening(swapWithSpare(loaded, named, copy.folder()), named);
         Message result = protection.inheritFromSource(copy, source, named);
+        if (version.isAtLeast(RulesVersion.V3)
+                && source.id().getPosition() == copy.emailId().value()
+                && marks.returnFolders.containsKey(copy.id())) {
+            marks.addCopy(copy.id(), source.id());
+        }
         source = protection.recordCopy(source, named, copy.folder());
         if (rules.returnsAfterCopy(source, named, copy.folder())) {
             source = moveTo(source, named.getObservedFolder());
@@ -331,7 +358,7 @@ public final class VerbApplier {
                 continue;
             }
             message = protection.decideOpening(swapWithSpare(message, named, destination), named);
-            if (isDeletion && protection.skipsDeletion(message, named)) {
+            if (isDeletion && skipsDeletion(message, named)) {
                 state.putMessage(keepFromDeletion(message));
                 continue;
             }
@@ -369,7 +396,7 @@ public final class VerbApplier {
 
     void deleteFolder(Verb verb) {
         DeleteFolder delete = verb.getDeleteFolder();
-        removeMessages(verb, (message, named) -> !protection.skipsDeletion(message, named));
+        removeMessages(verb, (message, named) -> !skipsDeletion(message, named));
         // Reinstating a message after the merge could create the deleted folder again.
         reinstateSurplusMessages();
         if (!delete.getPartial() && state.hasFolder(delete.getName())) {
@@ -389,7 +416,7 @@ public final class VerbApplier {
     void cutOver(Verb verb) {
         Cutover cutover = verb.getCutover();
         state.setLastUndo(cutover.getUndo());
-        marks.clearSpares();
+        marks.clearAtCutover();
         if (RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()) == RulesVersion.V1) {
             marks.returnFolders.clear();
         }
@@ -451,7 +478,9 @@ public final class VerbApplier {
         if (!rules.reinstatesMissingMessage()) {
             return null;
         }
-        String folder = marks.removeSurplus(id) ? prepareDestination(named.getObservedFolder()) : FolderNames.JUNK;
+        String folder = marks.removeSurplus(id) || namedSecondMessageIds.contains(id)
+                ? prepareDestination(named.getObservedFolder())
+                : FolderNames.JUNK;
         EmailId emailId = new EmailId(named.getEmailId());
         state.setDiscarded(emailId, false);
         listener.onReinstated(id);
@@ -472,7 +501,8 @@ public final class VerbApplier {
                     reinstateUnnamed(surplus.id(), emailId, surplus.folder());
                 }
             }
-            marks.removeAllFallbacks(emailId).forEach(fallback -> reinstateUnnamed(fallback.id(), fallback.emailId(), fallback.folder()));
+            marks.removeAllFallbacks(emailId)
+                    .forEach(fallback -> reinstateUnnamed(fallback.id(), fallback.emailId(), fallback.folder()));
         }
         deletedEmailIds.clear();
     }

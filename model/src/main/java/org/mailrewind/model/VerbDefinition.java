@@ -46,7 +46,7 @@ public final class VerbDefinition {
                         TARGET_FOLDERS,
                         DISCARD_MARK);
             case APPEND -> new VerbDefinition(VerbApplier::append, OWN_MESSAGES, DESTINATION_FOLDERS, SURPLUS_MESSAGES);
-            case FETCH -> new VerbDefinition(VerbApplier::fetch, OWN_MESSAGES);
+            case FETCH -> new VerbDefinition(VerbApplier::fetch, OWN_MESSAGES, DESTINATION_FOLDERS);
             case SET_FLAGS ->
                 new VerbDefinition(VerbApplier::setFlags, OWN_MESSAGES, DESTINATION_FOLDERS, SURPLUS_MESSAGES);
             case CONFIRM_SEEN -> new VerbDefinition(VerbApplier::confirmSeen, WHOLE_MAILBOX);

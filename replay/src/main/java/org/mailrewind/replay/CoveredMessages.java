@@ -1,10 +1,10 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.MessageId;
-import org.mailrewind.model.ReplayMarks;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.ReplayMarks;
 import org.mailrewind.model.proto.ConfirmSeen;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.NamedMessage;
@@ -28,7 +28,9 @@ final class CoveredMessages {
                     && Flags.hasAny(message.liveFlags, Flags.SEEN)
                     && !excludedIds.contains(message.id);
             if (isCovered
-                    && (message.resolveRepairedFolder() == null || !Flags.hasAny(message.repairedFlags, Flags.SEEN) || marks.isSpare(new MessageId(message.id)))) {
+                    && (message.resolveRepairedFolder() == null
+                            || !Flags.hasAny(message.repairedFlags, Flags.SEEN)
+                            || marks.isSpare(new MessageId(message.id)))) {
                 verb.addMessages(NamedMessage.newBuilder()
                         .setMessageId(message.id)
                         .setEmailId(message.emailId.value())

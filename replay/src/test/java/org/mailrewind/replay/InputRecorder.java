@@ -69,7 +69,8 @@ final class InputRecorder {
                 || record.getImagesList().stream().anyMatch(images -> images.getMessageId() == id.value())) {
             return VerbInput.OWN_MESSAGES;
         }
-        return cancelledPositions.contains(id.getPosition()) || record.getImagesList().stream().anyMatch(images -> images.getEmailId() == id.getPosition())
+        return cancelledPositions.contains(id.getPosition())
+                        || record.getImagesList().stream().anyMatch(images -> images.getEmailId() == id.getPosition())
                 ? VerbInput.SURPLUS_MESSAGES
                 : VerbInput.WHOLE_MAILBOX;
     }

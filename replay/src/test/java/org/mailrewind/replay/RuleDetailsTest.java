@@ -152,6 +152,30 @@ class RuleDetailsTest extends ReplayScenario {
     }
 
     @Test
+    void secondMessageOfAnEarlierRepairStaysInItsFolderOnceShown() {
+        MessageId id = mailbox.deliver("Junk");
+        repairFilter("INBOX", "Archive");
+        mailbox.log(fetchMetadata(), MessageId.of(id.getPosition(), 1));
+
+        assertRecords(repairFilter("INBOX"));
+        assertMessages("INBOX", "Archive");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedCopyDoesNotReturnBesideItsSource(boolean deletesSource) {
+        MessageId source = mailbox.deliver("Junk");
+        deleteMessage(MessageId.of(mailbox.log(copyTo("Work"), source).getPosition(), 0));
+        if (deletesSource) {
+            deleteMessage(source);
+        }
+
+        repairFilter("INBOX");
+
+        assertMessages("INBOX");
+    }
+
+    @Test
     void restoredMailboxReportsWhatTheRepairRemovesFromIt() {
         mailbox.deliver("INBOX");
         HistoryRecord deletion = mailbox.log(deleteMailbox());

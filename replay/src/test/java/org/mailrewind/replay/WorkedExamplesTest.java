@@ -267,11 +267,11 @@ class WorkedExamplesTest extends ReplayScenario {
     }
 
     @Test
-    void example26ReturnsADeletedCopy() {
+    void example26LeavesADeletedCopyDeleted() {
         MessageId id = mailbox.deliver("Junk");
         MessageId copyId = MessageId.of(mailbox.log(copyTo("Work"), id).getPosition(), 0);
         deleteMessage(copyId);
-        assertRecords(repairFilter("INBOX"), "moved filter (c)", "restored delete-overridden (c)");
-        assertMessages("INBOX", "INBOX");
+        assertRecords(repairFilter("INBOX"), "moved filter (c)");
+        assertMessages("INBOX");
     }
 }

@@ -1,8 +1,5 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.model.proto.Verdict;
-import org.mailrewind.sieve.BodyTestResults;
-import java.util.function.Function;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -10,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.DeliverEmail;
@@ -20,6 +18,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.shard.machine.FilterEvaluator;
@@ -28,6 +27,7 @@ import org.mailrewind.shard.machine.PackedBodies;
 import org.mailrewind.shard.machine.Retry;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.sieve.BodyTestResults;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable;
 
@@ -157,21 +157,22 @@ final class EmailIntake {
                     new DuplicateTests(hash -> new TrackedIdTable(mailbox.get()).findTimeMs(hash), replica.getTimeMs());
             Map<String, Boolean> existenceByFolder = new LinkedHashMap<>();
             Function<@Nullable BodyTestResults, Verdict> runFilter = bodyTests -> FilterEvaluator.evaluateReserved(
-                            filter.getScript(),
-                            deliver.getEnvelope(),
-                            IncomingEmail.getSizeBytes(content),
-                            ByteBuffer.wrap(email.getHeader()),
-                            email.openSource(),
-                            name -> existenceByFolder.computeIfAbsent(
-                                    FolderNames.normalize(name),
-                                    folder -> mailbox.get().getFolders().find(folder) != null),
-                            duplicates,
-                            bodyTests,
-                            memory);
+                    filter.getScript(),
+                    deliver.getEnvelope(),
+                    IncomingEmail.getSizeBytes(content),
+                    ByteBuffer.wrap(email.getHeader()),
+                    email.openSource(),
+                    name -> existenceByFolder.computeIfAbsent(
+                            FolderNames.normalize(name),
+                            folder -> mailbox.get().getFolders().find(folder) != null),
+                    duplicates,
+                    bodyTests,
+                    memory);
             command.setFilterVersion(filter.getVersion())
-                    .setVerdict(filter.getScript().readsBody()
-                            ? filter.getBodyTests().runFilter(deliver, runFilter::apply)
-                            : runFilter.apply(null))
+                    .setVerdict(
+                            filter.getScript().readsBody()
+                                    ? filter.getBodyTests().runFilter(deliver, runFilter::apply)
+                                    : runFilter.apply(null))
                     .addAllTrackedIdHashes(duplicates.getTrackedHashes());
             if (replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
                 command.addAllDuplicateTests(duplicates.getTests());

@@ -1,8 +1,5 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.model.FeatureLevel;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
@@ -10,9 +7,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.Subscribe;
@@ -69,8 +69,8 @@ class RetentionScheduleTest {
     /** 3 large verbs precede a committed undo's span of 100 small ones, or lie at its start. */
     @ParameterizedTest
     @CsvSource({"3, 3", "0, 103"})
-    void fullBudgetReclaimsWhatPrecedesACommittedUndoFirst(long spanStart, long expectedHorizon, @TempDir Path directory)
-            throws IOException {
+    void fullBudgetReclaimsWhatPrecedesACommittedUndoFirst(
+            long spanStart, long expectedHorizon, @TempDir Path directory) throws IOException {
         try (StorageEngine engine = new StorageEngine(32 << 20, 2);
                 Database database = new Database(engine, directory);
                 ShardWriter shard = openShard(database)) {
@@ -114,7 +114,8 @@ class RetentionScheduleTest {
 
     /** The verbs are 10 ms apart. */
     private void logVerbs(ShardWriter shard, int count, int nameLength) {
-        Verb.Builder verb = Verb.newBuilder().setSubscribe(Subscribe.newBuilder().setName("x".repeat(nameLength)));
+        Verb.Builder verb =
+                Verb.newBuilder().setSubscribe(Subscribe.newBuilder().setName("x".repeat(nameLength)));
         for (int index = 0; index < count; index++) {
             nowMs += 10;
             advanceTime(shard);

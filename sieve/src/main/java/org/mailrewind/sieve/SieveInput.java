@@ -1,8 +1,8 @@
 package org.mailrewind.sieve;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.EmailSource;
 
 /**

@@ -1,6 +1,5 @@
 package org.mailrewind.store;
 
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
@@ -8,6 +7,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;

@@ -1,14 +1,13 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.client.proto.ControlResponse;
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
@@ -17,6 +16,7 @@ import org.mailrewind.admin.http.Request;
 import org.mailrewind.admin.http.Router;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.GetRetention;
 import org.mailrewind.client.proto.InspectUndo;
@@ -203,7 +203,8 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
                     ControlRequest.newBuilder().setGetRetention(GetRetention.getDefaultInstance()),
                     Backend.SHARD_TIMEOUT);
             long horizonMs = blockingShards.stream()
-                    .mapToLong(shard -> retentions.get(shard).join().getRetention().getHorizonMs())
+                    .mapToLong(
+                            shard -> retentions.get(shard).join().getRetention().getHorizonMs())
                     .max()
                     .orElseThrow();
             throw new RefusedException(

@@ -1,6 +1,5 @@
 package org.mailrewind.coordinator.state;
 
-import org.mailrewind.coordinator.proto.UndoOrBuilder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +16,7 @@ import org.mailrewind.coordinator.proto.StepSummary;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoGoal;
+import org.mailrewind.coordinator.proto.UndoOrBuilder;
 import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.WordingLayers;

@@ -1,7 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.sieve.BodyTestResults;
-import org.jspecify.annotations.Nullable;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -9,6 +7,7 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
@@ -21,6 +20,7 @@ import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.sieve.BodyTestResults;
 import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.sieve.SieveInput;
 import org.mailrewind.sieve.SieveScript;
@@ -112,7 +112,14 @@ public final class FilterEvaluator {
             @Nullable BodyTestResults bodyTests,
             MemoryBudget.Reservation memory) {
         SieveInput input = new SieveInput(
-                envelope.getSender(), envelope.getRecipient(), sizeBytes, header, email, folderExists, duplicates, bodyTests);
+                envelope.getSender(),
+                envelope.getRecipient(),
+                sizeBytes,
+                header,
+                email,
+                folderExists,
+                duplicates,
+                bodyTests);
         Verdict.Builder verdict = Verdict.newBuilder();
         for (SieveTarget sieveTarget : script.evaluate(input, new MemoryMeter(memory))) {
             Target.Builder target =

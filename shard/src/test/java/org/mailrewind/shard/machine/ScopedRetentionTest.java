@@ -75,6 +75,7 @@ class ScopedRetentionTest extends ShardFixture {
     private void advanceHorizon() {
         shard.timeMs += 2000;
         shard.apply(Command.newBuilder()
-                .setAdvanceHorizon(AdvanceHorizon.newBuilder().setElapsedMs(2000).setWindowMs(1000)));
+                .setAdvanceHorizon(
+                        AdvanceHorizon.newBuilder().setElapsedMs(2000).setWindowMs(1000)));
     }
 }

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.client.proto.UndoStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -8,6 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.TestFilter;
+import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
 
 /** One email arrives in two transactions: first for an alias, and then for the mailbox's own address. */

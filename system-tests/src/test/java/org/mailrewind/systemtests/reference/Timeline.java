@@ -50,6 +50,12 @@ final class Timeline {
     /** Each surplus message, and the folder that its delivery records. */
     private final Map<MessageKey, String> surplus = new TreeMap<>();
 
+    /** The delivered source of each copy that got a return folder since the last Cutover. */
+    private final Map<MessageKey, MessageKey> copySources = new HashMap<>();
+
+    /** The fallback messages with an ordinal above zero that the current verb names. */
+    private final Set<MessageKey> namedSecondMessages = new HashSet<>();
+
     private final Set<MessageKey> spares = new TreeSet<>();
 
     private final Map<MessageKey, Fallback> fallbacks = new TreeMap<>();
@@ -143,7 +149,13 @@ final class Timeline {
         List<Named> named = entry.messages();
         Set<MessageKey> skipped = new TreeSet<>();
         named.forEach(message -> spares.remove(message.key()));
-        named.forEach(message -> fallbacks.remove(message.key()));
+        namedSecondMessages.clear();
+        for (Named message : named) {
+            MessageKey key = message.key();
+            if (fallbacks.remove(key) != null && key.position() == message.emailId() && key.ordinal() > 0) {
+                namedSecondMessages.add(key);
+            }
+        }
         switch (entry.verb()) {
             case Verb.Deliver _ -> throw new IllegalArgumentException("a Deliver needs applyDelivery");
             case Verb.Append(String folder, Set<String> flags) -> {
@@ -226,6 +238,7 @@ final class Timeline {
             returnFolders.keySet().removeAll(cutover.returningMessages());
         }
         spares.clear();
+        copySources.clear();
         fallbacks.keySet().retainAll(cutover.liveMessages());
         surplusAbsentLive.addAll(surplus.keySet());
         surplusAbsentLive.removeAll(cutover.liveMessages());
@@ -250,14 +263,18 @@ final class Timeline {
     /** Rule 2, for a verb that a repair cancels and whose position has rules version {@code version}. */
     void skipCancelled(Entry entry, int version) {
         for (Named named : entry.messages()) {
-            MessageKey copyKey = new MessageKey(entry.position(), entry.messages().indexOf(named));
+            MessageKey copyKey =
+                    new MessageKey(entry.position(), entry.messages().indexOf(named));
             boolean marksCopy = version >= 3 && isEnabled(Rule.RULE_2_CANCELLED_COPY_IS_FALLBACK);
             switch (entry.verb()) {
                 case Verb.Expunge _, Verb.DeleteFolder _, Verb.Purge _ -> fallbacks.remove(named.key());
-                case Verb.Copy(String folder) when marksCopy ->
+                case Verb.Copy(String folder)
+                when marksCopy ->
                     fallbacks.put(copyKey, new Fallback(named.emailId(), named.emailId(), getFolderOrJunk(folder)));
-                case Verb.Append(String folder, _) when marksCopy && named.bodyShown() ->
-                    fallbacks.put(copyKey, new Fallback(entry.position(), named.emailId(), getFolderOrJunk(folder)));
+                case Verb.Append append
+                when marksCopy && named.bodyShown() ->
+                    fallbacks.put(
+                            copyKey, new Fallback(entry.position(), named.emailId(), getFolderOrJunk(append.folder())));
                 default -> {}
             }
         }
@@ -315,7 +332,8 @@ final class Timeline {
                     && entry.verb() instanceof Verb.Fetch
                     && isEnabled(Rule.RULE_2_FETCH_IGNORES_SURPLUS);
             if (!messages.containsKey(key) && !isIgnored && isEnabled(Rule.RULE_2_MISSING_MESSAGES)) {
-                String folder = surplus.remove(key) != null && isEnabled(Rule.RULE_2_SURPLUS_GOES_TO_OBSERVED_FOLDER)
+                String folder = (surplus.remove(key) != null && isEnabled(Rule.RULE_2_SURPLUS_GOES_TO_OBSERVED_FOLDER))
+                                || namedSecondMessages.contains(key)
                         ? message.observedFolder()
                         : "Junk";
                 reinstateMessage(entry, key, message.emailId(), folder);
@@ -468,6 +486,9 @@ final class Timeline {
             if (isEnabled(Rule.RULE_5_COPY_RETURN_FOLDER)) {
                 setReturnFolder(copyKey, source, copy.folder());
             }
+            if (rulesVersion >= 3 && source.key().position() == copy.emailId() && returnFolders.containsKey(copyKey)) {
+                copySources.put(copyKey, source.key());
+            }
             markHandled(source.key(), copiedWhileDisplaced);
         }
         boolean stays = source.forwardingVersion() >= 2 && isEnabled(Rule.FORWARDED_COPY_LEAVES_SOURCE);
@@ -491,6 +512,14 @@ final class Timeline {
 
     /** Rule 6. Returns whether the deletion skips {@code message}, and then also keeps it and adds it to {@code skipped}. */
     private boolean skipDeletion(Entry entry, Named message, Set<MessageKey> skipped) {
+        MessageKey sourceKey = copySources.get(message.key());
+        Placement source = sourceKey == null ? null : messages.get(sourceKey);
+        if (source != null
+                && source.folder().equals(returnFolders.get(message.key()))
+                && !source.flags().contains(DELETED)) {
+            returnFolders.remove(message.key());
+            copiedWhileDisplaced.remove(sourceKey);
+        }
         if (!isProtected(message) && !(entry.skipped().contains(message.key()) && isEnabled(Rule.RECORDED_SKIPS))) {
             deletedEmails.add(message.emailId());
             return false;

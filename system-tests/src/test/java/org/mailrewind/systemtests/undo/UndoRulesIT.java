@@ -262,11 +262,11 @@ class UndoRulesIT extends UserFixture {
     }
 
     @Test
-    void example26DeletedCopyReturns() throws Exception {
+    void example26DeletedCopyStaysDeleted() throws Exception {
         deliverWithFilter(JUNK);
         user.runCommands("SELECT Junk", "COPY 1 Work", "SELECT Work", ADD_DELETED, EXPUNGE);
         repairFilter(INBOX);
-        checkResult(List.of("INBOX mail", "INBOX mail"), "moved, filter*", RESTORED);
+        checkResult(List.of("INBOX mail"), "moved, filter*");
     }
 
     @Test

@@ -1,8 +1,5 @@
 package org.mailrewind.shard.undo.state;
 
-import org.mailrewind.client.proto.UndoScope;
-import org.mailrewind.client.proto.Point;
-import java.util.function.ToLongFunction;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_ABORT;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_COMMIT;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REPLAY;
@@ -10,10 +7,13 @@ import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REWIND;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
@@ -91,7 +91,10 @@ public final class DirectiveApplier {
                 .clearSkippedAddresses()
                 .addAllSkippedAddresses(directive.getSkippedAddressesList());
         boolean repeatsVerification = current.getDone() && directive.getStep() == UndoStep.UNDO_STEP_VERIFY;
-        if (!sameStep || !repair.equals(current.getRepair()) || repeatsVerification || repeatsReplay(directive, current)) {
+        if (!sameStep
+                || !repair.equals(current.getRepair())
+                || repeatsVerification
+                || repeatsReplay(directive, current)) {
             beginStep(directive, repair, next, transaction);
         }
         UndoRows.writeState(transaction, next.build());

@@ -1,23 +1,17 @@
 package org.mailrewind.shard.undo.worker;
 
-import org.mailrewind.shard.undo.state.ScopeMailboxes;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
-import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.UndoStep;
-import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.state.ScopeMailboxes;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.store.ShardView;
-import org.mailrewind.store.StoredAccount;
 
 /**
  * The mailboxes in a step's scope. Listing them reads no mailbox's own rows.
