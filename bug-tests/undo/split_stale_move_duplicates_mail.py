@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
 """After the commit, a session copies UIDs 1:2 and 3:4, then deletes 1:4. In the control the undo moves nothing.
 
-Expected: each email is in Work, and a follow-up notice lists each original that stays. Got: two stay without a notice.
+Expected: each email is in Work only. Got: two originals stay.
 """
 
 import sys
 
 sys.dont_write_bytecode = True
-from misfiled_mail import count_follow_up_records, deliver_misfiled_mail, list_folders
+from misfiled_mail import deliver_misfiled_mail, list_folders
 from undo_support import run_script
 
 
@@ -16,9 +16,7 @@ def check(cluster, is_control):
     cluster.run_undo(rewind_point, filter="keep;")
     session.execute_commands("UID COPY 1:2 Work", "UID COPY 3:4 Work", r"UID STORE 1:4 +FLAGS (\Deleted)", "UID EXPUNGE 1:4")
     folders = list_folders(cluster)
-    if folders.count("Work") == 4 and len(folders) - 4 <= count_follow_up_records(cluster):
-        return None
-    return f"the messages are in {folders}, and no follow-up notice lists those that stayed"
+    return None if folders == ["Work"] * 4 else f"the messages are in {folders}"
 
 
 run_script(check, __doc__, 24200)
