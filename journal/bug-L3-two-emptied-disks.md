@@ -14,7 +14,7 @@ Three emptied replicas of a shard that had never moved even created it again, si
 initial voters. `FoundedGroups` now ends that a few seconds after the group's first election.
 
 **Still open.** Two disks that are restored from copies, or one restored and one emptied, look like replicas that stopped
-earlier; what only they held leaves no evidence.
+earlier; what only they held leaves no evidence. `two_restored_disks_lose_mail_silently.py` shows that.
 
 **Cost.** The group also waits when the third replica is current, since nothing proves that.
 

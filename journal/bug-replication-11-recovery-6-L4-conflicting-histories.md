@@ -24,7 +24,8 @@ An epoch from the clock would let one wrong clock choose the history. The node's
 restored and recovered twice. Random bits collide in one of 65,536 pairs of independent recoveries.
 
 **Still open.** In L4 the resumed shard serves without the email and reuses its UID, since its only witness is down; the
-email survives on that witness. A witness that stored the entry but never learned of its commit cannot tell it from an
+email survives on that witness (`resume_with_restored_disk_serves_stale_mail.py`).
+A witness that stored the entry but never learned of its commit cannot tell it from an
 unacknowledged one, and drops it. A replica that was rebuilt elsewhere while its node was dead is still deleted on its return.
 
 **Cost.** A node that returns with its data after a forced recovery waits for an operator.

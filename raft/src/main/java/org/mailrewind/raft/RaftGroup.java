@@ -139,6 +139,11 @@ public interface RaftGroup<A, R> {
     /** Takes this replica out of service until the process restarts, and erases nothing. */
     void halt(String reason);
 
+    /** Returns whether the leader last said that this replica has no vote, needs a checkpoint or lacks many entries. */
+    default boolean isCatchingUp() {
+        return false;
+    }
+
     /** Returns the index of the last command that the state of a running replica contains, or else 0. */
     default long getStateIndex() {
         return 0;

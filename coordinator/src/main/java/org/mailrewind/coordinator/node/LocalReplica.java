@@ -101,7 +101,10 @@ final class LocalReplica {
 
     boolean isServing() {
         GroupStatus status = group.getStatus();
-        return !isRecovering(status) && status.leader().isPresent();
+        return !isRecovering(status)
+                && status.leader().isPresent()
+                && !group.isCatchingUp()
+                && group.findFailure().isEmpty();
     }
 
     private @Nullable Change findRunningChange() {

@@ -71,7 +71,7 @@ final class HeartbeatSender {
         long[] rounds = new long[leaderships.size()];
         for (int i = 0; i < rounds.length; i++) {
             rounds[i] = leaderships.get(i).startRound();
-            request.addGroups(leaderships.get(i).getHeartbeat());
+            request.addGroups(leaderships.get(i).getHeartbeat(peer));
         }
         long sendNanos = System.nanoTime();
         return client.call(peer, LibraryProtocol.HEARTBEAT, request.build(), TIMEOUT)

@@ -210,6 +210,9 @@ final class InboundMessages {
             HeartbeatResponse.Group.Builder answer = HeartbeatResponse.Group.newBuilder();
             Incarnation<?, ?> replica = findRunning(group.getId());
             if (replica != null && replica.elector.admitTerm(group.getTerm(), true)) {
+                if (group.getTerm() >= replica.node.getTerm()) {
+                    replica.setCatchingUp(group.getCatchingUp());
+                }
                 answer.setAcknowledged(replica.elector.onHeartbeat(leader, group.getTerm()))
                         .setFenced(replica.isFenced() || context.syncMonitor().isLate())
                         .setLastLogIndex(replica.node.getLastIndex())

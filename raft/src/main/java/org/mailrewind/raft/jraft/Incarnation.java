@@ -57,6 +57,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
     private volatile boolean inService = true;
+    private volatile boolean catchingUp;
     private volatile boolean rolledBack;
     /** Set from a loss of data, or a start without any, until the replica has caught up. */
     private volatile boolean incomplete;
@@ -243,6 +244,15 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
 
     private boolean isSoleVoter() {
         return node.getMembership().listAllVoters().equals(List.of(context.address()));
+    }
+
+    /** Notes what the latest heartbeat says about this replica. */
+    void setCatchingUp(boolean newCatchingUp) {
+        catchingUp = newCatchingUp;
+    }
+
+    boolean isCatchingUp() {
+        return catchingUp && node.getLeaderTerm() == 0;
     }
 
     boolean isFenced() {

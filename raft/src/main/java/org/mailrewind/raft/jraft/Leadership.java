@@ -83,8 +83,14 @@ final class Leadership {
         return term;
     }
 
-    HeartbeatRequest.Group getHeartbeat() {
-        return heartbeat;
+    HeartbeatRequest.Group getHeartbeat(NodeAddress peer) {
+        FollowerState follower = getFollower(peer);
+        boolean behind = follower.lagEntries() != FollowerState.UNKNOWN.lagEntries()
+                && (follower.lagEntries() > MembershipPlanner.MAX_PROMOTION_LAG_ENTRIES
+                        || follower.lastLogIndex() + 1 < node.getLogManager().getFirstLogIndex());
+        return behind || !node.getMembership().listAllVoters().contains(peer)
+                ? heartbeat.toBuilder().setCatchingUp(true).build()
+                : heartbeat;
     }
 
     List<NodeAddress> listFollowerAddresses() {

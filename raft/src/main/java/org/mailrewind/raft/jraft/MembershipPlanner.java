@@ -10,7 +10,7 @@ import org.mailrewind.rpc.NodeAddress;
 /** Chooses a leader's next configuration, one step at a time. A learner is always a replica that is meant to vote. */
 final class MembershipPlanner {
     private static final int MIN_VOTERS_AFTER_DEMOTION = 2;
-    private static final long MAX_PROMOTION_LAG_ENTRIES = 1000;
+    static final long MAX_PROMOTION_LAG_ENTRIES = 1000;
     private static final long MAX_RESPONSIVE_SILENT_TICKS = 3;
 
     private MembershipPlanner() {}

@@ -200,6 +200,12 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
+    public boolean isCatchingUp() {
+        Incarnation<A, R> running = supervisor.getRunning();
+        return running != null && running.isCatchingUp();
+    }
+
+    @Override
     public long getStateIndex() {
         Incarnation<A, R> running = supervisor.getRunning();
         return running == null ? 0 : running.findStateEntry().index();

@@ -16,6 +16,7 @@ import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
 import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.GroupLog;
+import org.mailrewind.raft.wal.WriteAheadLog;
 import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -184,6 +185,10 @@ final class ReplicaSupervisor<A, R> {
     /** Returns the leadership that needs a heartbeat, if any. Called by one thread. */
     @Nullable
     Leadership onTick() {
+        // A restart would succeed, and the replica would look healthy until its next write.
+        if (log.hasFailed() && neededAction.get() != RecoveryAction.HALT) {
+            fail(RecoveryAction.HALT, new HaltException(WriteAheadLog.FAILURE_DESCRIPTION));
+        }
         Incarnation<A, R> running = getRunning();
         ticksInState++;
         if (running != null && neededAction.get() == null) {

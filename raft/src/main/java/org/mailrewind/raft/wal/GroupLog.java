@@ -21,6 +21,11 @@ public final class GroupLog {
         this.index = index;
     }
 
+    /** Returns whether a write or sync of any group has failed, so that all later ones will. Does not block. */
+    public boolean hasFailed() {
+        return log.hasFailed();
+    }
+
     public long getFirstIndex() {
         return index.getFirstIndex();
     }

@@ -31,6 +31,9 @@ import org.mailrewind.raft.wal.GroupIndex.Location;
  * <p>Callers must not be interrupted, since an interrupt closes the shared file channel.
  */
 public final class WriteAheadLog implements Closeable {
+    public static final String FAILURE_DESCRIPTION =
+            "the write-ahead log is unusable; check the disk and restart the node";
+
     private static final int BUFFER_BYTES = 1 << 20;
     /** Entries are copied out of the oldest segment once the log exceeds twice its live size plus this many. */
     private static final int SLACK_SEGMENTS = 4;
@@ -62,7 +65,7 @@ public final class WriteAheadLog implements Closeable {
     private long syncedRecordCount;
     private long syncingRecordCount;
     private boolean syncInProgress;
-    private @Nullable IOException failure;
+    private volatile @Nullable IOException failure;
 
     private WriteAheadLog(
             SegmentFiles files,
@@ -313,9 +316,13 @@ public final class WriteAheadLog implements Closeable {
         return cause;
     }
 
+    boolean hasFailed() {
+        return failure != null;
+    }
+
     private void checkUsable() throws IOException {
         if (failure != null) {
-            throw new IOException("the write-ahead log is unusable; check the disk and restart the node", failure);
+            throw new IOException(FAILURE_DESCRIPTION, failure);
         }
     }
 

@@ -320,6 +320,49 @@ class RecoveryTest {
     }
 
     @Test
+    void replicaStaysOutOfServiceAfterAFailedLogWrite() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node node = cluster.listOthers(cluster.waitForLeader()).getFirst();
+            // The next segment cannot take this name.
+            Files.createDirectories(node.directory.resolve("log/0000000000000002.wal/obstacle"));
+            for (int i = 0; node.group.findFailure().isEmpty(); i++) {
+                cluster.append(i + "x".repeat(10_000));
+            }
+            waitUntil("the halt", () -> node.group.findFailure().orElse("").contains("restart the node"));
+            assertThat(LeaderHandOver.waitUntil(
+                            () -> node.group.getStatus().role() != GroupStatus.Role.RECOVERING, OBSERVATION_PERIOD))
+                    .as("the replica has started again")
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void demotedReplicaKnowsThatItIsCatchingUp() throws IOException {
+        try (TestCluster cluster = startCluster(Duration.ofSeconds(1))) {
+            Node node = cluster.listOthers(cluster.waitForLeader()).getFirst();
+            cluster.network.isolate(node.address);
+            waitUntil(
+                    "the demotion",
+                    () -> cluster.waitForLeader().group.getStatus().learners().contains(node.address));
+            node.freeBytes = 0;
+            for (int i = 0; i < 3; i++) {
+                cluster.append("value" + i);
+                cluster.listOthers(node)
+                        .forEach(voter -> voter.group
+                                .writeCheckpoint()
+                                .exceptionally(_ -> null)
+                                .join());
+            }
+            cluster.network.heal();
+            waitUntil("the leader's verdict", node.group::isCatchingUp);
+            assertThat(node.group.getStatus().fenced()).isFalse();
+
+            node.freeBytes = Long.MAX_VALUE;
+            waitUntil("the end of the catch-up", () -> node.state.values.size() == 4 && !node.group.isCatchingUp());
+        }
+    }
+
+    @Test
     void leaderWithAFullDiskHandsOver() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
             Node full = cluster.waitForLeader();

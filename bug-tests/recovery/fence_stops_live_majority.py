@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""The recovery fence stops a shard although two of its three replicas run with intact disks (known item H10).
+
+Trigger:  storage2 and storage3 are killed, and storage2 starts again. With --control, storage3 starts too.
+Expected: the shard accepts mail within 30 s.
+Got:      it waits for storage3 or for `cluster resume`.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+from cluster_harness import Cluster, poll_until, run_main
+
+ADDRESS = "user@example.org"
+
+
+def run_scenario(arguments):
+    with Cluster(arguments.base_port) as cluster:
+        cluster.start_cluster()
+        cluster.create_mailboxes([ADDRESS])
+        cluster.kill_nodes(2, 3)
+        for number in (2, 3) if arguments.control else (2,):
+            cluster.start_node(number)
+        if poll_until(lambda: cluster.try_deliver(ADDRESS, "after-restart") == 250, 30, 1):
+            return None
+        return f"no email is accepted for 30 s: {cluster.describe_status()}"
+
+
+if __name__ == "__main__":
+    run_main(run_scenario, __doc__, 22600)

@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""After `cluster resume` with a restored disk, the shard serves without acknowledged mail (the rest of known item L4).
+
+Trigger:  storage2 is backed up. storage3 is killed, and the other two acknowledge an email and are killed. storage2 is
+          restored, and starts with storage3. The operator runs `cluster resume`. With --control, nothing is restored.
+Expected: the command refuses, or the email is served.
+Got:      the email is missing. Only storage1, which is down, has it.
+"""
+
+import sys
+import time
+
+sys.dont_write_bytecode = True
+from cluster_harness import Cluster, run_main
+
+ADDRESS = "user@example.org"
+
+
+def run_scenario(arguments):
+    with Cluster(arguments.base_port) as cluster:
+        cluster.start_cluster()
+        cluster.create_mailboxes([ADDRESS])
+        cluster.deliver_email(ADDRESS, "first")
+        time.sleep(1)
+        cluster.copy_data_directory(2, cluster.directory / "backup")
+        cluster.wait_until_healthy()
+        cluster.kill_nodes(3)
+        cluster.deliver_email(ADDRESS, "without-storage3")
+        cluster.kill_nodes(1, 2)
+        if not arguments.control:
+            cluster.restore_data_directory(2, cluster.directory / "backup")
+        cluster.start_node(2)
+        cluster.start_node(3)
+        cluster.wait_until_leaderless(2, 3)
+        if cluster.resume_cluster() and "without-storage3" not in cluster.read_inbox(ADDRESS).values():
+            return "the resumed shard lacks an acknowledged email"
+        return None
+
+
+if __name__ == "__main__":
+    run_main(run_scenario, __doc__, 22600)

@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""With two disks of a group restored from copies, acknowledged mail is lost without a warning (the rest of known item L3).
+
+Trigger:  storage1 and storage2 are backed up. storage3 is killed, and the other two acknowledge 5 emails. Both are killed
+          and restored. All three start. With --control, only storage2 is restored.
+Expected: the emails stay, or the shard waits for an operator.
+Got:      the shard serves the old mailbox.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+from cluster_harness import Cluster, poll_until, run_main
+
+ADDRESS = "user@example.org"
+
+
+def run_scenario(arguments):
+    with Cluster(arguments.base_port) as cluster:
+        cluster.start_cluster()
+        cluster.create_mailboxes([ADDRESS])
+        cluster.deliver_email(ADDRESS, "first")
+        numbers = (2,) if arguments.control else (1, 2)
+        for number in numbers:
+            cluster.copy_data_directory(number, cluster.directory / f"backup{number}")
+        cluster.wait_until_healthy()
+        cluster.kill_nodes(3)
+        acknowledged = cluster.deliver_emails(ADDRESS, "without-storage3", 5)
+        cluster.kill_nodes(1, 2)
+        for number in numbers:
+            cluster.restore_data_directory(number, cluster.directory / f"backup{number}")
+        for number in (1, 2, 3):
+            cluster.start_node(number)
+        inbox = poll_until(lambda: cluster.try_read_inbox(ADDRESS), 45, 1)
+        missing = acknowledged - set(inbox.values()) if inbox else set()
+        return f"{len(missing)} acknowledged emails are lost: {cluster.describe_status()}" if missing else None
+
+
+if __name__ == "__main__":
+    run_main(run_scenario, __doc__, 22600)

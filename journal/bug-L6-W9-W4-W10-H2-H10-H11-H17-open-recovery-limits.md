@@ -1,0 +1,14 @@
+# Open limits of recovery: L6, W9, W4, W10, H2, H10, H11 and H17
+
+**Found** as documented limits of release 0.2.0. None is fixed, except where stated. The scripts are in `bug-tests/recovery`.
+
+| Id | Why it is open | Script |
+| --- | --- | --- |
+| L6 | A forced recovery loses what its survivor lacks. No fix exists: no reachable replica has those entries or bytes. The other half is fixed: a returning replica [keeps its data](bug-replication-11-recovery-6-L4-conflicting-histories.md). | None; the loss is what `--accept-data-loss` accepts |
+| W9 | A forced recovery reuses UIDs and `EMAILID`s. A fix must skip shard positions and renew each folder's UIDVALIDITY at a new epoch. Replay segments and retention assume dense positions. It was not attempted, for lack of time. | `forced_recovery_reuses_identifiers.py` |
+| W4 | Two clocks that disagree have no majority, and mail is stamped by its leader's. The only alternative is to refuse mail until a third node runs. Not attempted. | `wrong_clocks_stamp_mail.py` |
+| W10 | If most clocks are wrong alike, nothing in the cluster has the right time. Stamps that clients have seen cannot change later. | The same, with `--scenario majority` |
+| H10 | A disk that was restored has exactly the files of one that stopped earlier. So a restarted replica must hear from each voter that may hold what it forgot, or risk the loss that L4 shows. | `fence_stops_live_majority.py` |
+| H2 | Unread damage on one replica and the loss of a second leave one usable replica of three, which is no quorum. The damaged one is fenced once it discards its data, as in H10. Only finding damage sooner narrows it. | None; it is H10's wait with another trigger |
+| H11 | After a failed sync the file's content is unknown, and a retry can report success for lost pages. Only reading the log again is safe, which a process restart does. Reopening it inside the process was not attempted. | `failed_log_sync_needs_restart.py` |
+| H17 | The slow-node detector measures syncs, round trips and stalls, but no reads. A read probe was not attempted. | `slow_reads_keep_leadership.py` |
