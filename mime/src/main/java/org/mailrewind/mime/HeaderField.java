@@ -16,6 +16,8 @@ public final class HeaderField {
     /** Unfolding turns at most three bytes into one, so no later byte is part of a structured value. */
     private static final int MAX_FOLDED_VALUE_BYTES = 3 * (MAX_STRUCTURED_VALUE_BYTES + 1);
 
+    private static final int MIN_TEXT_PIECE_BYTES = 64 * 1024;
+
     private final byte[] bytes;
     private final int start;
     private final int nameEnd;
@@ -97,6 +99,25 @@ public final class HeaderField {
     /** Returns the unfolded value with RFC 2047 encoded words decoded. */
     public String decodeText() {
         return decodeValue().toString();
+    }
+
+    /**
+     * Returns {@link #decodeText} in lazy pieces, because decoding needs up to 20 times the size of a value. A long value
+     * is cut before whitespace where it has any, which then stays even between two encoded words.
+     */
+    public Stream<String> streamTextPieces() {
+        ByteRange value = unfoldValue();
+        return Stream.iterate(
+                        findPiece(value, value.getStart()),
+                        piece -> piece.getLength() > 0,
+                        piece -> findPiece(value, piece.getEnd()))
+                .map(piece -> EncodedWords.decode(piece, DecodingVersion.LATEST).toString());
+    }
+
+    private static ByteRange findPiece(ByteRange value, int start) {
+        int minEnd = Math.min(start + MIN_TEXT_PIECE_BYTES, value.getEnd());
+        int maxEnd = Math.min(minEnd + MIN_TEXT_PIECE_BYTES, value.getEnd());
+        return new ByteRange(value.getArray(), start, Bytes.find(value.getArray(), minEnd, maxEnd, ' '));
     }
 
     /** Like {@link #decodeText}, but UTF-7 counts as an unknown charset, as it does in release 0.1.0. */

@@ -125,4 +125,14 @@ class HeaderBlockTest {
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8L * header.length);
         assertThat(first).contains(new Mailbox(null, null, "a", ""));
     }
+
+    @Test
+    void longValueIsDecodedInBoundedPieces() {
+        HeaderField field = parseField("=?tis-620?q?=A1=A1?= a ".repeat(50_000) + "b".repeat(500_000));
+
+        List<String> pieces = field.streamTextPieces().toList();
+
+        assertThat(pieces.stream().mapToInt(String::length).max().orElseThrow()).isLessThanOrEqualTo(128 * 1024);
+        assertThat(String.join("", pieces).equals(field.decodeText())).isTrue();
+    }
 }

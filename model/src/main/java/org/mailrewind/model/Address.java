@@ -3,9 +3,10 @@ package org.mailrewind.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.text.Normalizer;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /**
  * The address of a mailbox or an alias, which is also its login name.
@@ -21,6 +22,12 @@ public record Address(String value) implements Comparable<Address> {
     /** @throws IllegalArgumentException unless the value has the unquoted form {@code local@domain} */
     public Address {
         value = Normalizer.normalize(value.toLowerCase(Locale.ROOT), Normalizer.Form.NFC);
+        // IDNA2008 allows the two joiners in some scripts. They are invisible, so such a domain keeps its ASCII
+        // spelling.
+        int domainIndex = value.indexOf('@') + 1;
+        if (value.indexOf(0x200C, domainIndex) >= 0 || value.indexOf(0x200D, domainIndex) >= 0) {
+            value = value.substring(0, domainIndex) + DomainNames.toAscii(value.substring(domainIndex));
+        }
         if (value.getBytes(UTF_8).length > MAX_LENGTH_BYTES) {
             throw new IllegalArgumentException("an address must not exceed " + MAX_LENGTH_BYTES + " bytes");
         }
@@ -45,21 +52,34 @@ public record Address(String value) implements Comparable<Address> {
     }
 
     /**
-     * Returns this address, followed by those with the other spellings of its domain. An account is stored under the
+     * Returns this address, followed by those with the other spellings of its domain and of its sigmas. An account is stored under the
      * spelling that created it, so a lookup tries each in turn.
      */
     public List<Address> listSpellings() {
-        String prefix = value.substring(0, value.indexOf('@') + 1);
-        List<String> domains = DomainNames.listSpellings(getDomain());
-        List<Address> spellings = new ArrayList<>(List.of(this));
-        for (String domain : domains.subList(1, domains.size())) {
-            try {
-                spellings.add(new Address(prefix + domain));
-            } catch (IllegalArgumentException _) {
-                // No account can have a spelling that is too long or otherwise invalid.
+        Set<Address> spellings = new LinkedHashSet<>();
+        for (String localPart : listLocalParts()) {
+            for (String domain : DomainNames.listSpellings(getDomain())) {
+                try {
+                    spellings.add(new Address(localPart + "@" + domain));
+                } catch (IllegalArgumentException _) {
+                    // No account can have a spelling that is too long or otherwise invalid.
+                }
             }
         }
-        return spellings;
+        return List.copyOf(spellings);
+    }
+
+    /** A capital sigma has two lower cases: the final one may end each word, only the last, or none. */
+    private List<String> listLocalParts() {
+        String localPart = value.substring(0, value.indexOf('@'));
+        String medial = localPart.replace('ς', 'σ');
+        return medial.indexOf('σ') < 0
+                ? List.of(localPart)
+                : List.of(
+                        localPart,
+                        medial.replaceAll("(?<=\\p{L})σ(?!\\p{L})", "ς"),
+                        medial.replace('σ', 'Σ').toLowerCase(Locale.ROOT),
+                        medial);
     }
 
     /** Returns text that is equal for all spellings of this address. */

@@ -10,9 +10,11 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
@@ -71,10 +73,14 @@ public final class Router {
 
     private final Authenticator authenticator;
     private final List<Route> routes = new ArrayList<>();
-    private final Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT);
+    /** Each level has its own, so that long polls of a read-only token keep out neither probes nor an operator's action. */
+    private final Map<Access, Semaphore> permitsByAccess = new EnumMap<>(Access.class);
 
     public Router(Authenticator authenticator) {
         this.authenticator = authenticator;
+        for (Access access : Access.values()) {
+            permitsByAccess.put(access, new Semaphore(MAX_CONCURRENT_REQUEST_COUNT));
+        }
     }
 
     public void addRoute(String method, String path, Access access, Handler<Response> handler) {
@@ -142,6 +148,11 @@ public final class Router {
     }
 
     private Response execute(Route route, Request request) {
+        // An admin token's queries, such as those of `undo run`, count with its actions.
+        boolean isAdmin = request.token()
+                .filter(token -> token.role() == AdminToken.Role.ADMIN)
+                .isPresent();
+        Semaphore permits = Objects.requireNonNull(permitsByAccess.get(isAdmin ? Access.ADMIN : route.access()));
         if (!permits.tryAcquire()) {
             return new ApiException(
                             ApiException.Code.UNAVAILABLE,

@@ -30,7 +30,7 @@ final class TextMatcher {
     boolean occursInFields(EmailReader email, String fieldName) {
         for (HeaderCursor cursor = email.getHeaders().openCursor(); cursor.advance(); ) {
             email.yieldIfDue();
-            if (cursor.hasName(fieldName) && occursInField(cursor.getField())) {
+            if (cursor.hasName(fieldName) && occursInField(cursor.getField(), email)) {
                 return true;
             }
         }
@@ -38,8 +38,8 @@ final class TextMatcher {
     }
 
     /** An address field is also searched without its comments and folding. */
-    private boolean occursInField(HeaderField field) {
-        return occursIn(field.decodeText())
+    private boolean occursInField(HeaderField field, EmailReader email) {
+        return occursInValue(field, 0, email)
                 || (ADDRESS_FIELDS.stream().anyMatch(field::hasName)
                         && field.parseMailboxes()
                                 .anyMatch(mailbox -> occursIn(mailbox.localPart() + "@" + mailbox.domain())));
@@ -57,12 +57,28 @@ final class TextMatcher {
                 || parts.stream().skip(1).anyMatch(part -> occursInHeaders(part, email));
     }
 
+    /** @param prefixLength how much of the pattern the text before the value ends with */
+    private boolean occursInValue(HeaderField field, int prefixLength, EmailReader email) {
+        int[] matchedLength = {prefixLength};
+        return prefixLength == pattern.length
+                || field.streamTextPieces().anyMatch(piece -> {
+                    email.yieldIfDue();
+                    matchedLength[0] = advanceOver(matchedLength[0], piece);
+                    return matchedLength[0] == pattern.length;
+                });
+    }
+
     boolean occursIn(CharSequence text) {
-        int matchedLength = 0;
+        return advanceOver(0, text) == pattern.length;
+    }
+
+    /** Stops at the end of a match. */
+    private int advanceOver(int prefixLength, CharSequence text) {
+        int matchedLength = prefixLength;
         for (int i = 0; i < text.length() && matchedLength < pattern.length; i++) {
             matchedLength = advance(matchedLength, foldCase(text.charAt(i)));
         }
-        return matchedLength == pattern.length;
+        return matchedLength;
     }
 
     /** @param pieceListener runs before each piece of {@code text} is read */
@@ -88,7 +104,7 @@ final class TextMatcher {
     private boolean occursInHeaders(MimePart part, EmailReader email) {
         return part.getHeaders().streamFields().anyMatch(field -> {
             email.yieldIfDue();
-            return occursIn(field.getName() + ": " + field.decodeText());
+            return occursInValue(field, advanceOver(advanceOver(0, field.getName()), ": "), email);
         });
     }
 
