@@ -3,6 +3,7 @@ package org.mailrewind.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.mailrewind.rpc.NodeAddress;
 
@@ -54,6 +55,16 @@ public interface RaftNode extends AutoCloseable {
     /** Returns the mean time that writing and syncing the log has taken since the previous call. */
     default Duration takeLogSyncDelay() {
         return Duration.ZERO;
+    }
+
+    /** Returns, for an operator, what this node refuses for lack of disk space. */
+    default Optional<String> findDiskShortage() {
+        return Optional.empty();
+    }
+
+    /** Returns the free disk space below which this node accepts no command. */
+    default long getMinFreeBytes() {
+        return 0;
     }
 
     /** Stops all groups as {@link #stopGroup} does. Close the RPC server and client afterwards. */

@@ -25,9 +25,11 @@ final class BodySegmentCompactor {
     private static final Duration MAX_BURST = Duration.ofMillis(250);
 
     private final NodeResources resources;
+    private final long minFreeBytes;
     private long nextStepNanos = System.nanoTime();
 
-    BodySegmentCompactor(NodeResources resources) {
+    BodySegmentCompactor(NodeResources resources, long minFreeBytes) {
+        this.minFreeBytes = minFreeBytes;
         this.resources = resources;
     }
 
@@ -37,9 +39,10 @@ final class BodySegmentCompactor {
         if (nextStepNanos - nowNanos > MAX_BURST.toNanos()) {
             return null;
         }
-        CompactionPolicy policy = new CompactionPolicy(
+        CompactionPolicy policy = CompactionPolicy.createAboveLimit(
                 view.listBodySegments(),
-                resources.options.dataDirectory().toFile().getUsableSpace());
+                resources.options.dataDirectory().toFile().getUsableSpace(),
+                minFreeBytes);
         BodySegment expired = policy.findSegmentToErase(view.getTimeMs(), resources.options.getErasureInterval());
         if (expired != null && resources.nextErasureNanos.get() - nowNanos <= MAX_BURST.toNanos()) {
             long stepBytes = view.prefetchCompactionStep(expired);

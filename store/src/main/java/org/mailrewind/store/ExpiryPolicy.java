@@ -13,6 +13,7 @@ import org.mailrewind.store.kv.Family;
  */
 record ExpiryPolicy(ShardReader shard, long windowMs) {
     private static final long UPLOAD_TIMEOUT_MS = Duration.ofHours(1).toMillis();
+    private static final long MIN_UPLOAD_TIMEOUT_MS = Duration.ofMinutes(1).toMillis();
 
     /** Returns whether the mailbox is deleted at every point that an undo can rewind to. */
     boolean isMailboxExpired(MailboxHead head) {
@@ -38,7 +39,11 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
     }
 
     private boolean isUploadExpired(byte[] value) {
-        return !UploadTable.Upload.decode(value).isPublished() && isOlderThan(value, UPLOAD_TIMEOUT_MS);
+        // An unused upload can be a copy of an email that its user deletes, so it must not outlast the window.
+        long timeoutMs = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
+                ? Math.clamp(windowMs, MIN_UPLOAD_TIMEOUT_MS, UPLOAD_TIMEOUT_MS)
+                : UPLOAD_TIMEOUT_MS;
+        return !UploadTable.Upload.decode(value).isPublished() && isOlderThan(value, timeoutMs);
     }
 
     boolean isMailboxRowExpired(MailboxHead head, Family family, byte[] key, byte[] value) {

@@ -39,6 +39,7 @@ final class ClusterDiagnosis {
         checkFrontends();
         checkGroups();
         survey.listNodes().forEach(this::checkReplicas);
+        survey.listNodes().forEach(this::checkDiskSpace);
         survey.listNodes().forEach(this::checkSlowness);
         checkPlacement();
         checkUpgrade();
@@ -135,6 +136,18 @@ final class ClusterDiagnosis {
                         Collectors.mapping(ReplicaReport::getGroup, Collectors.toList())));
         groupsByFailure.forEach((failure, groups) -> addHealthProblem(
                 node.getDescription().getName() + " cannot serve " + describeGroups(groups) + ": " + failure));
+    }
+
+    /** A shard may need this node to accept mail while another one restarts. */
+    private void checkDiskSpace(Node node) {
+        survey.findReport(node)
+                .map(NodeReport::getDiskShortage)
+                .filter(shortage -> !shortage.isEmpty())
+                .ifPresent(shortage -> {
+                    healthy &= !survey.holdsReplicas(node);
+                    problems.add(node.getDescription().getName() + " has " + shortage
+                            + "; free some space, purge mail or add a node");
+                });
     }
 
     private void checkSlowness(Node node) {

@@ -3,6 +3,7 @@ package org.mailrewind.admin.routes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,8 @@ class ClusterDiagnosisTest {
                     .setDescription(
                             NodeDescription.newBuilder().setName("frontend1").setRole(NodeRole.NODE_ROLE_FRONTEND)));
 
+    private Map<Integer, String> diskShortagesByNodeId = Map.of();
+
     /** What every storage node answers beside its own report. */
     private final StatusResponse.Builder status =
             StatusResponse.newBuilder().addFrontends(createReport(topology.getNodes(4)));
@@ -60,6 +63,16 @@ class ClusterDiagnosisTest {
 
         assertThat(diagnosis.isHealthy()).isFalse();
         assertThat(diagnosis.getProblems()).anyMatch(problem -> problem.startsWith("every front-end is down"));
+    }
+
+    @Test
+    void clusterIsUnhealthyWhileANodeIsBelowItsDiskReserve() {
+        diskShortagesByNodeId = Map.of(3, "the shortage");
+
+        ClusterDiagnosis diagnosis = diagnoseCluster();
+
+        assertThat(diagnosis.isHealthy()).isFalse();
+        assertThat(diagnosis.getProblems()).singleElement().asString().startsWith("storage3 has the shortage");
     }
 
     @Test
@@ -123,6 +136,7 @@ class ClusterDiagnosisTest {
     private NodeReport.Builder createReport(Node node) {
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setDescription(node.getDescription())
+                .setDiskShortage(diskShortagesByNodeId.getOrDefault(node.getId(), ""))
                 .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber());
         Topology current = topology.build();
         for (int group : Topologies.listHostedGroups(current, node.getId())) {

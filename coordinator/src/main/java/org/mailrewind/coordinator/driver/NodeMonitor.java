@@ -152,6 +152,7 @@ final class NodeMonitor {
     private PlacementPlanner.Observations observeNodes(Topology topology, long nowMs) {
         Set<Integer> upNodes = new HashSet<>();
         Set<Integer> deadNodes = new HashSet<>();
+        Set<Integer> fullNodes = new HashSet<>();
         Map<Integer, LeaderReport> leaders = new HashMap<>();
         heartbeats
                 .keySet()
@@ -161,13 +162,19 @@ final class NodeMonitor {
             long silentMs = nowMs - (heartbeat == null ? startedMs : heartbeat.receivedMs());
             if (heartbeat != null && silentMs < DOWN_TIMEOUT_MS) {
                 upNodes.add(node.getId());
+                if (!heartbeat.report().getDiskShortage().isEmpty()) {
+                    fullNodes.add(node.getId());
+                }
                 collectLeaders(heartbeat.report(), leaders);
             } else if (node.getDead() || silentMs >= rebuildDelayMs) {
                 deadNodes.add(node.getId());
             }
         }
         return new PlacementPlanner.Observations(
-                upNodes, deadNodes, group -> classify(leaders.get(group), Topologies.getPlacement(topology, group)));
+                upNodes,
+                deadNodes,
+                fullNodes,
+                group -> classify(leaders.get(group), Topologies.getPlacement(topology, group)));
     }
 
     private static void collectLeaders(NodeReport report, Map<Integer, LeaderReport> leaders) {

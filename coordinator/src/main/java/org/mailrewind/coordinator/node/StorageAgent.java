@@ -352,6 +352,7 @@ public final class StorageAgent implements AutoCloseable {
         List<ReplicaReport> replicas = reconciler.createReports(topology);
         return NodeReports.startReport(description, topology, slowNodes, heartbeatThread.getTimeMs())
                 .addAllReplicas(replicas)
+                .setDiskShortage(raft.findDiskShortage().orElse(""))
                 .setClockOffsetMs(clockOffsetMs);
     }
 

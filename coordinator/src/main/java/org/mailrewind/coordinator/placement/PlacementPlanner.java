@@ -52,14 +52,24 @@ public final class PlacementPlanner {
      *
      * @param upNodes the ids of the nodes with a recent heartbeat
      * @param deadNodes the ids of the nodes that have been silent for the rebuild delay
+     * @param fullNodes the ids of the nodes below their disk reserve, which cannot download a replica
      */
-    public record Observations(Set<Integer> upNodes, Set<Integer> deadNodes, IntFunction<GroupCondition> conditions) {}
+    public record Observations(
+            Set<Integer> upNodes,
+            Set<Integer> deadNodes,
+            Set<Integer> fullNodes,
+            IntFunction<GroupCondition> conditions) {
+        public Observations(Set<Integer> upNodes, Set<Integer> deadNodes, IntFunction<GroupCondition> conditions) {
+            this(upNodes, deadNodes, Set.of(), conditions);
+        }
+    }
 
     private static final class Host {
         final int id;
         final String zone;
         final boolean leaving;
         final boolean up;
+        final boolean full;
         final List<Group> shards = new ArrayList<>();
         int leaderCount;
         int incomingCount;
@@ -70,6 +80,7 @@ public final class PlacementPlanner {
             zone = configuredZone.isEmpty() ? "node " + id : "zone " + configuredZone;
             leaving = node.getDraining() || observations.deadNodes().contains(id);
             up = observations.upNodes().contains(id);
+            full = observations.fullNodes().contains(id);
         }
 
         Map<Set<Host>, Long> countShardsByPeers() {
@@ -238,7 +249,7 @@ public final class PlacementPlanner {
         }
     }
 
-    /** Finds the least loaded node, in a free zone if there is one. If that node is busy, the move waits for it. */
+    /** Finds the least loaded node with space, in a free zone if there is one. If that node is busy, the move waits for it. */
     private Optional<Host> findDestination(Group group, @Nullable Host source) {
         // A pseudo-random tie-break gives each node many different peers, which share its load when it fails.
         Comparator<Host> preference = group.number == Topologies.COORDINATOR_GROUP
@@ -246,7 +257,7 @@ public final class PlacementPlanner {
                 : Comparator.<Host>comparingInt(host -> host.shards.size())
                         .thenComparingLong(host -> hashPair(group.number, host.id));
         return eligibleHosts.stream()
-                .filter(host -> !group.replicas.contains(host))
+                .filter(host -> !host.full && !group.replicas.contains(host))
                 .min(Comparator.<Host, Boolean>comparing(host -> group.occupiesZone(host, source))
                         .thenComparing(preference))
                 .filter(this::canReceive);
@@ -262,7 +273,9 @@ public final class PlacementPlanner {
     private boolean moveToLighterHost(List<Host> byLoad) {
         for (Host destination : byLoad) {
             for (Host source : byLoad.reversed()) {
-                if (source.shards.size() - destination.shards.size() < 2 || !canReceive(destination)) {
+                if (source.shards.size() - destination.shards.size() < 2
+                        || destination.full
+                        || !canReceive(destination)) {
                     break;
                 }
                 boolean sameZone = source.zone.equals(destination.zone);

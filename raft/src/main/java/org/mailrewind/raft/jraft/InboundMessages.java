@@ -112,6 +112,13 @@ final class InboundMessages {
         Workers.runBlocking(task);
     }
 
+    /** A new leader serves no read before it has committed the entries of earlier terms. */
+    private boolean tryAcceptTail(AppendEntriesRequest request) {
+        return request.getEntriesCount() > 0
+                && request.getEntries(0).getTerm() < request.getTerm()
+                && context.disk().tryAcceptTail(request.getData().size());
+    }
+
     private CompletableFuture<AppendEntriesResponse> handleAppendEntries(AppendEntriesRequest request) {
         BiConsumer<Incarnation<?, ?>, Runnable> scheduler = (replica, task) -> {
             if (!replica.executor.isIdle() || !replica.node.tryRunAsFollower(request, task)) {
@@ -123,7 +130,7 @@ final class InboundMessages {
                     || !replica.historyGuard.admitEntries(request, () -> request.getTerm() >= replica.node.getTerm())) {
                 return FENCED;
             }
-            if (context.disk().isExhausted() && !request.getData().isEmpty()) {
+            if (context.disk().isExhausted() && !request.getData().isEmpty() && !tryAcceptTail(request)) {
                 return DISK_FULL;
             }
             return replica.node.handleAppendEntriesRequest(

@@ -270,6 +270,16 @@ public final class JRaftNode implements RaftNode {
     }
 
     @Override
+    public Optional<String> findDiskShortage() {
+        return context.disk().findShortage();
+    }
+
+    @Override
+    public long getMinFreeBytes() {
+        return context.disk().getMinFreeBytes();
+    }
+
+    @Override
     public void close() {
         runToCompletion(replicas.values().stream()
                 .<Runnable>map(supervisor -> supervisor::stop)

@@ -21,6 +21,15 @@ final class MembershipPlanner {
                 && follower.lagEntries() <= MAX_PROMOTION_LAG_ENTRIES;
     }
 
+    /** Otherwise the demotion could never commit, and would stop the group even after {@code voter} has returned. */
+    private static boolean hasSpaceOnQuorumWithout(
+            NodeAddress voter, List<NodeAddress> voters, Function<NodeAddress, FollowerState> followers) {
+        long voterCountWithSpace = voters.stream()
+                .filter(other -> !other.equals(voter) && !followers.apply(other).diskLow())
+                .count();
+        return 2 * voterCountWithSpace > voters.size() - 1;
+    }
+
     /**
      * Returns the next configuration, or {@code current} if there is nothing to do yet.
      *
@@ -41,7 +50,9 @@ final class MembershipPlanner {
         }
         // A restarting replica needs an answer from every voter, so a dead one must not remain a voter.
         for (NodeAddress voter : current.voters()) {
-            if (followers.apply(voter).silentTicks() >= demotionTicks && voters.size() > MIN_VOTERS_AFTER_DEMOTION) {
+            if (followers.apply(voter).silentTicks() >= demotionTicks
+                    && voters.size() > MIN_VOTERS_AFTER_DEMOTION
+                    && hasSpaceOnQuorumWithout(voter, voters, followers)) {
                 voters.remove(voter);
                 learners.add(voter);
                 return Membership.of(voters, learners);

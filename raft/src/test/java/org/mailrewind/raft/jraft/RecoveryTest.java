@@ -375,6 +375,38 @@ class RecoveryTest {
     }
 
     @Test
+    void voterIsNotDemotedInFavourOfOneWithAFullDisk() throws IOException {
+        try (TestCluster cluster = startCluster(Duration.ofSeconds(1))) {
+            Node leader = cluster.waitForLeader();
+            Node full = cluster.listOthers(leader).getFirst();
+            Node restarted = cluster.listOthers(leader).getLast();
+            full.freeBytes = 0;
+            waitUntil("the shortage", () -> full.raft.findDiskShortage().isPresent());
+            cluster.append("b");
+            restarted.kill();
+            assertThat(LeaderHandOver.waitUntil(
+                            () -> leader.group.getStatus().voters().size() == 2, OBSERVATION_PERIOD.multipliedBy(2)))
+                    .isFalse();
+            restarted.start();
+            cluster.append("c");
+        }
+    }
+
+    @Test
+    void newLeaderServesReadsAlthoughItsOnlyFollowerIsFull() throws IOException {
+        try (TestCluster cluster = startCluster(NO_DEMOTION)) {
+            Node leader = cluster.waitForLeader();
+            Node full = cluster.listOthers(leader).getFirst();
+            Node successor = cluster.listOthers(leader).getLast();
+            full.freeBytes = TestCluster.DISK_RESERVE_BYTES / 3;
+            waitUntil("the shortage", () -> full.raft.findDiskShortage().isPresent());
+            cluster.append("b");
+            leader.kill();
+            waitUntil("a read on the successor", successor::passesReadBarrier);
+        }
+    }
+
+    @Test
     void followerWithAFullDiskCatchesUpLater() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
             Node full = cluster.listOthers(cluster.waitForLeader()).getLast();

@@ -284,6 +284,22 @@ class RetentionTest extends ShardFixture {
         assertThat(shard.dumpRows(Family.META)).noneMatch(row -> row.startsWith(Integer.toHexString('u')));
     }
 
+    @Test
+    void unusedUploadDoesNotOutlastAShortWindow() {
+        long windowMs = Duration.ofMinutes(1).toMillis();
+        uploadSharedChunk(8, "Used by no email");
+
+        advanceHorizon(2 * windowMs);
+        for (RetentionSweep sweep = new RetentionSweep(windowMs); !sweep.isDone(); ) {
+            shard.apply(Command.newBuilder()
+                    .setReclaim(Reclaim.newBuilder()
+                            .setWindowMs(windowMs)
+                            .addAllCandidates(shard.read(sweep::findCandidates))));
+        }
+
+        assertThat(shard.dumpRows(Family.BODIES)).isEmpty();
+    }
+
     private void uploadSharedChunk(long uploadId, String data) {
         shard.write(Requests.start()
                 .setUploadChunk(UploadChunk.newBuilder()

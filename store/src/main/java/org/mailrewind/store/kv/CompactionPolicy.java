@@ -20,6 +20,11 @@ public record CompactionPolicy(List<BodySegment> segments, long freeBytes) {
     /** A compacted file stays until the next checkpoint, so its copy must leave most of the free space. */
     private static final double MAX_FREE_SPACE_FRACTION = 0.25;
 
+    /** Also leaves half of the space above {@code minFreeBytes}, below which not even the next step could be logged. */
+    public static CompactionPolicy createAboveLimit(List<BodySegment> segments, long freeBytes, long minFreeBytes) {
+        return new CompactionPolicy(segments, Math.min(freeBytes, 2 * (freeBytes - minFreeBytes)));
+    }
+
     /** Returns the segment with the oldest garbage, if that is older than {@code interval} at the shard's time. */
     public @Nullable BodySegment findSegmentToErase(long timeMs, Duration interval) {
         // A time in the future is from before a correction of the shard's time.

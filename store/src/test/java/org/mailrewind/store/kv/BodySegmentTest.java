@@ -372,4 +372,16 @@ class BodySegmentTest {
         new Random(seed).nextBytes(value);
         return value;
     }
+
+    @Test
+    void compactionLeavesTheSpaceThatItsOwnStepsNeed() {
+        List<BodySegment> segments = List.of(new BodySegment(1, 44 << 20, 30 << 20, 0, 0));
+
+        assertThat(CompactionPolicy.createAboveLimit(segments, 272 << 20, 256 << 20)
+                        .findSegmentToReclaim())
+                .isNull();
+        assertThat(CompactionPolicy.createAboveLimit(segments, 320 << 20, 256 << 20)
+                        .findSegmentToReclaim())
+                .isNotNull();
+    }
 }
