@@ -31,7 +31,7 @@ public final class ReplayMarks {
     final Map<MessageId, String> returnFolders = new HashMap<>();
     private final Map<EmailId, List<Surplus>> surplusByEmail = new HashMap<>();
 
-    /** The messages in a folder that their Deliver does not record, until a verb names them or a Cutover comes. */
+    /** The messages in a folder that their Deliver does not record, until a verb names them or they exist live after a Cutover. */
     private final Map<EmailId, List<MessageId>> sparesByEmail = new HashMap<>();
 
     /** The copies that got a return folder since the last Cutover, and their delivered sources. */
@@ -84,6 +84,8 @@ public final class ReplayMarks {
                 .forEach(entries -> entries.replaceAll(
                         surplus -> new Surplus(surplus.id(), surplus.folder(), !existsLive.test(surplus.id()))));
         List.copyOf(fallbacksById.keySet()).stream().filter(existsLive.negate()).forEach(this::removeFallback);
+        sparesByEmail.values().forEach(ids -> ids.removeIf(existsLive));
+        sparesByEmail.values().removeIf(List::isEmpty);
     }
 
     boolean isSurplus(MessageId id) {
@@ -172,7 +174,6 @@ public final class ReplayMarks {
 
     /** Ends the marks that a replay which starts after a Cutover could not know. */
     void clearAtCutover() {
-        sparesByEmail.clear();
         sourceIdsByCopy.clear();
         copySourceIds.clear();
     }

@@ -70,7 +70,7 @@ public final class VerbApplier {
         for (NamedMessage named : record.getVerb().getMessagesList()) {
             MessageId id = new MessageId(named.getMessageId());
             marks.removeSpare(id);
-            if (marks.removeFallback(id) && id.getPosition() == named.getEmailId() && id.getOrdinal() > 0) {
+            if (marks.removeFallback(id) && version.isAtLeast(RulesVersion.V3) && id.getPosition() == named.getEmailId() && id.getOrdinal() > 0) {
                 namedSecondMessageIds.add(id);
             }
         }
@@ -86,7 +86,7 @@ public final class VerbApplier {
 
     /**
      * Rule 2: marks the messages that {@code cutover} placed live and this timeline lacks, since the user may rely on them.
-     * It must follow each replayed Cutover whose next verb has rules version 3.
+     * It must follow each Cutover that an undo of rules version 3 replays. Only verbs of that version reinstate them.
      */
     public void markFallbacks(Cutover cutover) {
         for (ChangeRecord change : cutover.getDiff().getChangesList()) {
@@ -501,8 +501,10 @@ public final class VerbApplier {
                     reinstateUnnamed(surplus.id(), emailId, surplus.folder());
                 }
             }
+            if (version.isAtLeast(RulesVersion.V3)) {
             marks.removeAllFallbacks(emailId)
                     .forEach(fallback -> reinstateUnnamed(fallback.id(), fallback.emailId(), fallback.folder()));
+            }
         }
         deletedEmailIds.clear();
     }

@@ -17,6 +17,7 @@ public final class DeliveryOutline {
     private int envelopeEnd;
     private long position;
     private long timeMs;
+    private long lastUndo;
     private int sizeBytes;
     private long filterVersion;
     private long repeatOf;
@@ -27,9 +28,10 @@ public final class DeliveryOutline {
         this.in = in;
     }
 
-    DeliveryOutline read(long recordPosition, long recordTimeMs, int actionStart, int actionEnd) {
+    DeliveryOutline read(long recordPosition, long recordTimeMs, long recordLastUndo, int actionStart, int actionEnd) {
         position = recordPosition;
         timeMs = recordTimeMs;
+        lastUndo = recordLastUndo;
         start = actionStart;
         end = actionEnd;
         envelopeStart = 0;
@@ -70,6 +72,11 @@ public final class DeliveryOutline {
 
     public long getTimeMs() {
         return timeMs;
+    }
+
+    /** Returns the last undo that had cut the mailbox over before the delivery, or zero. */
+    public long getLastUndo() {
+        return lastUndo;
     }
 
     public EmailId getEmailId() {

@@ -48,6 +48,7 @@ public final class MailboxReplay {
     private RescanFilter rescanFilter = RescanFilter.NONE;
     private long reasonStartPosition;
     private long lastPosition;
+    private boolean hasReplayedCutover;
 
     /** The messages touched since the last {@link #takeTouchedIds}, or null if any tracked message may have another record now. */
     private @Nullable LongSet dirtyIds;
@@ -213,8 +214,8 @@ public final class MailboxReplay {
                 verdict = filter.evaluate(filterUndo, delivery, folderExists);
             } else if (repairs.hasVersion3(repairs.findRescanning(position, Long.MAX_VALUE))) {
                 verdict = filter.evaluateRecorded(delivery, folderExists);
-            } else if (isVersion3 && !layout.isAligned()) {
-                verdict = filter.evaluateIfFoldersDiffer(delivery, folderExists, liveFolderExists);
+            } else if (isVersion3 && (hasReplayedCutover || !layout.isAligned())) {
+                verdict = filter.evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists);
             }
             long decidingUndo = Math.max(filterUndo, rescanned == null ? 0 : rescanned.undo());
             if (layout.repairedFolders.size() >= FolderNames.FILTER_FOLDER_LIMIT
@@ -294,7 +295,8 @@ public final class MailboxReplay {
         if (verb.hasCutover()) {
             divergence.changedVerdicts.observeCutover(verb.getCutover().getDiff());
             divergence.discards.applyLiveDiff(verb.getCutover().getDiff());
-            if (repairs.getRulesVersion(record.getPosition() + 1).isAtLeast(RulesVersion.V3)) {
+            hasReplayedCutover = true;
+            if (repairs.hasVersion3(open)) {
                 applier.markFallbacks(verb.getCutover());
             }
         }

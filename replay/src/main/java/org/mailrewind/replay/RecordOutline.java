@@ -36,7 +36,7 @@ public final class RecordOutline {
     private int actionStart;
     private int actionEnd;
     private boolean hasLayoutEvents;
-    private boolean followsCutover;
+    private long lastUndo;
 
     /** The start and the end of each {@link MessageImages}. */
     private int[] imageBounds = new int[16];
@@ -56,7 +56,7 @@ public final class RecordOutline {
         verbEnd = 0;
         actionNumber = 0;
         hasLayoutEvents = false;
-        followsCutover = false;
+        lastUndo = 0;
         messageCount = 0;
         for (in.offset = start; in.offset < end; ) {
             switch (in.readField(end)) {
@@ -66,7 +66,7 @@ public final class RecordOutline {
                 case HistoryRecord.VERB_FIELD_NUMBER -> readVerb();
                 case HistoryRecord.IMAGES_FIELD_NUMBER -> addImages();
                 case HistoryRecord.LAYOUT_EVENTS_FIELD_NUMBER -> hasLayoutEvents = true;
-                case HistoryRecord.LAST_UNDO_FIELD_NUMBER -> followsCutover = true;
+                case HistoryRecord.LAST_UNDO_FIELD_NUMBER -> lastUndo = in.value;
                 case HistoryRecord.CLIENT_ADDRESS_FIELD_NUMBER -> {
                     clientAddressStart = in.valueStart;
                     clientAddressEnd = in.offset;
@@ -84,7 +84,7 @@ public final class RecordOutline {
 
     /** Reads the action of a record whose action is DELIVER. The result is valid until the next record. */
     public DeliveryOutline readDelivery() {
-        return delivery.read(position, timeMs, actionStart, actionEnd);
+        return delivery.read(position, timeMs, lastUndo, actionStart, actionEnd);
     }
 
     long getPosition() {
@@ -110,7 +110,7 @@ public final class RecordOutline {
 
     boolean hasSkippedMessage() {
         // Only a forwarded verb skips a message live, and none is forwarded before the mailbox's first cutover.
-        if (!followsCutover) {
+        if (lastUndo == 0) {
             return false;
         }
         for (in.offset = verbStart; in.offset < verbEnd; ) {

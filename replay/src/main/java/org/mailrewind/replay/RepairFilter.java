@@ -23,9 +23,9 @@ public interface RepairFilter {
 
     /**
      * Like {@link #evaluateRecorded}, for a delivery outside every range. The recorded verdict stands unless the filter
-     * tests a folder that only one timeline has, and then files the email.
+     * tests a folder that only one timeline has or an id that only an earlier cutover added, and then files the email.
      */
-    default Verdict evaluateIfFoldersDiffer(
+    default Verdict evaluateIfInputsDiffer(
             DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists) {
         return delivery.getVerdict();
     }

@@ -101,7 +101,7 @@ final class FullReplay implements RuleListener {
             } else {
                 applier.apply(record, version);
             }
-            if (verb.hasCutover() && findRulesVersion(mailbox, position + 1).isAtLeast(RulesVersion.V3)) {
+            if (verb.hasCutover() && mailbox.rulesVersion.isAtLeast(RulesVersion.V3)) {
                 applier.markFallbacks(verb.getCutover());
             }
             inputs.checkDeclared(record, state);

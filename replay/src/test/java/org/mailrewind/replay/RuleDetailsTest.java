@@ -176,6 +176,31 @@ class RuleDetailsTest extends ReplayScenario {
     }
 
     @Test
+    void copyOfAVersion2RepairIsAFallbackAfterAnotherVersion2Cutover() {
+        mailbox.rulesVersion = RulesVersion.V2;
+        MessageId id = mailbox.deliver("Junk");
+        repairFilter("INBOX", "Archive");
+        mailbox.runUndo(Repair.createEmpty(mailbox.getNextUndo(), start));
+        mailbox.rulesVersion = RulesVersion.V3;
+        deleteMessage(id);
+
+        repairFilter("INBOX");
+
+        assertMessages("Archive");
+    }
+
+    @Test
+    void spareMessageOutlastsAnUnrelatedCutover() {
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.runUndo(Repair.createEmpty(mailbox.getNextUndo(), start));
+        mailbox.log(moveTo("Archive"), id);
+
+        repairFilter("Archive", "INBOX");
+
+        assertMessages("Archive", "INBOX");
+    }
+
+    @Test
     void restoredMailboxReportsWhatTheRepairRemovesFromIt() {
         mailbox.deliver("INBOX");
         HistoryRecord deletion = mailbox.log(deleteMailbox());

@@ -26,9 +26,13 @@ public final class TrackedIdTable {
      * @param position the delivery's; for a correction, one after its undo's start and after the id's earlier rows
      * @param timeMs when the id was tracked, or zero if a correction says that it was not
      * @param expiryStartMs the time from which the row expires; a correction outlives the rows that it hides
-     * @param isCorrection whether a cutover wrote the row, because the repaired timeline differs
+     * @param undo the undo whose cutover wrote the row as a correction, or zero for a delivery's row
      */
-    public record TrackedId(long hash, long position, long timeMs, long expiryStartMs, boolean isCorrection) {}
+    public record TrackedId(long hash, long position, long timeMs, long expiryStartMs, long undo) {
+        public boolean isCorrection() {
+            return undo != 0;
+        }
+    }
 
     private final Rows rows;
     private final MailboxId mailbox;
@@ -42,6 +46,11 @@ public final class TrackedIdTable {
     public long findTimeMs(long idHash) {
         TrackedId latest = findLatest(idHash, Long.MAX_VALUE, _ -> true);
         return latest == null ? 0 : latest.timeMs();
+    }
+
+    /** Returns the row that counted live for the delivery at {@code position}, before which {@code lastUndo} had cut over. */
+    public @Nullable TrackedId findLive(long idHash, long position, long lastUndo) {
+        return findLatest(idHash, position, row -> row.undo() <= lastUndo);
     }
 
     /** Returns the last row of {@code idHash} before {@code position} that satisfies {@code predicate}. */
@@ -67,13 +76,13 @@ public final class TrackedIdTable {
     }
 
     public void putId(long idHash, long position, long timeMs) {
-        putRow(new TrackedId(idHash, position, timeMs, timeMs, false));
+        putRow(new TrackedId(idHash, position, timeMs, timeMs, 0));
     }
 
     void putRow(TrackedId row) {
         Encoder value = new Encoder().putVarint(row.expiryStartMs());
         if (row.isCorrection()) {
-            value.putVarint(row.timeMs());
+            value.putVarint(row.timeMs()).putVarint(row.undo());
         }
         rows.put(STATE, getKey(row.hash(), row.position()), value.build());
     }
@@ -84,9 +93,9 @@ public final class TrackedIdTable {
         long position = Long.MAX_VALUE - key.readOrdered();
         Decoder value = new Decoder(cursor.getValue());
         long expiryStartMs = value.readVarint();
-        boolean isCorrection = value.hasRemaining();
-        return new TrackedId(
-                hash, position, isCorrection ? value.readVarint() : expiryStartMs, expiryStartMs, isCorrection);
+        return value.hasRemaining()
+                ? new TrackedId(hash, position, value.readVarint(), expiryStartMs, value.readVarint())
+                : new TrackedId(hash, position, expiryStartMs, expiryStartMs, 0);
     }
 
     /** Later positions come first. */

@@ -55,7 +55,7 @@ public final class DuplicateTests implements DuplicateTracker {
         return timeMs;
     }
 
-    static boolean isDuplicate(long trackedTimeMs, long windowStartMs) {
+    public static boolean isDuplicate(long trackedTimeMs, long windowStartMs) {
         return trackedTimeMs != 0 && trackedTimeMs > windowStartMs;
     }
 

@@ -17,23 +17,21 @@ public final class TrackedIds {
     private static final int ENTRY_SIZE_BYTES = 40;
 
     private final Long2LongMap timesMsByHash = new Long2LongOpenHashMap(0);
-    private final boolean seesCorrections;
     private @Nullable DuplicateTests lastTests;
     private long firstPosition;
+    private long firstLastUndo;
 
-    /** @param seesCorrections false for deliveries that precede every cutover that has corrected the tracked ids */
-    public TrackedIds(boolean seesCorrections) {
-        this.seesCorrections = seesCorrections;
-    }
-
-    /** Starts the run's next delivery. */
-    public DuplicateTracker startDelivery(StoredMailbox mailbox, long position, long timeMs) {
+    /** Starts the run's next delivery, before which {@code lastUndo} had cut the mailbox over. */
+    public DuplicateTests startDelivery(StoredMailbox mailbox, long position, long timeMs, long lastUndo) {
         if (lastTests != null) {
             for (long hash : lastTests.getTrackedHashes()) {
                 timesMsByHash.put(hash, lastTests.getTimeMs());
             }
         }
-        firstPosition = firstPosition == 0 ? position : firstPosition;
+        if (firstPosition == 0) {
+            firstPosition = position;
+            firstLastUndo = lastUndo;
+        }
         lastTests = new DuplicateTests(hash -> findTimeMs(mailbox, hash), timeMs);
         return lastTests;
     }
@@ -46,8 +44,7 @@ public final class TrackedIds {
         if (timesMsByHash.containsKey(hash)) {
             return timesMsByHash.get(hash);
         }
-        TrackedId row = new TrackedIdTable(mailbox)
-                .findLatest(hash, firstPosition, candidate -> seesCorrections || !candidate.isCorrection());
+        TrackedId row = new TrackedIdTable(mailbox).findLive(hash, firstPosition, firstLastUndo);
         return row == null ? 0 : row.timeMs();
     }
 }

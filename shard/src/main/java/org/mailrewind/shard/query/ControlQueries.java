@@ -161,7 +161,7 @@ public final class ControlQueries {
             if (position >= until || !UndoScopes.contains(request.getScope(), account.address())) {
                 return PageToken.MAILBOX_END;
             }
-            TrackedIds trackedIds = new TrackedIds(true);
+            TrackedIds trackedIds = new TrackedIds();
             Set<String> createdFolders = new HashSet<>();
             Predicate<String> folderExists = name -> {
                 String folder = FolderNames.normalize(name);
@@ -181,7 +181,7 @@ public final class ControlQueries {
                                 RepeatHeaders.decodeHeader(deliver, header),
                                 bodies.openEmail(id, header),
                                 folderExists,
-                                trackedIds.startDelivery(mailbox, record.getPosition(), record.getTimeMs()));
+                                trackedIds.startDelivery(mailbox, record.getPosition(), record.getTimeMs(), record.getLastUndo()));
                         scan.charge(10 + (script.readsBody() ? deliver.getSizeBytes() / 512 : 0));
                         VerdictKey key = new VerdictKey(
                                 FilterEvaluator.getFirstFiledFolder(deliver),

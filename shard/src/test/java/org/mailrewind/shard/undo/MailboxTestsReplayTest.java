@@ -1,5 +1,9 @@
 package org.mailrewind.shard.undo;
 
+import org.mailrewind.client.proto.VerdictChange;
+import org.mailrewind.client.proto.TestFilter;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.ControlRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -72,7 +76,34 @@ class MailboxTestsReplayTest extends UndoFixture {
 
         runUndo(Repair.newBuilder().addRevertedUndos(1));
         deliverEmails("third", 2);
-        assertThat(listMessages()).containsExactly("INBOX: third 0", "INBOX: third 1");
+        assertThat(listMessages()).containsExactly("INBOX: second 0", "INBOX: third 1");
+    }
+
+    @Test
+    void filterTestDoesNotTakeARepairedEmailForItsOwnDuplicate() {
+        call(Requests.createFolder("Work"));
+        deliverEmails("letter", 2);
+        runUndo(createFilterRepair(DISCARD_DUPLICATES));
+
+        ControlResponse response = call(ControlRequest.newBuilder()
+                .setTestFilter(TestFilter.newBuilder().setSource(EXTENSIONS + DISCARD_DUPLICATES)));
+
+        assertThat(response.getVerdictChangesList()).map(VerdictChange::getNewFolder).containsExactly("INBOX");
+    }
+
+    @Test
+    void undoThatStartsInsideAVersion2RangeSeesThatRepairsIds() {
+        featureLevel = FeatureLevel.RELEASE_0_2;
+        activateFilter(DISCARD_DUPLICATES);
+        deliverEmail("spam", MESSAGE_ID);
+        Point between = createSnapshot();
+        deliverEmail("good", MESSAGE_ID);
+        runUndo(createFilterRepair(DISCARD_SPAM + DISCARD_DUPLICATES));
+        featureLevel = FeatureLevel.LATEST;
+
+        runUndo(createFilterRepair(DISCARD_SPAM + DISCARD_DUPLICATES).setSince(between));
+
+        assertThat(listMessages()).containsExactly("INBOX: good");
     }
 
     @Test

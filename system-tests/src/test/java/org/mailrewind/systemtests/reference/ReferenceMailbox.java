@@ -152,7 +152,7 @@ public final class ReferenceMailbox {
             result = new Filter.Result(result.verdict(), false, result.testedFolder());
         }
         var verb = new Verb.Deliver(
-                firstEmailId, header, filterVersion, filter, result, Set.copyOf(live.folders), new HashMap<>());
+                firstEmailId, header, filterVersion, filter, result, Set.copyOf(live.folders), live.correctedThreads.contains(header.thread()), new HashMap<>());
         long position = addEntry(null, 0, verb, List.of()).position();
         live.rulesVersion = getLiveVersion();
         verb.liveOrdinals().putAll(applyDelivery(live, position, verb, result));
@@ -225,9 +225,14 @@ public final class ReferenceMailbox {
             hiddenContents = live.getStoredContents();
         }
         if (disabledRules.contains(Rule.RULE_1_CUTOVER_ADOPTS_TRACKED_IDS)) {
-            repaired.trackedThreads.clear();
-            repaired.trackedThreads.addAll(live.trackedThreads);
+            repaired.trackedTimesMsByThread.clear();
+            repaired.trackedTimesMsByThread.putAll(live.trackedTimesMsByThread);
         }
+        repaired.trackedTimesMsByThread.forEach((thread, timeMs) -> {
+            if (live.correctedThreads.contains(thread) || !timeMs.equals(live.trackedTimesMsByThread.get(thread))) {
+                repaired.correctedThreads.add(thread);
+            }
+        });
         live = repaired;
         var cutover = new Verb.Cutover(
                 repair.undo(),
@@ -270,7 +275,9 @@ public final class ReferenceMailbox {
         long emailId = deliver.firstEmailId() != 0 ? deliver.firstEmailId() : position;
         List<Filter.Target> verdict = result.verdict();
         if (result.tracksThread() && (emailId == position || timeline.discardedEmails.contains(emailId))) {
-            timeline.trackedThreads.add(deliver.header().thread());
+            long timeMs = history.stream().filter(entry -> entry.position() == position).findFirst().orElseThrow().timeMs();
+            timeline.trackedTimesMsByThread.put(deliver.header().thread(), timeMs);
+            timeline.correctedThreads.remove(deliver.header().thread());
         }
         maxTargetCounts.merge(emailId, verdict.size(), Math::max);
         Map<String, Integer> ordinals = timeline.applyDelivery(position, deliver, verdict);
@@ -308,7 +315,7 @@ public final class ReferenceMailbox {
             } else {
                 timeline.applyVerb(entry);
             }
-            if (entry.verb() instanceof Verb.Cutover cutover && findRulesVersion(entry.position() + 1) >= 3) {
+            if (entry.verb() instanceof Verb.Cutover cutover && rulesVersion >= 3) {
                 timeline.markFallbacks(cutover);
             }
         }
@@ -344,6 +351,11 @@ public final class ReferenceMailbox {
                                 != deliver.liveFolders().contains(folder)
                         && !result.verdict().isEmpty()
                         && !disabledRules.contains(Rule.RULE_1_CHANGED_FOLDER_TEST_RUNS_AGAIN);
+        runsAgain |= covering == null
+                && deliver.isThreadCorrected()
+                && result.tracksThread()
+                && !result.verdict().isEmpty()
+                && !disabledRules.contains(Rule.RULE_1_CORRECTED_DUPLICATE_RUNS_AGAIN);
         return runsAgain ? result : deliver.liveResult();
     }
 

@@ -33,7 +33,11 @@ final class Timeline {
     final Set<String> folders = new TreeSet<>(Set.of(INBOX, "Junk", "Trash", "Sent", "Drafts", "Archive"));
     final Map<MessageKey, Event> events = new HashMap<>();
     final Set<Long> discardedEmails = new HashSet<>();
-    final Set<Integer> trackedThreads = new HashSet<>();
+    final Map<Integer, Long> trackedTimesMsByThread = new HashMap<>();
+
+    /** On the live timeline: the tracked threads whose time a cutover has set. */
+    final Set<Integer> correctedThreads = new HashSet<>();
+
     final Map<MessageKey, String> returnFolders = new HashMap<>();
     boolean deleted;
 
@@ -152,7 +156,7 @@ final class Timeline {
         namedSecondMessages.clear();
         for (Named message : named) {
             MessageKey key = message.key();
-            if (fallbacks.remove(key) != null && key.position() == message.emailId() && key.ordinal() > 0) {
+            if (fallbacks.remove(key) != null && rulesVersion >= 3 && key.position() == message.emailId() && key.ordinal() > 0) {
                 namedSecondMessages.add(key);
             }
         }
@@ -237,7 +241,7 @@ final class Timeline {
         } else if (isEnabled(Rule.RULE_4_CUTOVER_CLEARS_LISTED)) {
             returnFolders.keySet().removeAll(cutover.returningMessages());
         }
-        spares.clear();
+        spares.removeAll(cutover.liveMessages());
         copySources.clear();
         fallbacks.keySet().retainAll(cutover.liveMessages());
         surplusAbsentLive.addAll(surplus.keySet());
@@ -247,7 +251,7 @@ final class Timeline {
         }
     }
 
-    /** Rule 2, after a Cutover whose next verb has version 3. */
+    /** Rule 2, after each Cutover that an undo of version 3 replays. */
     void markFallbacks(Verb.Cutover cutover) {
         cutover.placedMessages().forEach((key, placement) -> {
             if (key.position() == placement.emailId()
@@ -353,7 +357,7 @@ final class Timeline {
             }
         }
         for (MessageKey key : List.copyOf(fallbacks.keySet())) {
-            if (deletedEmails.contains(fallbacks.get(key).originalEmailId())) {
+            if (rulesVersion >= 3 && deletedEmails.contains(fallbacks.get(key).originalEmailId())) {
                 Fallback fallback = fallbacks.remove(key);
                 reinstateMessage(entry, key, fallback.emailId(), fallback.folder());
             }

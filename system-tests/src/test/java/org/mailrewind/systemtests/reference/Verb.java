@@ -16,6 +16,7 @@ public sealed interface Verb {
      * A delivery, or a repeat of one.
      *
      * @param firstEmailId the email that this delivery repeats, or zero
+     * @param isThreadCorrected the live mailbox tracked the header's thread with a time that a cutover had set
      * @param liveOrdinals by folder, filled in when the verb first applies
      */
     record Deliver(
@@ -25,6 +26,7 @@ public sealed interface Verb {
             Filter filter,
             Filter.Result liveResult,
             Set<String> liveFolders,
+            boolean isThreadCorrected,
             Map<String, Integer> liveOrdinals)
             implements Verb {}
 

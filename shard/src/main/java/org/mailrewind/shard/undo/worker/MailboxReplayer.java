@@ -193,7 +193,7 @@ public final class MailboxReplayer {
     /** See {@link RepairedIds#listCorrections}. An earlier cutover's corrections may belong to a reverted repair. */
     List<TrackedId> listTrackedIdCorrections(StoredMailbox mailbox) {
         return plan.hasVersion3(plan.getUndo()) && (hasCutoverInWindow || !repairedIds.isEmpty())
-                ? repairedIds.listCorrections(mailbox)
+                ? repairedIds.listCorrections(mailbox, plan.getUndo())
                 : List.of();
     }
 
@@ -330,21 +330,19 @@ public final class MailboxReplayer {
         }
 
         @Override
-        public Verdict evaluateIfFoldersDiffer(
+        public Verdict evaluateIfInputsDiffer(
                 DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists) {
-            return Objects.requireNonNull(evaluator).evaluateIfFoldersDiffer(delivery, folderExists, liveFolderExists);
+            return Objects.requireNonNull(evaluator).evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists);
         }
 
         @Override
         public void trackReplacedDelivery(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
-            if (plan.getFilter(undo).getProgram().script().readsMailbox()) {
-                evaluate(undo, delivery, folderExists);
-            }
+            Objects.requireNonNull(evaluator).trackReplacedDelivery(undo, delivery, folderExists);
         }
 
         @Override
         public void ignoreRepeat(DeliveryOutline delivery) {
-            Objects.requireNonNull(evaluator).removeLiveIds(delivery);
+            Objects.requireNonNull(evaluator).removeLiveIds(delivery, RepairedIds.PERMANENT);
         }
 
         @Override

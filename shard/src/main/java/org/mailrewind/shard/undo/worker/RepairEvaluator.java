@@ -1,5 +1,8 @@
 package org.mailrewind.shard.undo.worker;
 
+import org.mailrewind.store.TrackedIdTable.TrackedId;
+import org.mailrewind.store.TrackedIdTable;
+import org.mailrewind.shard.proto.DuplicateTest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -92,10 +95,19 @@ final class RepairEvaluator {
             return adoptVerdict(
                     runProgram(program, version, delivery, folderExists, duplicates), undo, delivery, duplicates);
         }
-        DuplicateTracker duplicates = program.script().readsMailbox()
-                ? startVersion2Delivery(getVersion2Ids(undo), delivery)
-                : DuplicateTracker.EMPTY;
-        return runProgram(program, version, delivery, folderExists, duplicates);
+        DuplicateTests duplicates = startVersion2Delivery(getVersion2Ids(undo), delivery);
+        Verdict verdict = runProgram(program, version, delivery, folderExists, duplicates);
+        replaceIds(delivery, duplicates, undo);
+        return verdict;
+    }
+
+    /** Implements {@link RepairFilter#trackReplacedDelivery}. */
+    void trackReplacedDelivery(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
+        Program program = plan.getFilter(undo).getProgram();
+        if (program.script().readsMailbox() && !plan.isSuperseded(undo, delivery)) {
+            DuplicateTests duplicates = startVersion2Delivery(getVersion2Ids(undo), delivery);
+            runProgram(program, plan.getDecodingVersion(undo), delivery, folderExists, duplicates);
+        }
     }
 
     /** A recorded target whose folder is missing may have lost its {@code :create} to the folder limit. */
@@ -118,8 +130,8 @@ final class RepairEvaluator {
                 duplicates);
     }
 
-    /** Implements {@link RepairFilter#evaluateIfFoldersDiffer}. */
-    Verdict evaluateIfFoldersDiffer(
+    /** Implements {@link RepairFilter#evaluateIfInputsDiffer}. */
+    Verdict evaluateIfInputsDiffer(
             DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists) {
         Program program = findRecordedProgram(delivery);
         if (program == null) {
@@ -134,10 +146,19 @@ final class RepairEvaluator {
         Verdict verdict = runProgram(
                 program, plan.getRecordedDecodingVersion(delivery), delivery, recordingFolderExists, duplicates);
         return verdict.getTargetsCount() > 0
-                        && testedFolders.stream()
+                        && (testedFolders.stream()
                                 .anyMatch(name -> folderExists.test(name) != liveFolderExists.test(name))
+                        || duplicates.getTests().stream().anyMatch(test -> heldOnlyByCorrection(test, delivery)))
                 ? adoptVerdict(verdict, 0, delivery, duplicates)
                 : delivery.getVerdict();
+    }
+
+    /** Returns whether a test that fails on this timeline held live, for an id that an earlier cutover had added. */
+    private boolean heldOnlyByCorrection(DuplicateTest test, DeliveryOutline delivery) {
+        TrackedId live = test.getDuplicate()
+                ? null
+                : new TrackedIdTable(mailbox).findLive(test.getIdHash(), delivery.getPosition(), delivery.getLastUndo());
+        return live != null && live.isCorrection() && DuplicateTests.isDuplicate(live.timeMs(), test.getWindowStartMs());
     }
 
     /** Implements {@link RescanFilter}. It takes no shortcut, because the recorded verdict saw other header fields. */
@@ -170,8 +191,11 @@ final class RepairEvaluator {
             DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
             return adoptVerdict(runScript.apply(duplicates), usesRecordedFilter ? 0 : filterUndo, delivery, duplicates);
         }
-        return runScript.apply(startVersion2Delivery(
-                usesRecordedFilter ? new TrackedIds(false) : getVersion2Ids(filterUndo), delivery));
+        DuplicateTests duplicates =
+                startVersion2Delivery(usesRecordedFilter ? new TrackedIds() : getVersion2Ids(filterUndo), delivery);
+        Verdict verdict = runScript.apply(duplicates);
+        replaceIds(delivery, duplicates, Math.max(rescanUndo, filterUndo));
+        return verdict;
     }
 
     /** Returns the delivery's recorded filter version, or null if its verdict cannot depend on the timeline. */
@@ -188,8 +212,7 @@ final class RepairEvaluator {
      */
     private Verdict adoptVerdict(
             Verdict verdict, long filterUndo, DeliveryOutline delivery, DuplicateTests duplicates) {
-        removeLiveIds(delivery);
-        repairedIds.addIds(delivery, duplicates.getTrackedHashes());
+        replaceIds(delivery, duplicates, RepairedIds.PERMANENT);
         // A test of the first delivery's fields is no reason to discard a repeat.
         boolean isUnfoundedDiscard = verdict.getTargetsCount() == 0
                 && delivery.isRepeat()
@@ -201,21 +224,28 @@ final class RepairEvaluator {
         return isUnfoundedDiscard ? delivery.getVerdict() : verdict;
     }
 
-    void removeLiveIds(DeliveryOutline delivery) {
+    private void replaceIds(DeliveryOutline delivery, DuplicateTests duplicates, long endUndo) {
+        if (plan.hasVersion3(plan.getUndo())) {
+            removeLiveIds(delivery, endUndo);
+            repairedIds.addIds(delivery, duplicates.getTrackedHashes(), endUndo);
+        }
+    }
+
+    void removeLiveIds(DeliveryOutline delivery, long endUndo) {
         if (plan.readsMailbox(mailbox.getShard(), delivery.getFilterVersion())) {
-            repairedIds.removeLiveIds(delivery);
+            repairedIds.removeLiveIds(delivery, endUndo);
         }
     }
 
     private TrackedIds getVersion2Ids(long undo) {
-        return trackedIdsByUndo.computeIfAbsent(undo, _ -> new TrackedIds(false));
+        return trackedIdsByUndo.computeIfAbsent(undo, _ -> new TrackedIds());
     }
 
     /** Up to rules version 2, a repeat has the position and the time of its email's first delivery. */
-    private DuplicateTracker startVersion2Delivery(TrackedIds ids, DeliveryOutline delivery) {
+    private DuplicateTests startVersion2Delivery(TrackedIds ids, DeliveryOutline delivery) {
         EmailId emailId = delivery.getEmailId();
         long timeMs = delivery.isRepeat() ? mailbox.getEmails().get(emailId).internalDateMs() : delivery.getTimeMs();
-        return ids.startDelivery(mailbox, emailId.value(), timeMs);
+        return ids.startDelivery(mailbox, emailId.value(), timeMs, delivery.getLastUndo());
     }
 
     private static ByteBuffer getOwnHeader(DeliveryOutline delivery, ByteBuffer storedHeader) {

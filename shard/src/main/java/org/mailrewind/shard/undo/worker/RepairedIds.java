@@ -1,5 +1,7 @@
 package org.mailrewind.shard.undo.worker;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -17,19 +19,28 @@ import org.mailrewind.store.TrackedIdTable.TrackedId;
 /**
  * The ids that {@code duplicate} tests have tracked on one mailbox's repaired timeline, from rules version 3. A delivery
  * that the replay filters again tracks the ids of that run, and any other those that it tracked live.
+ *
+ * <p>Each run has an <em>end undo</em>, at whose cutover it stops counting. That is its own undo up to rules version 2,
+ * whose cutovers left the live ids as they were, and otherwise {@link #PERMANENT}.
  */
 final class RepairedIds {
-    private static final int POSITION_SIZE_BYTES = 16;
+    static final long PERMANENT = Long.MAX_VALUE;
 
-    /** Includes the id's row in the cutover. */
-    private static final int ID_SIZE_BYTES = 300;
+    /** A last undo after which only the permanent runs count. */
+    private static final long AFTER_ALL_CUTOVERS = PERMANENT - 1;
+
+    private static final int POSITION_SIZE_BYTES = 32;
+    private static final int ID_SIZE_BYTES = 80;
+
+    private record ReplayedId(long position, long timeMs, long endUndo) {}
 
     private final long startPosition;
 
     /** The deliveries whose live rows do not count. */
-    private final LongSet replacedPositions = new LongOpenHashSet(0);
+    private final Long2LongMap endUndosByPosition = new Long2LongOpenHashMap(0);
 
-    private final Long2ObjectMap<TrackedId> idsByHash = new Long2ObjectOpenHashMap<>(0);
+    private final Long2ObjectMap<ReplayedId> permanentIdsByHash = new Long2ObjectOpenHashMap<>(0);
+    private final Long2ObjectMap<ReplayedId> temporaryIdsByHash = new Long2ObjectOpenHashMap<>(0);
 
     /** @param startPosition the position after which the replay begins */
     RepairedIds(long startPosition) {
@@ -38,77 +49,90 @@ final class RepairedIds {
 
     DuplicateTests startDelivery(StoredMailbox mailbox, DeliveryOutline delivery) {
         long position = delivery.getPosition();
+        long lastUndo = delivery.getLastUndo();
         return new DuplicateTests(
-                hash -> getTimeMs(hash, new TrackedIdTable(mailbox).findLatest(hash, position, this::isValid)),
+                hash -> getTimeMs(
+                        hash,
+                        new TrackedIdTable(mailbox).findLatest(hash, position, row -> isValid(row, lastUndo)),
+                        lastUndo),
                 delivery.getTimeMs());
     }
 
     /** Drops the ids that {@code delivery} tracked live. */
-    void removeLiveIds(DeliveryOutline delivery) {
-        replacedPositions.add(delivery.getPosition());
+    void removeLiveIds(DeliveryOutline delivery, long endUndo) {
+        endUndosByPosition.put(delivery.getPosition(), endUndo);
     }
 
-    void addIds(DeliveryOutline delivery, Set<Long> hashes) {
-        long timeMs = delivery.getTimeMs();
+    void addIds(DeliveryOutline delivery, Set<Long> hashes, long endUndo) {
         for (long hash : hashes) {
-            idsByHash.put(hash, new TrackedId(hash, delivery.getPosition(), timeMs, timeMs, false));
+            (endUndo == PERMANENT ? permanentIdsByHash : temporaryIdsByHash)
+                    .put(hash, new ReplayedId(delivery.getPosition(), delivery.getTimeMs(), endUndo));
         }
     }
 
     /** Returns whether the replay has left every delivery's ids as they were. */
     boolean isEmpty() {
-        return replacedPositions.isEmpty() && idsByHash.isEmpty();
+        return endUndosByPosition.isEmpty() && permanentIdsByHash.isEmpty();
     }
 
     /** Returns a row for each id on which the timelines differ. The replay must have caught up with {@code mailbox}. */
-    List<TrackedId> listCorrections(StoredMailbox mailbox) {
+    List<TrackedId> listCorrections(StoredMailbox mailbox, long undo) {
         List<TrackedId> corrections = new ArrayList<>();
-        LongSet unstoredHashes = new LongOpenHashSet(idsByHash.keySet());
+        LongSet unstoredHashes = new LongOpenHashSet(permanentIdsByHash.keySet());
         // Of the id at the cursor: its latest row and, once found, its latest valid row.
         List<TrackedId> rows = new ArrayList<>(2);
         new TrackedIdTable(mailbox).visitRows(row -> {
             if (!rows.isEmpty() && rows.getFirst().hash() != row.hash()) {
-                addCorrection(rows, corrections);
+                addCorrection(rows, undo, corrections);
                 rows.clear();
             }
-            if (rows.isEmpty() || (!isValid(rows.getLast()) && isValid(row))) {
+            if (rows.isEmpty() || (!isValid(rows.getLast(), AFTER_ALL_CUTOVERS) && isValid(row, AFTER_ALL_CUTOVERS))) {
                 rows.add(row);
             }
             unstoredHashes.remove(row.hash());
         });
         if (!rows.isEmpty()) {
-            addCorrection(rows, corrections);
+            addCorrection(rows, undo, corrections);
         }
         for (long hash : unstoredHashes) {
-            long timeMs = getTimeMs(hash, null);
-            corrections.add(new TrackedId(hash, startPosition + 1, timeMs, timeMs, true));
+            long timeMs = getTimeMs(hash, null, AFTER_ALL_CUTOVERS);
+            corrections.add(new TrackedId(hash, startPosition + 1, timeMs, timeMs, undo));
         }
         return corrections;
     }
 
     long estimateSizeBytes() {
-        return (long) replacedPositions.size() * POSITION_SIZE_BYTES + (long) idsByHash.size() * ID_SIZE_BYTES;
+        return (long) endUndosByPosition.size() * POSITION_SIZE_BYTES
+                + (long) (permanentIdsByHash.size() + temporaryIdsByHash.size()) * ID_SIZE_BYTES;
     }
 
-    private void addCorrection(List<TrackedId> rows, List<TrackedId> corrections) {
+    private void addCorrection(List<TrackedId> rows, long undo, List<TrackedId> corrections) {
         TrackedId live = rows.getFirst();
-        long timeMs = getTimeMs(live.hash(), isValid(rows.getLast()) ? rows.getLast() : null);
+        TrackedId validRow = isValid(rows.getLast(), AFTER_ALL_CUTOVERS) ? rows.getLast() : null;
+        long timeMs = getTimeMs(live.hash(), validRow, AFTER_ALL_CUTOVERS);
         if (timeMs != live.timeMs()) {
             long position = Math.max(live.position(), startPosition) + 1;
-            corrections.add(new TrackedId(live.hash(), position, timeMs, Math.max(timeMs, live.expiryStartMs()), true));
+            corrections.add(new TrackedId(live.hash(), position, timeMs, Math.max(timeMs, live.expiryStartMs()), undo));
         }
     }
 
     /** A cutover in the window corrected only the live timeline; the replay arrives at its result by itself. */
-    private boolean isValid(TrackedId row) {
-        return row.isCorrection() ? row.position() <= startPosition : !replacedPositions.contains(row.position());
+    private boolean isValid(TrackedId row, long lastUndo) {
+        return row.isCorrection()
+                ? row.position() <= startPosition
+                : endUndosByPosition.get(row.position()) <= lastUndo;
     }
 
-    private long getTimeMs(long hash, @Nullable TrackedId validRow) {
-        TrackedId replayed = idsByHash.get(hash);
-        TrackedId latest = validRow == null || (replayed != null && replayed.position() > validRow.position())
-                ? replayed
-                : validRow;
-        return latest == null ? 0 : latest.timeMs();
+    private long getTimeMs(long hash, @Nullable TrackedId validRow, long lastUndo) {
+        long position = validRow == null ? 0 : validRow.position();
+        long timeMs = validRow == null ? 0 : validRow.timeMs();
+        for (Long2ObjectMap<ReplayedId> idsByHash : List.of(permanentIdsByHash, temporaryIdsByHash)) {
+            ReplayedId replayed = idsByHash.get(hash);
+            if (replayed != null && replayed.endUndo() > lastUndo && replayed.position() > position) {
+                position = replayed.position();
+                timeMs = replayed.timeMs();
+            }
+        }
+        return timeMs;
     }
 }
