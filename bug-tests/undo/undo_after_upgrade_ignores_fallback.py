@@ -8,26 +8,13 @@ Got: u3 removes it, so the email has no message.
 Control: no u2.
 """
 
-import subprocess
 import sys
-import time
 
 sys.dont_write_bytecode = True
-import undo_support
+from previous_release import upgrade_cluster, use_previous_release
 from undo_support import build_email, run_script
 
 ADDRESS = "user@example.com"
-NEW_LAUNCHER = undo_support.LAUNCHER
-
-
-def upgrade_cluster(cluster):
-    undo_support.LAUNCHER = NEW_LAUNCHER
-    cluster.run_cli("cluster", "restart")
-    deadline = time.monotonic() + 120
-    while cluster.run_cli("cluster", "status", check=False)["feature_level"] < 3:
-        if time.monotonic() > deadline:
-            raise TimeoutError("feature_level is below 3 after 120 s")
-        time.sleep(1)
 
 
 def check(cluster, is_control):
@@ -46,6 +33,5 @@ def check(cluster, is_control):
     return None if after == expected else f"expected {expected}, got {after}"
 
 
-undo_support.LAUNCHER = subprocess.run([".ci/build-previous-release", "0.2.0"], stdout=subprocess.PIPE, text=True,
-                                       check=True).stdout.strip().splitlines()[-1]
+use_previous_release()
 run_script(check, __doc__, 24200)

@@ -9,28 +9,15 @@ Got: its duplicate test finds the id that the spam tracked on the abandoned time
 Control: the upgrade precedes u1.
 """
 
-import subprocess
 import sys
-import time
 
 sys.dont_write_bytecode = True
-import undo_support
+from previous_release import upgrade_cluster, use_previous_release
 from undo_support import build_email, run_script
 
 ADDRESS = "user@example.com"
 FAULTY_FILTER = 'require "duplicate"; if duplicate { discard; }'
 REPAIRED_FILTER = 'require "duplicate"; if header :is "Subject" "Spam" { discard; } elsif duplicate { discard; }'
-NEW_LAUNCHER = undo_support.LAUNCHER
-
-
-def upgrade_cluster(cluster):
-    undo_support.LAUNCHER = NEW_LAUNCHER
-    cluster.run_cli("cluster", "restart")
-    deadline = time.monotonic() + 120
-    while cluster.run_cli("cluster", "status", check=False)["feature_level"] < 3:
-        if time.monotonic() > deadline:
-            raise TimeoutError("feature_level is below 3 after 120 s")
-        time.sleep(1)
 
 
 def check(cluster, is_control):
@@ -51,6 +38,5 @@ def check(cluster, is_control):
     return None if after == expected else f"expected {expected}, got {after}"
 
 
-undo_support.LAUNCHER = subprocess.run([".ci/build-previous-release", "0.2.0"], stdout=subprocess.PIPE, text=True,
-                                       check=True).stdout.strip().splitlines()[-1]
+use_previous_release()
 run_script(check, __doc__, 24200)

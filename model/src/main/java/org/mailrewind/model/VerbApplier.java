@@ -70,7 +70,10 @@ public final class VerbApplier {
         for (NamedMessage named : record.getVerb().getMessagesList()) {
             MessageId id = new MessageId(named.getMessageId());
             marks.removeSpare(id);
-            if (marks.removeFallback(id) && version.isAtLeast(RulesVersion.V3) && id.getPosition() == named.getEmailId() && id.getOrdinal() > 0) {
+            if (marks.removeFallback(id)
+                    && version.isAtLeast(RulesVersion.V3)
+                    && id.getPosition() == named.getEmailId()
+                    && id.getOrdinal() > 0) {
                 namedSecondMessageIds.add(id);
             }
         }
@@ -502,8 +505,8 @@ public final class VerbApplier {
                 }
             }
             if (version.isAtLeast(RulesVersion.V3)) {
-            marks.removeAllFallbacks(emailId)
-                    .forEach(fallback -> reinstateUnnamed(fallback.id(), fallback.emailId(), fallback.folder()));
+                marks.removeAllFallbacks(emailId)
+                        .forEach(fallback -> reinstateUnnamed(fallback.id(), fallback.emailId(), fallback.folder()));
             }
         }
         deletedEmailIds.clear();

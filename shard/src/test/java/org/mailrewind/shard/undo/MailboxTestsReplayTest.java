@@ -1,9 +1,5 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.client.proto.VerdictChange;
-import org.mailrewind.client.proto.TestFilter;
-import org.mailrewind.client.proto.ControlResponse;
-import org.mailrewind.client.proto.ControlRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -13,11 +9,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.TestFilter;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.machine.Requests;
 
@@ -88,7 +88,9 @@ class MailboxTestsReplayTest extends UndoFixture {
         ControlResponse response = call(ControlRequest.newBuilder()
                 .setTestFilter(TestFilter.newBuilder().setSource(EXTENSIONS + DISCARD_DUPLICATES)));
 
-        assertThat(response.getVerdictChangesList()).map(VerdictChange::getNewFolder).containsExactly("INBOX");
+        assertThat(response.getVerdictChangesList())
+                .map(VerdictChange::getNewFolder)
+                .containsExactly("INBOX");
     }
 
     @Test

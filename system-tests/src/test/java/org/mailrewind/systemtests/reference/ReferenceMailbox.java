@@ -152,7 +152,14 @@ public final class ReferenceMailbox {
             result = new Filter.Result(result.verdict(), false, result.testedFolder());
         }
         var verb = new Verb.Deliver(
-                firstEmailId, header, filterVersion, filter, result, Set.copyOf(live.folders), live.correctedThreads.contains(header.thread()), new HashMap<>());
+                firstEmailId,
+                header,
+                filterVersion,
+                filter,
+                result,
+                Set.copyOf(live.folders),
+                live.correctedThreads.contains(header.thread()),
+                new HashMap<>());
         long position = addEntry(null, 0, verb, List.of()).position();
         live.rulesVersion = getLiveVersion();
         verb.liveOrdinals().putAll(applyDelivery(live, position, verb, result));
@@ -275,7 +282,11 @@ public final class ReferenceMailbox {
         long emailId = deliver.firstEmailId() != 0 ? deliver.firstEmailId() : position;
         List<Filter.Target> verdict = result.verdict();
         if (result.tracksThread() && (emailId == position || timeline.discardedEmails.contains(emailId))) {
-            long timeMs = history.stream().filter(entry -> entry.position() == position).findFirst().orElseThrow().timeMs();
+            long timeMs = history.stream()
+                    .filter(entry -> entry.position() == position)
+                    .findFirst()
+                    .orElseThrow()
+                    .timeMs();
             timeline.trackedTimesMsByThread.put(deliver.header().thread(), timeMs);
             timeline.correctedThreads.remove(deliver.header().thread());
         }

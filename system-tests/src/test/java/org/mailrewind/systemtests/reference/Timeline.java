@@ -156,7 +156,10 @@ final class Timeline {
         namedSecondMessages.clear();
         for (Named message : named) {
             MessageKey key = message.key();
-            if (fallbacks.remove(key) != null && rulesVersion >= 3 && key.position() == message.emailId() && key.ordinal() > 0) {
+            if (fallbacks.remove(key) != null
+                    && rulesVersion >= 3
+                    && key.position() == message.emailId()
+                    && key.ordinal() > 0) {
                 namedSecondMessages.add(key);
             }
         }

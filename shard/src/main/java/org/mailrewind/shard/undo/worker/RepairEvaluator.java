@@ -1,8 +1,5 @@
 package org.mailrewind.shard.undo.worker;
 
-import org.mailrewind.store.TrackedIdTable.TrackedId;
-import org.mailrewind.store.TrackedIdTable;
-import org.mailrewind.shard.proto.DuplicateTest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -27,6 +24,7 @@ import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.RepeatHeaders;
 import org.mailrewind.shard.machine.TrackedIds;
+import org.mailrewind.shard.proto.DuplicateTest;
 import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.undo.state.ReplayFilter;
 import org.mailrewind.shard.undo.state.ReplayFilter.Program;
@@ -38,6 +36,8 @@ import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.TrackedIdTable;
+import org.mailrewind.store.TrackedIdTable.TrackedId;
 import org.mailrewind.store.notice.EmailDescriptions;
 import org.mailrewind.store.segment.FieldSet;
 
@@ -147,8 +147,9 @@ final class RepairEvaluator {
                 program, plan.getRecordedDecodingVersion(delivery), delivery, recordingFolderExists, duplicates);
         return verdict.getTargetsCount() > 0
                         && (testedFolders.stream()
-                                .anyMatch(name -> folderExists.test(name) != liveFolderExists.test(name))
-                        || duplicates.getTests().stream().anyMatch(test -> heldOnlyByCorrection(test, delivery)))
+                                        .anyMatch(name -> folderExists.test(name) != liveFolderExists.test(name))
+                                || duplicates.getTests().stream()
+                                        .anyMatch(test -> heldOnlyByCorrection(test, delivery)))
                 ? adoptVerdict(verdict, 0, delivery, duplicates)
                 : delivery.getVerdict();
     }
@@ -157,8 +158,11 @@ final class RepairEvaluator {
     private boolean heldOnlyByCorrection(DuplicateTest test, DeliveryOutline delivery) {
         TrackedId live = test.getDuplicate()
                 ? null
-                : new TrackedIdTable(mailbox).findLive(test.getIdHash(), delivery.getPosition(), delivery.getLastUndo());
-        return live != null && live.isCorrection() && DuplicateTests.isDuplicate(live.timeMs(), test.getWindowStartMs());
+                : new TrackedIdTable(mailbox)
+                        .findLive(test.getIdHash(), delivery.getPosition(), delivery.getLastUndo());
+        return live != null
+                && live.isCorrection()
+                && DuplicateTests.isDuplicate(live.timeMs(), test.getWindowStartMs());
     }
 
     /** Implements {@link RescanFilter}. It takes no shortcut, because the recorded verdict saw other header fields. */
