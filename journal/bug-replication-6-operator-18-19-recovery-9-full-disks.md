@@ -12,9 +12,10 @@
 **Cost.** A rolling restart waits while a node is below its reserve. A dead voter stays a voter while another one is.
 
 **What remains.** A move is not redirected if its destination fills up after the move has begun; status now names that node.
-The script of operator-18 still exits with 1. The shard now has a leader and status names the disks, but its read includes
-an email that no client has seen. Presumably the command that marks it as shown is refused; that was not traced.
+The script of operator-18 still exits with 1. The shard now has a leader, `LOGIN` and `EXAMINE` work, and status names the
+disks. But its `FETCH` includes an email that no client has seen, and gets `NO [UNAVAILABLE]`. Presumably the command that
+marks it as shown is refused; that was not traced.
 
 **Tests.** `ClusterDiagnosisTest.clusterIsUnhealthyWhileANodeIsBelowItsDiskReserve`, `FullNodePlacementTest`, and in
 `RecoveryTest`: `voterIsNotDemotedInFavourOfOneWithAFullDisk`, `newLeaderServesReadsAlthoughItsOnlyFollowerIsFull`.
-Each failed without its fix.
+Each failed without its fix. The scripts of the other three bugs exit with 0.

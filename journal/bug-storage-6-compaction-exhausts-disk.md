@@ -14,3 +14,4 @@ refused, the compaction's next step too, and the shard never recovered.
 **What remains.** Only the leader's disk counts, and `SpaceReclaimer` still ignores the reserve.
 
 **Test.** `BodySegmentTest.compactionLeavesTheSpaceThatItsOwnStepsNeed`, which failed without the fix.
+The tester's script now exits with 0.

@@ -12,3 +12,4 @@ covers a refused `APPEND`.
 **Cost.** With such a retention, an upload that pauses for longer than it is refused as incomplete.
 
 **Test.** `RetentionTest.unusedUploadDoesNotOutlastAShortWindow`, which failed without the fix.
+The tester's script now exits with 0.
