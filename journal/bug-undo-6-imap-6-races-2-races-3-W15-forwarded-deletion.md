@@ -14,7 +14,7 @@ seen in INBOX. The shard did not know in which folder a message had got `\Delete
 **Fix.** From feature level 3 on, the shard decides:
 - A forwarded `\Deleted` takes effect only if the message was copied and its email has another message. Otherwise the verb
   records it as skipped, and the follow-up notice lists it. "Copied" is the message's own mark or the session's
-  `last_copied_uid`, which keeps a move that straddles the cutover, and a move to Trash by COPY, a move.
+  `copied_uids`, which keeps a move that straddles the cutover, and a move to Trash by COPY, a move.
 - A redirect records whether its message got `\Deleted` under that UID, and only then forwards an expunge. That makes it
   safe for a plain EXPUNGE to name every retired UID of its view.
 - A session remembers copied UIDs instead of sets, and forgets those that it has since seen to be gone.

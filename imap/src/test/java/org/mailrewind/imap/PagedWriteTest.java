@@ -87,6 +87,33 @@ class PagedWriteTest {
     }
 
     @Test
+    void copyThatHasBegunCompletesAndReportsAMessageThatLeaves() throws IOException {
+        runBeforeSecondPage(MailboxRequest::hasCopy, "SELECT INBOX", "MOVE 1024 Trash");
+
+        List<String> responses = client.run("COPY 1:* Archive");
+
+        assertThat(responses).anyMatch(line -> line.startsWith("* NO [EXPUNGEISSUED]"));
+        assertThat(responses.getLast()).contains(" 1:1023 1:1023]");
+    }
+
+    @Test
+    void spannedUidsArePagedApartFromTheWrite() throws IOException {
+        other.run("SELECT INBOX");
+        SERVER.cutOver(address, "INBOX", UidSet.ofRange(2, 1023), "Archive");
+        other.run("NOOP");
+        SERVER.takeRequests();
+
+        assertThat(other.run("UID COPY 1:1024 Sent").getLast()).contains(" 1,1024 1:2]");
+
+        assertThat(SERVER.takeRequests())
+                .filteredOn(MailboxRequest::hasCopy)
+                .map(request -> request.getCopy().getSelection())
+                .map(selection ->
+                        UidSet.fromProto(selection.getUids()) + " " + UidSet.fromProto(selection.getSpannedUids()))
+                .containsExactly("1,1024 2:1023", " 502:1023", " 1002:1023");
+    }
+
+    @Test
     void transferOfARemovedUidInALaterPageAppliesNothing() throws IOException {
         SERVER.cutOver(address, "INBOX", UidSet.of(1000), _ -> null);
 
@@ -118,11 +145,16 @@ class PagedWriteTest {
     }
 
     private void replaceTargetBeforeSecondPage(Predicate<MailboxRequest> isPage) {
+        runBeforeSecondPage(isPage, "RENAME Target Saved", "RENAME Keep Target");
+    }
+
+    private void runBeforeSecondPage(Predicate<MailboxRequest> isPage, String... commands) {
         AtomicInteger pageCount = new AtomicInteger();
         SERVER.runBefore(request -> isPage.test(request) && pageCount.incrementAndGet() == 2, () -> {
             try {
-                other.run("RENAME Target Saved");
-                other.run("RENAME Keep Target");
+                for (String command : commands) {
+                    other.run(command);
+                }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

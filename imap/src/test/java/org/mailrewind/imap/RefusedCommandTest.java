@@ -43,6 +43,11 @@ class RefusedCommandTest {
     }
 
     @Test
+    void overlongSelectLeavesNoFolderSelected() throws IOException {
+        failedSelectLeavesNoFolderSelected("SELECT " + "a".repeat(1_100_000));
+    }
+
+    @Test
     void unknownCharsetEmptiesTheSavedResultOnlyWithSave() throws IOException {
         client.run("SEARCH RETURN (SAVE) ALL");
         assertThat(client.exchange("SEARCH CHARSET unknown ALL").getLast()).startsWith("t NO [BADCHARSET");

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 
 /**
@@ -50,6 +51,7 @@ class StaleSessionTest {
     @AfterEach
     void removeFault() {
         SERVER.runBefore(_ -> false, () -> {});
+        SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
     }
 
     @ParameterizedTest
@@ -163,6 +165,38 @@ class StaleSessionTest {
         assertThat(runAndListMessages("STORE 2 +FLAGS \\Deleted; OTHER SELECT INBOX; OTHER STORE 2 -FLAGS \\Deleted;"
                         + " CUTOVER; OTHER SELECT Archive; OTHER STORE 1 +FLAGS \\Deleted; " + command))
                 .isEqualTo("INBOX 1, INBOX 3, Archive 2 \\Deleted");
+    }
+
+    @Test
+    void expungeSparesAMessageThatWasUndeletedAndMarkedAgainInItsNewFolder() throws IOException {
+        assertThat(runAndListMessages("STORE 2 +FLAGS \\Deleted; CUTOVER; OTHER SELECT Archive;"
+                        + " OTHER STORE 1 -FLAGS \\Deleted; OTHER STORE 1 +FLAGS \\Deleted; CLOSE"))
+                .isEqualTo("INBOX 1, INBOX 3, Archive 2 \\Deleted");
+    }
+
+    @Test
+    void deletionCompletesAMoveBesideAnUncopiedMessage() throws IOException {
+        assertThat(runAndListMessages("UID COPY 2 Sent; CUTOVER; UID STORE 1,2 +FLAGS \\Deleted; EXPUNGE"))
+                .isEqualTo("INBOX 3, Sent 2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1:3, '1,3'", "1, 1:3"})
+    void deletionBelowLevel3OmitsOnlyAUidThatACopyHasMissed(String copiedSet, String expectedUids) throws IOException {
+        runAndListMessages("CUTOVER");
+        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_2);
+        client.run("SELECT INBOX");
+        client.run("UID COPY " + copiedSet + " Sent");
+        SERVER.takeRequests();
+
+        client.run("UID STORE 1,2,3 +FLAGS \\Deleted");
+
+        assertThat(SERVER.takeRequests())
+                .filteredOn(MailboxRequest::hasStoreFlags)
+                .map(request -> UidSet.fromProto(
+                                request.getStoreFlags().getSelection().getUids())
+                        .toString())
+                .containsExactly(expectedUids);
     }
 
     @Test

@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.assertj.core.util.Files;
+import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.DeleteMailboxRequest;
@@ -29,6 +30,7 @@ import org.mailrewind.client.proto.OpenFolder;
 import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.security.Listener;
@@ -47,6 +49,18 @@ final class TestServer implements AutoCloseable {
 
     private record Fault(Predicate<MailboxRequest> matcher, RuntimeException failure) {}
 
+    private final class InterceptingClient implements MailboxClient {
+        @Override
+        public CompletableFuture<MailboxResponse> call(MailboxRequest request) {
+            return intercept(request);
+        }
+
+        @Override
+        public FeatureLevel getFeatureLevel() {
+            return clientFeatureLevel;
+        }
+    }
+
     private final Path directory = Files.newTemporaryFolder().toPath();
     private final MeterRegistry registry = new SimpleMeterRegistry();
     private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
@@ -55,6 +69,7 @@ final class TestServer implements AutoCloseable {
     private final ManualCutovers cutovers = new ManualCutovers();
     private final EmbeddedShard shards;
     private final Listener listener;
+    private volatile FeatureLevel clientFeatureLevel = FeatureLevel.LATEST;
     private volatile Fault fault = new Fault(_ -> false, new IllegalStateException());
 
     TestServer() {
@@ -79,7 +94,7 @@ final class TestServer implements AutoCloseable {
         return Listener.bind(
                 eventLoops,
                 listenerOptions,
-                new ImapServer(this::intercept, loginVerifier, options, registry, sectionExpiryInterval),
+                new ImapServer(new InterceptingClient(), loginVerifier, options, registry, sectionExpiryInterval),
                 registry);
     }
 
@@ -131,6 +146,11 @@ final class TestServer implements AutoCloseable {
     /** Refuses the mailbox's writes, as a staged cutover does that they outpace. */
     void refuseWrites(String address) {
         cutovers.refuseWrites(MailboxId.of(new Address(address)));
+    }
+
+    /** Sets the level that the sessions assume. The shard stays at the latest. */
+    void setClientFeatureLevel(FeatureLevel level) {
+        clientFeatureLevel = level;
     }
 
     void deleteMailbox(String address) {

@@ -197,18 +197,14 @@ final class MailboxService {
             case EXPUNGE -> request.getExpunge().getSelection();
             default -> Selection.getDefaultInstance();
         };
-        long truncationUid = Math.min(
-                Math.min(getFirstExcessUid(selection.getUids()), getFirstExcessUid(selection.getUnlistedRanges())),
-                getFirstExcessUid(selection.getSpannedUids()));
+        long truncationUid =
+                Math.min(getFirstExcessUid(selection.getUids()), getFirstExcessUid(selection.getUnlistedRanges()));
         if (truncationUid > UidSet.MAX_UID) {
             return;
         }
         Selection.Builder truncated = selection.toBuilder()
                 .setUids(dropExcessRanges(selection.getUids()))
                 .setUnlistedRanges(dropExcessRanges(selection.getUnlistedRanges()));
-        if (selection.hasSpannedUids()) {
-            truncated.setSpannedUids(dropExcessRanges(selection.getSpannedUids()));
-        }
         MailboxRequest.Builder builder =
                 command.setTruncationUid((int) truncationUid).getRequestBuilder();
         switch (request.getOperationCase()) {

@@ -60,7 +60,7 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
                         StoredEmail.Usage usage = StoredEmail.decode(value).usage();
                         yield usage.messageCount() == 0 && usage.releasePosition() <= horizon;
                     }
-                    case Keys.UID_REDIRECT -> isRedirectExpired(value);
+                    case Keys.UID_REDIRECT, Keys.LOCAL_DELETION -> isRedirectExpired(value);
                     case Keys.FOLLOW_UP -> isOlderThan(value, windowMs);
                     case Keys.DUPLICATE, Keys.DISCARD_MARK -> isOlderThan(value, DuplicateRecord.WINDOW_MS);
                     case Keys.UPLOAD -> isUploadExpired(value);

@@ -227,6 +227,14 @@ public final class MailboxWriter extends StoredMailbox {
     /** Records that a write through {@code redirect}, a UID of the folder {@code folderId}, has added \Deleted. */
     public void markRedirectDeleted(long folderId, UidRedirect redirect) {
         messages.putRedirect(folderId, redirect.withState(UidRedirect.State.MARKED_DELETED));
+        messages.deleteLocalDeletion(redirect.messageId());
+    }
+
+    /** Records that {@code message} has gained \Deleted under its own UID, so that no retired UID expunges it. */
+    public void recordLocalDeletion(StoredMessage message) {
+        if (message.forwardedSinceUndo() != 0) {
+            messages.putLocalDeletion(message.id(), shard.getTimeMs(), head.lastUndo);
+        }
     }
 
     public void setQuotaBytes(long quotaBytes) {

@@ -78,10 +78,10 @@ abstract class MessagePlacer {
         if (getCutoverUndo() == 0 || !needsRedirect(message)) {
             return isForwarded(message) ? message.forwardedSinceUndo() : 0;
         }
-        boolean keepsDeleted = storesRedirectState()
-                && Flags.hasAny(message.flags(), Flags.DELETED)
-                && Flags.hasAny(moved.flags(), Flags.DELETED);
-        forwardUid(message, keepsDeleted ? UidRedirect.State.MARKED_DELETED : UidRedirect.State.MOVED);
+        boolean keepsDeleted =
+                Flags.hasAny(message.flags(), Flags.DELETED) && Flags.hasAny(moved.flags(), Flags.DELETED);
+        UidRedirect.State state = keepsDeleted ? UidRedirect.State.MARKED_DELETED : UidRedirect.State.MOVED;
+        forwardUid(message, storesRedirectState() ? state : UidRedirect.State.UNKNOWN);
         return message.forwardedSinceUndo() != 0 ? message.forwardedSinceUndo() : getCutoverUndo();
     }
 }

@@ -96,6 +96,36 @@ public final class MessageTable {
         }
     }
 
+    /** Returns whether the message last got \Deleted under the UID of {@code redirect}, and not in its new folder. */
+    public boolean isMarkedDeleted(UidRedirect redirect) {
+        if (redirect.state() != UidRedirect.State.MARKED_DELETED && redirect.state() != UidRedirect.State.UNKNOWN) {
+            return false;
+        }
+        byte[] value = rows.get(STATE, getLocalDeletionKey(redirect.messageId()));
+        if (value == null) {
+            return true;
+        }
+        Decoder in = new Decoder(value);
+        in.readVarint();
+        return in.readVarint() < redirect.undo();
+    }
+
+    /** Overrides the marks of the message's redirects up to {@code lastUndo}, which no index lists. */
+    void putLocalDeletion(MessageId id, long timeMs, long lastUndo) {
+        rows.put(
+                STATE,
+                getLocalDeletionKey(id),
+                new Encoder().putVarint(timeMs).putVarint(lastUndo).build());
+    }
+
+    void deleteLocalDeletion(MessageId id) {
+        rows.delete(STATE, getLocalDeletionKey(id));
+    }
+
+    private byte[] getLocalDeletionKey(MessageId id) {
+        return Keys.of(mailbox, Keys.LOCAL_DELETION, id.value());
+    }
+
     void putRedirect(long folderId, UidRedirect redirect) {
         rows.put(STATE, Keys.of(mailbox, Keys.UID_REDIRECT, folderId, redirect.uid()), redirect.encode());
     }

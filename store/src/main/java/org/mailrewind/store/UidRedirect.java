@@ -9,12 +9,14 @@ import org.mailrewind.store.kv.Encoder;
  *
  * @param folder the folder's name at the cutover, which may have removed it
  * @param modseq the folder's MODSEQ after the cutover
- * @param state always {@code MOVED} below the feature level {@code RELEASE_0_3}
+ * @param state always {@code UNKNOWN} below the feature level {@code RELEASE_0_3}
  */
 public record UidRedirect(
         long uid, long timeMs, MessageId messageId, long undo, String folder, long modseq, State state) {
-    /** Stored by ordinal, and {@code MOVED} as an absent byte. */
+    /** Stored by ordinal, and {@code UNKNOWN} as an absent byte. */
     public enum State {
+        /** Moved, with or without \Deleted. */
+        UNKNOWN,
         MOVED,
         /** Moved, and given \Deleted under this UID, before the cutover or through forwarding. */
         MARKED_DELETED,
@@ -41,7 +43,7 @@ public record UidRedirect(
                 in.readVarint(),
                 in.readString(),
                 in.readVarint(),
-                in.hasRemaining() ? State.values()[in.readByte()] : State.MOVED);
+                in.hasRemaining() ? State.values()[in.readByte()] : State.UNKNOWN);
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -52,6 +54,6 @@ public record UidRedirect(
                 .putVarint(undo)
                 .putString(folder)
                 .putVarint(modseq);
-        return (state == State.MOVED ? out : out.putByte(state.ordinal())).build();
+        return (state == State.UNKNOWN ? out : out.putByte(state.ordinal())).build();
     }
 }

@@ -67,6 +67,7 @@ public final class CommandDispatcher {
         try {
             reader.readTag();
             type = CommandType.read(reader);
+            reader.checkCommandSize();
             type.checkState(session);
             boolean checksLogin = session.isAuthenticated() && type != CommandType.LOGOUT;
             if (checksLogin) {

@@ -64,6 +64,11 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
                     .mapToLong(Integer::toUnsignedLong)
                     .toArray()));
         }
+        if (selection.getRequireAll() && !move && placed.getUidsCount() < uids.size()) {
+            session.getWriter()
+                    .writeStatus(
+                            "*", "NO", "[EXPUNGEISSUED] Some of the messages no longer exist, and were not copied");
+        }
         if (placed.getUidsCount() == 0) {
             return "None of the messages exist";
         }

@@ -60,13 +60,15 @@ final class WriteSet {
     /** For adding \Deleted. */
     Selection selectForDeletion() {
         UidSet uids = addMovedUids();
-        UidSet uncopiedUids = uids.subtract(findCopiedUids(uids));
-        if (!shardGuardsDeletion && !uncopiedUids.equals(uids)) {
-            // A shard below level 3 would delete a retired UID that the move has not copied.
-            uids = uids.subtract(folder.findAbsentUids(uncopiedUids.between(1, view.getUidNext() - 1)));
+        UidSet copiedUids = findCopiedUids(uids);
+        if (!shardGuardsDeletion) {
+            // A shard below level 3 would delete a retired UID that a COPY's range has missed.
+            UidSet missedUids =
+                    moves.getSpannedUids(view.getFolderId()).intersect(uids).subtract(copiedUids);
+            uids = uids.subtract(folder.findAbsentUids(missedUids));
         }
-        long lastCopiedUid = uncopiedUids.isEmpty() ? UidSet.MAX_UID : uncopiedUids.getFirst(0) - 1;
-        return createSelection(uids).setLastCopiedUid((int) lastCopiedUid).build();
+        Selection.Builder selection = createSelection(uids);
+        return (copiedUids.isEmpty() ? selection : selection.setCopiedUids(copiedUids.toProto())).build();
     }
 
     /** For removing \Deleted, which also reaches the retired UIDs that this session has marked itself. */
@@ -82,7 +84,11 @@ final class WriteSet {
 
     /** Records that {@code uids} were copied. Call it before their expunges are reported. */
     void recordCopy(UidSet uids) {
-        moves.addCopy(view.getFolderId(), uids, folder.findAbsentUids(uids));
+        moves.addCopy(
+                view.getFolderId(),
+                uids,
+                folder.findAbsentUids(uids),
+                shardGuardsDeletion ? UidSet.EMPTY : writtenUids.between(1, view.getUidNext() - 1));
     }
 
     /** Records that {@code uids} have left the folder, so that no later range names them. */

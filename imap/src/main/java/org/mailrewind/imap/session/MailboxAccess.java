@@ -133,16 +133,24 @@ public final class MailboxAccess {
         UidSet uids = UidSet.fromProto(selection.getUids());
         UidSet unlistedRanges = UidSet.fromProto(selection.getUnlistedRanges());
         UidSet spannedUids = UidSet.fromProto(selection.getSpannedUids());
+        UidSet copiedUids = UidSet.fromProto(selection.getCopiedUids());
         boolean resumed = selection.getResumed();
         do {
-            // The shard ends its page before any list ends that was cut here, and it judges an unlisted range whole.
+            // The shard ends its page before the end of `uids` or `unlisted_ranges` if they were cut here, and it
+            // judges an unlisted range whole.
             Selection.Builder page = selection.toBuilder()
                     .setResumed(resumed)
+                    // A command that has begun must not stop halfway because another session expunges a message.
+                    .setRequireAll(selection.getRequireAll() && !resumed)
                     .setUids(takeBatch(uids).toProto())
                     .setUnlistedRanges(takeBatch(unlistedRanges).toProto())
                     .clearSpannedUids();
-            if (!spannedUids.isEmpty()) {
-                page.setSpannedUids(takeBatch(spannedUids).toProto());
+            UidSet spannedBatch = takeBatch(spannedUids);
+            if (!spannedBatch.isEmpty()) {
+                page.setSpannedUids(spannedBatch.toProto());
+            }
+            if (selection.hasCopiedUids()) {
+                page.setCopiedUids(takeBatch(copiedUids).toProto());
             }
             MailboxResponse response = write(requestFactory.apply(page.build()));
             responseConsumer.accept(response);
@@ -153,7 +161,9 @@ public final class MailboxAccess {
             if (response.getUnlistedRangeRejected()) {
                 unlistedRanges = unlistedRanges.startingAt(unlistedRanges.getLast(0) + 1);
             }
-            spannedUids = spannedUids.startingAt(resumeUid);
+            copiedUids = copiedUids.startingAt(resumeUid);
+            spannedUids =
+                    spannedUids.subtract(spannedBatch).union(UidSet.fromProto(response.getRemainingSpannedUids()));
         } while (!uids.isEmpty() || !unlistedRanges.isEmpty() || !spannedUids.isEmpty());
     }
 

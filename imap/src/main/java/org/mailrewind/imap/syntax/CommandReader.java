@@ -69,7 +69,6 @@ public final class CommandReader {
             throw ImapException.bad("Tag is longer than " + MAX_TAG_CHARS + " characters");
         }
         tag = text;
-        checkCommandSize();
         expect(' ');
     }
 
@@ -326,7 +325,8 @@ public final class CommandReader {
         }
     }
 
-    private void checkCommandSize() {
+    /** Throws BAD if the lines so far are too long. The first line needs this call once its command is known. */
+    public void checkCommandSize() {
         if (usedBytes > maxCommandBytes) {
             throw createTooBigError();
         }

@@ -110,7 +110,7 @@ final class FolderCommands {
         Page page =
                 Selector.selectPresent(log.mailbox(), inboxId, UidSet.ALL.startingAt(resumeUid), KeywordLimit.of(log));
         return new MessageCommands(log, 0)
-                .move(page, Refusals.requireDestination(log.mailbox(), destination, destinationId)).toBuilder()
+                .move(page, inboxId, Refusals.requireDestination(log.mailbox(), destination, destinationId)).toBuilder()
                         .clearResult()
                         .build();
     }

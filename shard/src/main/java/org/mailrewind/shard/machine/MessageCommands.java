@@ -3,6 +3,8 @@ package org.mailrewind.shard.machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ConfirmSeenRequest;
@@ -11,7 +13,6 @@ import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Placed;
 import org.mailrewind.client.proto.QuotaReservation;
-import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.StoreFlags;
 import org.mailrewind.client.proto.StoredFlags;
 import org.mailrewind.client.proto.TransferMessages;
@@ -76,6 +77,7 @@ final class MessageCommands {
         boolean guardsDeletion = log.isAtLevel3()
                 && request.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE
                 && Flags.hasAny(request.getFlags(), Flags.DELETED);
+        UidSet copiedUids = UidSet.fromProto(request.getSelection().getCopiedUids());
         List<Selected> named = new ArrayList<>();
         UidSet.Builder modified = new UidSet.Builder();
         for (Selected selected : page.messages()) {
@@ -86,7 +88,7 @@ final class MessageCommands {
             } else {
                 checkKeywordCount(selected.message().flags(), request);
                 named.add(
-                        guardsDeletion && !permitsDeletion(selected, request.getSelection())
+                        guardsDeletion && !permitsDeletion(selected, copiedUids)
                                 ? selected.withSkippedDeletion()
                                 : selected);
             }
@@ -109,6 +111,9 @@ final class MessageCommands {
             if (message != null && redirect == null) {
                 result.addMessages(Responses.toInfo(message)
                         .setPreviousModseq(selected.message().modseq()));
+                if (guardsDeletion && !Flags.hasAny(selected.message().flags(), Flags.DELETED)) {
+                    mailbox.recordLocalDeletion(message);
+                }
             } else if (message != null
                     && redirect != null
                     && guardsDeletion
@@ -117,22 +122,23 @@ final class MessageCommands {
                 mailbox.markRedirectDeleted(request.getSelection().getFolderId(), redirect);
             }
         }
-        return finishPage(page).setStoredFlags(result).build();
+        return finishPage(page, request.getSelection().getFolderId())
+                .setStoredFlags(result)
+                .build();
     }
 
     /**
      * A client may delete a retired UID because it believes that it has copied or downloaded the message, when that
      * command did not reach it. So forwarding adds \Deleted only to complete a move.
      */
-    private boolean permitsDeletion(Selected selected, Selection selection) {
+    private boolean permitsDeletion(Selected selected, UidSet copiedUids) {
         UidRedirect redirect = selected.redirect();
         StoredMessage message = selected.message();
         if (redirect == null
-                || (redirect.state() == UidRedirect.State.MARKED_DELETED
-                        && Flags.hasAny(message.flags(), Flags.DELETED))) {
+                || (mailbox.getMessages().isMarkedDeleted(redirect) && Flags.hasAny(message.flags(), Flags.DELETED))) {
             return true;
         }
-        boolean isCopied = redirect.uid() <= Integer.toUnsignedLong(selection.getLastCopiedUid())
+        boolean isCopied = copiedUids.contains(redirect.uid())
                 || InteractionFlags.isCopied(mailbox.toMessage(message), mailbox.getLastUndo());
         return isCopied && mailbox.getEmails().get(message.emailId()).usage().messageCount() > 1;
     }
@@ -219,7 +225,7 @@ final class MessageCommands {
                 placed.addUids((int) getMessage(MessageId.of(position, ordinal)).uid());
             }
         }
-        return finishTransfer(page, destination, placed);
+        return finishTransfer(page, request.getSelection().getFolderId(), destination, placed);
     }
 
     private Page selectSources(TransferMessages request) {
@@ -230,10 +236,11 @@ final class MessageCommands {
         return page;
     }
 
-    private MailboxResponse finishTransfer(Page page, Folder destination, Placed.Builder placed) {
-        return finishPage(page)
-                .setPlaced(placed)
-                .setFolderId(log.isAtLevel3() && page.resumeUid() != 0 ? destination.getId() : 0)
+    private MailboxResponse finishTransfer(Page page, long sourceId, Folder destination, Placed.Builder placed) {
+        MailboxResponse.Builder response = finishPage(page, sourceId);
+        boolean continues = page.resumeUid() != 0 || response.hasRemainingSpannedUids();
+        return response.setPlaced(placed)
+                .setFolderId(log.isAtLevel3() && continues ? destination.getId() : 0)
                 .build();
     }
 
@@ -254,10 +261,10 @@ final class MessageCommands {
 
     MailboxResponse move(TransferMessages request) {
         Folder destination = Refusals.requireDestination(mailbox, request.getDestination(), request.getDestinationId());
-        return move(selectSources(request), destination);
+        return move(selectSources(request), request.getSelection().getFolderId(), destination);
     }
 
-    MailboxResponse move(Page page, Folder destination) {
+    MailboxResponse move(Page page, long sourceId, Folder destination) {
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) destination.getUidValidity());
         if (!page.messages().isEmpty()) {
             log.apply(
@@ -270,7 +277,7 @@ final class MessageCommands {
                 placed.addSourceUids((int) selected.getUid()).addUids((int) moved.uid());
             }
         }
-        return finishTransfer(page, destination, placed);
+        return finishTransfer(page, sourceId, destination, placed);
     }
 
     MailboxResponse expunge(ExpungeMessages request) {
@@ -302,12 +309,29 @@ final class MessageCommands {
     }
 
     /** Reports the messages that the page's write did not reach. It may replace a follow-up notice, so it comes last. */
-    private MailboxResponse.Builder finishPage(Page page) {
+    private MailboxResponse.Builder finishPage(Page page, long folderId) {
         if (!log.isAtLevel3()) {
             return startResponse(page);
         }
-        FollowUps.reportUnforwarded(log.shard(), mailbox, page.unforwarded());
-        return startResponse(page).setUnlistedRangeRejected(page.rejectsResumedRange());
+        MailboxResponse.Builder response = startResponse(page).setUnlistedRangeRejected(page.rejectsResumedRange());
+        if (page.spannedUids().isEmpty()) {
+            return response;
+        }
+        Page spanned = Selector.selectForwarded(log, folderId, page.spannedUids());
+        Set<MessageId> namedIds = page.messages().stream()
+                .map(selected -> selected.message().id())
+                .collect(Collectors.toSet());
+        FollowUps.reportUnforwarded(
+                log.shard(),
+                mailbox,
+                spanned.messages().stream()
+                        .filter(selected ->
+                                !namedIds.contains(selected.message().id()))
+                        .toList());
+        return spanned.resumeUid() == 0
+                ? response
+                : response.setRemainingSpannedUids(
+                        page.spannedUids().startingAt(spanned.resumeUid()).toProto());
     }
 
     private static MailboxResponse.Builder startResponse(Page page) {

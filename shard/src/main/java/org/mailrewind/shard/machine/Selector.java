@@ -35,14 +35,14 @@ public final class Selector {
     private static final int MAX_CHECKED_REDIRECT_COUNT = 4 * PAGE_MESSAGE_COUNT;
 
     /**
-     * @param unforwarded the other messages to which the selection's {@code spanned_uids} lead
+     * @param spannedUids the selection's {@code spanned_uids} that it does not name
      * @param resumeUid the first UID that the page does not cover, or zero
      * @param lacksMessage whether a UID names a message that a cutover removed or, with {@code require_all}, no message
      * @param rejectsResumedRange whether {@code resumeUid} lies in an unlisted range that is no compressed list
      */
     record Page(
             List<Selected> messages,
-            List<Selected> unforwarded,
+            UidSet spannedUids,
             long resumeUid,
             boolean lacksMessage,
             boolean rejectsResumedRange) {
@@ -127,9 +127,17 @@ public final class Selector {
         selector.addForwarded(uids, (_, _) -> true);
         selector.requiredUids = selection.getRequireAll() ? uids : UidSet.EMPTY;
         selector.spannedUids = UidSet.fromProto(selection.getSpannedUids()).subtract(uids);
-        selector.addForwarded(selector.spannedUids, (_, _) -> true);
-        selector.checkFolderKnown();
+        if (!selection.getResumed() || !selection.hasSpannedUids()) {
+            selector.checkFolderKnown();
+        }
         return selector.createPage(truncationUid);
+    }
+
+    /** Selects messages by their retired UIDs only. */
+    static Page selectForwarded(VerbLog log, long folderId, UidSet uids) {
+        Selector selector = new Selector(log.mailbox(), folderId, KeywordLimit.of(log));
+        selector.addForwarded(uids, (_, _) -> true);
+        return selector.createPage(0);
     }
 
     /**
@@ -143,7 +151,7 @@ public final class Selector {
         selector.addForwarded(
                 uids,
                 (redirect, message) -> Flags.hasAny(message.flags(), Flags.DELETED)
-                        && (redirect.state() == UidRedirect.State.MARKED_DELETED || !log.isAtLevel3()));
+                        && (!log.isAtLevel3() || log.mailbox().getMessages().isMarkedDeleted(redirect)));
         selector.checkFolderKnown();
         boolean coversTruncatedUids = firstUid != 0 && firstUid <= truncationUid && !selector.mayHaveRedirects();
         return selector.createPage(coversTruncatedUids ? 0 : truncationUid);
@@ -261,7 +269,7 @@ public final class Selector {
             }
             mailbox.getMessages().visitRedirects(folderId, uids.getFirst(i), uids.getLast(i), redirect -> {
                 StoredMessage message = follow(redirect);
-                if (message == null && !spannedUids.contains(redirect.uid()) && mayBeRemovedByCutover(redirect)) {
+                if (message == null && mayBeRemovedByCutover(redirect)) {
                     firstRemovedUid = Math.min(firstRemovedUid, redirect.uid());
                 }
                 String observedFolder = folder != null ? folder.getName() : redirect.folder();
@@ -301,7 +309,6 @@ public final class Selector {
         long endUid = truncationUid == 0 ? keywordLimitUid : Math.min(truncationUid, keywordLimitUid);
         List<Selected> messages = new ArrayList<>();
         Set<MessageId> ids = new HashSet<>();
-        List<Selected> unforwarded = new ArrayList<>();
         int count = 0;
         int foundCount = 0;
         for (Map.Entry<Long, @Nullable Selected> candidate : candidates.entrySet()) {
@@ -313,19 +320,16 @@ public final class Selector {
                 break;
             }
             Selected selected = candidate.getValue();
-            if (selected != null && spannedUids.contains(candidate.getKey())) {
-                unforwarded.add(selected);
-            } else if (selected != null) {
+            if (selected != null) {
                 foundCount++;
                 if (ids.add(selected.message().id())) {
                     messages.add(selected);
                 }
             }
         }
-        unforwarded.removeIf(selected -> ids.contains(selected.message().id()));
         return new Page(
                 messages,
-                unforwarded,
+                spannedUids,
                 endUid == Long.MAX_VALUE ? 0 : endUid,
                 firstRemovedUid < endUid
                         || foundCount < requiredUids.between(1, endUid - 1).size(),

@@ -144,6 +144,20 @@ class ForwardingTest extends ShardFixture {
     }
 
     @Test
+    void uidThatWasMarkedAndRetiredBeforeLevel3IsExpunged() throws IOException {
+        startShardAt(FeatureLevel.RELEASE_0_2);
+        shard.deliverMany(1, "Junk");
+        shard.write(addFlags(select(JUNK, UidSet.of(1)), "\\Deleted"));
+        moveToInbox("Junk", false);
+        shard.featureLevel = FeatureLevel.RELEASE_0_3;
+
+        shard.write(expunge(select(JUNK, UidSet.of(1))));
+
+        assertThat(shard.read(view -> view.getFeatureLevel()).getNumber()).isEqualTo(3);
+        assertThat(shard.listMessages("INBOX")).isEmpty();
+    }
+
+    @Test
     void forwardingEndsWhenAnOrdinaryVerbMovesTheMessage() {
         misfileAndRepair(1, "Junk", false);
         shard.write(move(select(INBOX, UidSet.of(1)), "Archive"));

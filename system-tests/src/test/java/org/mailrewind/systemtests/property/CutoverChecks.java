@@ -69,9 +69,9 @@ final class CutoverChecks {
                     : mailbox.model.isSeen(key);
             if (to != null && !to.folder().equals(from.folder()) && (isSeen || mailbox.model.getRulesVersion() >= 2)) {
                 mailbox.forwards.add(knownToClients.uids().get(key), new Forward(key, from.folder(), repair.undo()));
-                if (mailbox.model.getRulesVersion() >= 3
-                        && from.flags().contains(Placement.DELETED)
-                        && to.flags().contains(Placement.DELETED)) {
+                if (mailbox.model.getRulesVersion() < 3
+                        || (from.flags().contains(Placement.DELETED)
+                                && to.flags().contains(Placement.DELETED))) {
                     mailbox.forwards.markDeleted(knownToClients.uids().get(key));
                 }
             } else if (to == null

@@ -21,6 +21,9 @@ final class Forwards {
 
     private final Set<FolderUid> removedUids = new HashSet<>();
     private final Set<FolderUid> uidsMarkedDeleted = new HashSet<>();
+    /** The last undo at the time when a message gained \Deleted under its own UID. */
+    private final Map<MessageKey, Long> localDeletionUndos = new HashMap<>();
+
     private long lastUndo;
 
     void add(FolderUid retiredUid, Forward forward) {
@@ -48,9 +51,20 @@ final class Forwards {
         uidsMarkedDeleted.add(uid);
     }
 
+    void markDeletedByForwarding(FolderUid uid) {
+        markDeleted(uid);
+        localDeletionUndos.remove(allForwards.get(uid).message());
+    }
+
+    void markDeletedLocally(MessageKey message) {
+        localDeletionUndos.put(message, lastUndo);
+    }
+
     /** Returns whether the message got \Deleted under {@code uid}, and not in its new folder. */
     boolean isMarkedDeleted(FolderUid uid) {
-        return uidsMarkedDeleted.contains(uid);
+        Forward forward = allForwards.get(uid);
+        return uidsMarkedDeleted.contains(uid)
+                && localDeletionUndos.getOrDefault(forward.message(), 0L) < forward.undo();
     }
 
     @Nullable

@@ -328,7 +328,14 @@ final class MailboxActions {
         mailbox.compareAfter(() -> {
             if (!messages.isEmpty()) {
                 List<Named> named = messages.stream().map(Resolved::named).toList();
-                List<Resolved> deletions = listForwardedDeletions(verb, messages);
+                List<Resolved> deletions = new ArrayList<>();
+                for (Resolved message : addsGuardedDeletion(verb) ? messages : List.<Resolved>of()) {
+                    if (message.forwardingUndo() != 0) {
+                        deletions.add(message);
+                    } else if (!hasDeletedFlag(message)) {
+                        mailbox.forwards.markDeletedLocally(message.named().key());
+                    }
+                }
                 Set<MessageKey> skipped = deletions.stream()
                         .filter(message -> !permitsDeletion(message))
                         .map(message -> message.named().key())
@@ -336,7 +343,7 @@ final class MailboxActions {
                 Entry entry = model.logClientVerb(client, verb, named, skipped);
                 deletions.stream()
                         .filter(message -> !skipped.contains(message.named().key()) && hasDeletedFlag(message))
-                        .forEach(message -> mailbox.forwards.markDeleted(message.uid()));
+                        .forEach(message -> mailbox.forwards.markDeletedByForwarding(message.uid()));
                 checkFollowUps(entry, messages);
             }
         });
@@ -349,13 +356,11 @@ final class MailboxActions {
         }
     }
 
-    private List<Resolved> listForwardedDeletions(Verb verb, List<Resolved> messages) {
-        boolean addsDeleted = verb instanceof Verb.SetFlags setFlags
+    private boolean addsGuardedDeletion(Verb verb) {
+        return guardsForwarding()
+                && verb instanceof Verb.SetFlags setFlags
                 && setFlags.operation() != Verb.FlagOperation.REMOVE
                 && setFlags.flags().contains(Placement.DELETED);
-        return messages.stream()
-                .filter(message -> addsDeleted && guardsForwarding() && message.forwardingUndo() != 0)
-                .toList();
     }
 
     private boolean permitsDeletion(Resolved message) {
