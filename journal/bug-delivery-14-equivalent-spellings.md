@@ -12,5 +12,5 @@ and not as the account's creator did.
 changes. A lookup also tries the local part with a final sigma at the end of each word, of the last, and of none. Folding
 the sigmas in the stored address would change existing mailboxes' ids. Logins and the admin API use the same lookup.
 
-**Test.** `DomainNamesTest.domainWithAJoinerAndCapitalSigmasFindTheirAccounts`; it was not run without the fix. The script
+**Test.** `DomainNamesTest.domainWithAJoinerAndCapitalSigmasFindTheirAccounts`; it failed with the sigma spellings disabled. The script
 was run again and passes.

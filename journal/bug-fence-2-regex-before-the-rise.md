@@ -12,4 +12,4 @@ scripts are not checked again.
 
 **Cost.** No filter or repair with `regex` can be set until the upgrade has finished.
 
-**Test.** `DecodingVersionTest.regexNeedsLevel3`.
+**Test.** `DecodingVersionTest.regexNeedsLevel3`, which failed without the fix. The script was run again and passes.

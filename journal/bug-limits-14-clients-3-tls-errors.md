@@ -13,4 +13,4 @@ because its other TLS errors explain a misconfigured cluster. A failed load is r
 
 **Tests.** `ServerConnectionTest`, `ListenerTest.failedLoadIsRetriedWithoutANewModificationTime`. Only the bug's script
 checks the logs of the IMAP and admin ports.
-Both tests failed with the fixes disabled.
+Both tests failed with the fixes disabled. Both scripts were run again and pass.

@@ -18,4 +18,4 @@ later.
 
 **Tests.** `ResponseTest`, and `ManyRecipientsTest.spentBudgetDefersFurtherRecipientsAndKeepsTheFirst`. Both use a small or
 spent budget; the bugs' scripts run them under a capped heap.
-Both failed with the reservations disabled.
+Both failed with the reservations disabled. Both scripts were run again and pass.
