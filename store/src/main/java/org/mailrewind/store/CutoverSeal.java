@@ -84,6 +84,8 @@ final class CutoverSeal {
             head.deletionPosition = position;
             if (!head.deleted && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
                 FollowUpTable.restoreTasks(shard.rows, id);
+                // A session that was silent since the deletion must not work again.
+                head.revokeLogins(shard.getFeatureLevel());
             }
         }
         shard.putHead(id, head);
