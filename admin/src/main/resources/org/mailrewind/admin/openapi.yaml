@@ -680,7 +680,11 @@ components:
     Snapshot:
       properties: {name: {type: string}, time: {type: string}, actor: {type: string}, complete: {type: boolean}}
     VerdictChange:
-      properties: {old_folder: {type: [string, "null"]}, new_folder: {type: [string, "null"]}, count: {type: integer}}
+      properties:
+        old_folder: {type: [string, "null"]}
+        new_folder: {type: [string, "null"]}
+        count: {type: integer}
+        partly_changed: {type: integer, description: Those of count that keep their first folder but get other flags or further folders. Absent if zero}
     Rewind:
       required: [to]
       properties:
@@ -698,6 +702,7 @@ components:
         notice: {$ref: "#/components/schemas/NoticeWording", description: Only in requests}
         rescan: {type: boolean, description: Asks the spam scanner again. Needs the node setting `scanner.url`.}
         rescan_if: {type: string, maxLength: 8192, description: A Sieve test that selects the deliveries. Implies `rescan`.}
+        superseding_filter_version: {type: [integer, "null"], readOnly: true, description: A filter that was set after the repair and ends the range of its filter}
         override_later_filters:
           type: boolean
           description: Required, unless `until` is set, if `filter` was set after the rewind point and has since been replaced

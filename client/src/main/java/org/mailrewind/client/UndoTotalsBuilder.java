@@ -103,7 +103,8 @@ public final class UndoTotalsBuilder {
                 newKey -> VerdictChange.newBuilder()
                         .setOldFolder(newKey.oldFolder())
                         .setNewFolder(newKey.newFolder()));
-        sum.setCount(sum.getCount() + row.getCount());
+        sum.setCount(sum.getCount() + row.getCount())
+                .setPartlyChangedCount(sum.getPartlyChangedCount() + row.getPartlyChangedCount());
     }
 
     /** Returns the sums, with the largest rows first. */

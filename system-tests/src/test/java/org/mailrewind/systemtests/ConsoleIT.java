@@ -493,6 +493,8 @@ class ConsoleIT {
             CLUSTER.startNode("storage3");
             CLUSTER.waitUntilHealthy();
         }
+        browser.openConsole(CLUSTER, "storage3");
+        browser.waitForText("h1", "Sign in");
     }
 
     @Test
@@ -534,6 +536,133 @@ class ConsoleIT {
                         "differences",
                         List.of(Map.of("address", address)))));
         browser.waitForText("[role='alert']", "Verification failed with 1 different mailbox. " + address);
+    }
+
+    @Test
+    void verdictThatDiffersOnlyInFlagsCountsAsChanged() throws Exception {
+        String address = CLUSTER.takeUnusedMailbox();
+        String point = CLUSTER.setFilter("require \"imap4flags\"; addflag \"Wrong\";");
+        CLUSTER.deliver(address, "flagged");
+        openRepair(point);
+        browser.replaceValue("filter", "require \"fileinto\"; fileinto \"Missing\";");
+        browser.clickElement("button", "Run test");
+        browser.waitForText("[aria-label='Filter test']", "1 of 1 delivery");
+        browser.clickElement("button", "Replay and preview");
+        browser.waitForText("[aria-label='Old against new verdicts']", "INBOX with other flags");
+    }
+
+    @Test
+    void laterFilterStopsTheConfirmedCommitAndIsShown() throws Exception {
+        openRepair(CLUSTER.setFilter("discard;"));
+        browser.replaceValue("filter", "keep; # superseded");
+        browser.clickElement("button", "Replay and preview");
+        browser.clickElement("a", "Continue to commit");
+        browser.clickElement("button", "Commit…");
+
+        String version = CLUSTER.setFilter("keep; # newer").replace("filter:", "v");
+        browser.clickElement("dialog button", "Commit");
+
+        browser.waitForText("[role='alert']", "another filter has become active");
+        assertThat(getUndoState()).isEqualTo("replayed");
+        browser.waitForText("dl", "Filter ends at\n" + version);
+        browser.clickElement("button", "Commit…");
+        browser.getDriver().executeScript("location.hash = 'repair'");
+        browser.waitForText(".notice", "Filter " + version + " became active after you edited");
+        TestCluster.waitUntil(
+                "the dialog closes",
+                () -> browser.getDriver().findElements(By.cssSelector("dialog")).isEmpty());
+    }
+
+    @Test
+    void replacementUndoIsAnnouncedAndTakesNoDraftWithAnotherScope() throws Exception {
+        openRepair(CLUSTER.createSnapshot());
+        browser.replaceValue("mailboxes", CLUSTER.takeUnusedMailbox());
+        openReplayedUndo();
+        browser.waitForText(".notice", "which has another scope");
+        assertThat(browser.listTexts(".notice button")).doesNotContain("Use my draft for it");
+        showView("Commit");
+
+        CLUSTER.run("undo", "abort");
+        openReplayedUndo();
+
+        browser.waitForText(".notice", "of undo " + getUndo().required("id").asText() + " at");
+    }
+
+    @Test
+    void displayedTimesIncludeTheirMessage() throws Exception {
+        String address = CLUSTER.takeUnusedMailbox();
+        String point = CLUSTER.setFilter("discard;");
+        CLUSTER.deliver(address, "bounded");
+        signIn("admin.token");
+        browser.waitForText("td", point.replace("filter:", "Filter v"));
+        String filterTime = browser.getElement("tbody td").getText();
+        showView("Message trace");
+        browser.replaceValue("recipient", address, Keys.ENTER);
+        String deliveryTime = browser.getElement(".trace summary span").getText();
+        showView("Deliveries");
+        browser.replaceValue("to", point, Keys.ENTER);
+        browser.replaceValue("filter", "keep; # bounded");
+        browser.replaceValue("since", filterTime);
+        browser.replaceValue("until", deliveryTime);
+        browser.clickElement("button", "Replay and preview");
+        browser.waitForText(".statistic", "Messages changed\n1\n");
+    }
+
+    @Test
+    void anotherPointDropsThePreparedRevertAndNewPurgesAreListed() throws Exception {
+        String point = CLUSTER.createSnapshot();
+        String undo = runUndo(point, "--mailbox", CLUSTER.takeUnusedMailbox());
+        signIn("admin.token");
+        browser.waitForText("td", "Opened by admin");
+        browser.clickElement("button[aria-label$='Undo " + undo + "']", "Revert");
+        browser.replaceValue("to", CLUSTER.createSnapshot(), Keys.ENTER);
+        browser.waitForText(".checkbox", undo + " Rewound");
+        assertThat(browser.getDriver().findElements(By.cssSelector(".choices input:checked")))
+                .isEmpty();
+
+        browser.waitForText(".checkbox", purgeInbox(CLUSTER.takeUnusedMailbox()) + " Purge");
+    }
+
+    @Test
+    void reloadBeforeTheAnswerKeepsNoSentDraft() throws Exception {
+        openRepair(CLUSTER.createSnapshot());
+        browser.replaceValue("mailboxes", CLUSTER.takeUnusedMailbox());
+        // From the request on, no response reaches the page.
+        browser.getDriver().executeScript("""
+                const originalFetch = fetch;
+                let isBlocked = false;
+                window.fetch = async (url, options) => {
+                  isBlocked ||= url.endsWith("/undo/run");
+                  const response = await originalFetch(url, options);
+                  return isBlocked ? new Promise(() => {}) : response;
+                };
+                """);
+        browser.clickElement("button", "Replay and preview");
+        TestCluster.waitUntil("the undo is replayed", () -> getUndoState().equals("replayed"));
+        reloadPage();
+        browser.waitForText(".status-bar", "replayed");
+        CLUSTER.run("undo", "abort");
+        browser.waitForText(".status-bar", "aborted");
+
+        reloadPage();
+        assertThat(browser.getValue("mailboxes")).isEmpty();
+    }
+
+    @Test
+    void latencyIsUnknownWithoutAFrontend() throws Exception {
+        openReplayedUndo();
+        signIn("admin.token");
+        showView("Commit");
+        CLUSTER.deliver(CLUSTER.takeUnusedMailbox(), "timed");
+        browser.waitForText("[aria-label='Client latency']", "p99");
+        CLUSTER.killNode("frontend1");
+        try {
+            browser.waitForText("[aria-label='Client latency']", "p99 unknown");
+            browser.waitForText(".statistic", "Client latency p99\nUnknown");
+        } finally {
+            CLUSTER.startNode("frontend1");
+            CLUSTER.waitUntilHealthy();
+        }
     }
 
     /** A healthy cluster fails no mailbox, so this adds {@code fields} to the polled status until the page reloads. */

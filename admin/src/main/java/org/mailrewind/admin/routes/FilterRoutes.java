@@ -129,7 +129,9 @@ public record FilterRoutes(Backend backend) {
         backend.scanEveryShard(ControlRequest.newBuilder().setTestFilter(test), page -> {
             for (VerdictChange change : page.getVerdictChangesList()) {
                 totals.addVerdictChange(change);
-                changedCount[0] += change.getOldFolder().equals(change.getNewFolder()) ? 0 : change.getCount();
+                changedCount[0] += change.getOldFolder().equals(change.getNewFolder())
+                        ? change.getPartlyChangedCount()
+                        : change.getCount();
             }
         });
         List<VerdictChange> changes = totals.build().getVerdictChangesList();

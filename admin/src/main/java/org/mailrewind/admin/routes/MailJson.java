@@ -85,10 +85,11 @@ final class MailJson {
     }
 
     static ObjectNode describeVerdictChange(VerdictChange change) {
-        return Json.createObject()
+        ObjectNode json = Json.createObject()
                 .put("old_folder", Json.toNullIfEmpty(change.getOldFolder()))
                 .put("new_folder", Json.toNullIfEmpty(change.getNewFolder()))
                 .put("count", change.getCount());
+        return change.getPartlyChangedCount() == 0 ? json : json.put("partly_changed", change.getPartlyChangedCount());
     }
 
     static ObjectNode describeTimelineFolder(TimelineFolder folder) {

@@ -223,6 +223,9 @@ final class UndoJson {
         ObjectNode json = Json.createObject()
                 .put("filter", repair.hasFilterSource() ? repair.getFilterSource() : null)
                 .put("override_later_filters", repair.getOverridesLaterFilters())
+                .put(
+                        "superseding_filter_version",
+                        repair.getSupersedingFilterVersion() == 0 ? null : repair.getSupersedingFilterVersion())
                 .put("rescan", repair.hasRescan())
                 .put("rescan_if", Json.toNullIfEmpty(repair.getRescan().getCondition()))
                 .put("since", Json.toNullIfEmpty(Names.formatPoint(repair.getSince())))

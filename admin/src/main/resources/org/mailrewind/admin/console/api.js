@@ -31,6 +31,10 @@ export function setToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
+export function removeToken() {
+  sessionStorage.removeItem(TOKEN_KEY);
+}
+
 /** @param {number} delayMs */
 export function waitFor(delayMs) {
   return new Promise((resolve) => setTimeout(resolve, delayMs));
@@ -56,7 +60,7 @@ async function sendRequest(path, options) {
     throw new ApiError(0, { error: `${location.host} did not answer; try again, or open another storage node` });
   }
   if (response.status === 401) {
-    sessionStorage.removeItem(TOKEN_KEY);
+    removeToken();
     sessionEvents.dispatchEvent(new Event("unauthenticated"));
   }
   if (!response.ok) {

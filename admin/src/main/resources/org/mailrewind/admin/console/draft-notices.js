@@ -5,6 +5,7 @@ import { renderLinkButton, renderNotice } from "./components.js";
 import { button, createRegion, div, span } from "./dom.js";
 import {
   acknowledgeRevision,
+  buildRewindRequest,
   discardDraft,
   discardNewDraft,
   discardRevisingDraft,
@@ -14,7 +15,7 @@ import {
   isRevisedElsewhere,
   updateDraft,
 } from "./draft.js";
-import { formatTime } from "./format.js";
+import { describeScope, formatTime } from "./format.js";
 import { getOpenUndo, state, watchState } from "./monitor.js";
 
 export const DIFFERENT_DRAFT_TEXT =
@@ -22,7 +23,7 @@ export const DIFFERENT_DRAFT_TEXT =
 
 /** @param {Undo} undo */
 export function describeRevision(undo) {
-  return `The repair was changed elsewhere: ${undo.repair_actor} set revision ${undo.repair_revision} at ${formatTime(undo.repair_set_at)}.`;
+  return `The repair was changed elsewhere: ${undo.repair_actor} set revision ${undo.repair_revision} of undo ${undo.id} at ${formatTime(undo.repair_set_at)}.`;
 }
 
 /**
@@ -36,7 +37,7 @@ export function renderRevisionNotices(signal) {
     const undo = getOpenUndo();
     const isRevised = undo !== null && isRevisedElsewhere(undo);
     const differs = undo !== null && hasDifferentDraft(undo);
-    region.update([undo?.repair_revision, isRevised, differs], () => [
+    region.update([undo?.id, undo?.repair_revision, isRevised, differs], () => [
       isRevised &&
         renderChoiceNotice(describeRevision(undo), updateNotices, { Dismiss: () => acknowledgeRevision(undo) }),
       differs &&
@@ -55,6 +56,8 @@ export function renderRevisionNotices(signal) {
 export function renderDraftNotices(onChange) {
   const undo = getOpenUndo();
   const newDraft = findNewDraft();
+  const hasOtherScope =
+    undo !== null && newDraft !== null && describeScope(buildRewindRequest(newDraft)) !== describeScope(undo);
   const orphan = state.undo && findOrphanedDraft();
   return [
     undo &&
@@ -74,14 +77,16 @@ export function renderDraftNotices(onChange) {
     undo &&
       newDraft &&
       renderChoiceNotice(
-        `This page shows the repair of undo ${undo.id}, which ${undo.actor} opened elsewhere. Your own draft returns when it ends.`,
+        `This page shows the repair of undo ${undo.id}, which ${undo.actor} opened elsewhere. Your own draft returns when it ends.${hasOtherScope ? " It cannot be used for this undo, which has another scope." : ""}`,
         onChange,
-        {
-          "Use my draft for it": () => {
-            updateDraft(newDraft);
-            discardNewDraft();
-          },
-        },
+        hasOtherScope
+          ? {}
+          : {
+              "Use my draft for it": () => {
+                updateDraft(newDraft);
+                discardNewDraft();
+              },
+            },
       ),
     orphan &&
       renderChoiceNotice(`Undo ${orphan.undoId} ended without the draft that you had for it.`, onChange, {

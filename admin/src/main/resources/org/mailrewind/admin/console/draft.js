@@ -4,24 +4,25 @@
 // overwrite the first, and nothing of an ended undo enters the next one unless the operator asks for it.
 
 /** @import { Undo } from "./types.js" */
-import { addTimeZone } from "./format.js";
+import { addTimeZone, extendToEndOfSecond } from "./format.js";
 import { getOpenUndo, state } from "./monitor.js";
 
 /**
  * Lists are the text of their fields. `replacesFilter` is null until the operator chooses or edits the script.
  * `source` is null until then too, and stands for the active filter. `activeVersion` is the filter version that was
- * active when `source` was last edited.
+ * active when `source` was last edited. `isPrepared` means that an event selected the cancellations.
  *
  * @typedef {{to: string, mailboxes: string, domains: string, replacesFilter: boolean | null, source: string | null,
  *   activeVersion: number | null, since: string, until: string, cancelOperations: string[], cancelClients: string,
- *   revertUndos: string[], rescan: boolean, rescanIf: string}} Draft
+ *   revertUndos: string[], rescan: boolean, rescanIf: string, isPrepared?: boolean}} Draft
  */
 
 /**
  * `revisingDraft` belongs to one undo. `knownRevision` is the last repair that the operator sent or acknowledged.
  *
  * @typedef {{newDraft: Draft, revisingDraft: {undoId: string, draft: Draft},
- *   knownRevision: {undoId: string, revision: number}}} StoredItems
+ *   knownRevision: {undoId: string, revision: number},
+ *   pendingRun: {previousUndoId: string | null, summary: string}}} StoredItems
  */
 
 /** @type {Draft} */
@@ -103,6 +104,15 @@ export function updateDraft(fields) {
   }
 }
 
+/**
+ * Selects a rewind point that is no event's, and drops the cancellation that an earlier event had prepared.
+ *
+ * @param {string} to
+ */
+export function setRewindPoint(to) {
+  updateDraft(getDraft().isPrepared ? { to, cancelOperations: [], revertUndos: [], isPrepared: false } : { to });
+}
+
 /** Empties the draft of a new undo, or resets that of the open undo to its repair. */
 export function discardDraft() {
   writeItem(getOpenUndo() ? "revisingDraft" : "newDraft", null);
@@ -130,12 +140,39 @@ export function discardRevisingDraft() {
 /** Call it after every poll. It notes an undo's first revision, and drops the draft of one that ended as drafted. */
 export function synchronizeDraft() {
   const { undo } = state;
-  if (undo && readItem("knownRevision")?.undoId !== undo.id) {
-    acknowledgeRevision(undo);
+  const pending = readItem("pendingRun");
+  if (undo && pending && pending.previousUndoId !== undo.id) {
+    // The page may have been reloaded before the answer to its own request arrived.
+    if (pending.summary === summarizeDraft(createDraft(undo))) {
+      recordSentRepair(undo);
+      discardNewDraft();
+    }
+    setPendingRun(null);
+  }
+  const known = readItem("knownRevision");
+  if (undo && known?.undoId !== undo.id) {
+    // Every revision of an undo that has replaced the known one is new to the operator.
+    writeItem("knownRevision", { undoId: undo.id, revision: known ? 0 : undo.repair_revision });
   }
   if (undo && findOrphanedDraft()?.undoId === undo.id && !hasDifferentDraft(undo)) {
     discardRevisingDraft();
   }
+}
+
+/** @param {Draft | null} draft the draft of a new undo that is being sent, or null once the request has ended */
+export function setPendingRun(draft) {
+  writeItem("pendingRun", draft && { previousUndoId: state.undo?.id ?? null, summary: summarizeDraft(draft) });
+}
+
+/**
+ * Describes a draft without the points and addresses, which the cluster spells in its own way.
+ *
+ * @param {Draft} draft
+ */
+function summarizeDraft(draft) {
+  const { filter, cancel_operations: operations, revert_undos: undos, rescan } = buildRepairRequest(draft);
+  const listLengths = [draft.mailboxes, draft.cancelClients].map((text) => new Set(splitList(text)).size);
+  return JSON.stringify([filter, operations, undos, rescan, listLengths]);
 }
 
 /**
@@ -198,7 +235,7 @@ export function buildRepairRequest(draft) {
   return {
     filter: replacesFilter(draft) ? (draft.source ?? undefined) : null,
     since: addTimeZone(draft.since) || null,
-    until: addTimeZone(draft.until) || null,
+    until: extendToEndOfSecond(draft.until) || null,
     cancel_operations: draft.cancelOperations.toSorted(),
     cancel_clients: splitList(draft.cancelClients),
     revert_undos: draft.revertUndos.toSorted(),

@@ -106,7 +106,7 @@ export function listEvents({ filters, operations, snapshots, undos }) {
       timeMs: Date.parse(undo.finished_at ?? undo.started_at),
       label: `Undo ${undo.id}`,
       description: describeUndoEffect(undo, undos),
-      actor: undo.actor,
+      actor: `Opened by ${undo.actor}`,
       point: undo.to,
       repair: { ...defaultRepair, revertUndos: [undo.id] },
     });

@@ -62,6 +62,15 @@ export function addTimeZone(text) {
   return text.trim().replace(/^(\d{4}-\d\d-\d\d)(?:T|\s+)(\d\d:\d\d(?::\d\d(?:\.\d+)?)?)$/, "$1T$2Z");
 }
 
+/**
+ * Like {@link addTimeZone}, for the end of a range: a time as the console shows it includes its whole second.
+ *
+ * @param {string} text
+ */
+export function extendToEndOfSecond(text) {
+  return addTimeZone(text.trim().replace(/^\d{4}-\d\d-\d\d\s+\d\d:\d\d:\d\d$/, "$&.999"));
+}
+
 /** @param {{mailboxes: string[], domains: string[]}} scope */
 export function describeScope({ mailboxes, domains }) {
   return [...mailboxes, ...domains].join(", ");

@@ -2,16 +2,20 @@ import { renderCard, renderEmptyState } from "./components.js";
 import { computeAxisStep, renderValueAxis } from "./delivery-chart.js";
 import { createSvg, div, p, span } from "./dom.js";
 import { formatLatency } from "./format.js";
-import { LATENCY_WINDOW_MS, state } from "./monitor.js";
+import { findCurrentLatency, LATENCY_WINDOW_MS, state } from "./monitor.js";
 
 const PLOT = { left: 36, right: 556, top: 8, bottom: 130 };
 
 /** Shows the samples that this page has collected since it was loaded. */
 export function renderLatencyCard() {
   const samples = state.latencySamples;
-  const latest = samples.at(-1);
-  if (!latest) {
-    return renderCard("Client latency", null, renderEmptyState("No measurements", "No front-end has reported yet."));
+  const latest = findCurrentLatency();
+  if (samples.length === 0) {
+    return renderCard(
+      "Client latency",
+      null,
+      renderEmptyState("No measurements", "No front-end has reported in the last 2 minutes."),
+    );
   }
   const step = computeAxisStep(Math.max(...samples.map(({ p99Ms }) => p99Ms)));
   const lines = /** @type {const} */ ([
@@ -23,7 +27,7 @@ export function renderLatencyCard() {
     div(
       "legend",
       lines.map(([name, key, className]) =>
-        span({}, span(`swatch ${className}`), `${name} ${formatLatency(latest[key])}`),
+        span({}, span(`swatch ${className}`), `${name} ${latest ? formatLatency(latest[key]) : "unknown"}`),
       ),
     ),
     createSvg(
@@ -34,7 +38,7 @@ export function renderLatencyCard() {
       createSvg("text", { x: PLOT.right, y: 146, "text-anchor": "end" }, "now"),
       lines.map(([, key, className]) => {
         const points = samples.map((sample) => [
-          PLOT.right - ((latest.timeMs - sample.timeMs) / LATENCY_WINDOW_MS) * (PLOT.right - PLOT.left),
+          PLOT.right - ((state.clusterTimeMs - sample.timeMs) / LATENCY_WINDOW_MS) * (PLOT.right - PLOT.left),
           PLOT.bottom - (sample[key] / (4 * step)) * (PLOT.bottom - PLOT.top),
         ]);
         return createSvg("polyline", { class: className, points: points.join(" ") });

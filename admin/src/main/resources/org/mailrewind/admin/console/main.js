@@ -158,6 +158,7 @@ function showConsole(identity, signal) {
     const [path, query] = location.hash.slice(1).split("?", 2);
     const route = ROUTES.find((candidate) => candidate.path === path) ?? ROUTES[0];
     view.abort();
+    document.querySelector("dialog")?.close();
     view = new AbortController();
     document.title = `${route.title} · Mailrewind`;
     links.forEach((link, index) => (link.ariaCurrent = ROUTES[index] === route ? "page" : null));

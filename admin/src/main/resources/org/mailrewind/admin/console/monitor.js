@@ -47,6 +47,11 @@ export function watchState(signal, listener) {
   listener();
 }
 
+/** Returns the latency at the latest poll, or undefined if no front-end reported one. */
+export function findCurrentLatency() {
+  return state.latencySamples.findLast(({ timeMs }) => timeMs === state.clusterTimeMs);
+}
+
 /** Returns the undo that is neither committed nor aborted, or null. */
 export function getOpenUndo() {
   return state.undo && !["committed", "aborted"].includes(state.undo.state) ? state.undo : null;

@@ -16,6 +16,7 @@ import { button, div, label, option, p, select, setContents, span, strong } from
 import { buildRepairRequest, buildRewindRequest, getDraft, replacesFilter, updateDraft } from "./draft.js";
 import { ScriptEditor } from "./editor.js";
 import { describeScope, formatCount, formatPercent, formatQuantity } from "./format.js";
+import { getOpenUndo } from "./monitor.js";
 import { renderVerdictChanges } from "./verdicts.js";
 
 /** @param {number | string} version */
@@ -48,7 +49,7 @@ async function runFilterTest(source) {
   /** @type {FilterTest} */
   const test = await postJson("/filters/test", { ...rewind, to: since && rewind.to, source, since: point, until });
   const scope = describeScope(rewind);
-  const limits = `${scope && ` to ${scope}`} since ${point}${until ? ` until ${until}` : ""}`;
+  const limits = `${scope && ` to ${scope}`} since ${point}${since && rewind.to ? ` and not before ${rewind.to}` : ""}${until ? ` until ${until}` : ""}`;
   return [
     p(
       {},
@@ -134,7 +135,9 @@ export async function createFilterRepair(filters) {
         () => loadVersion(version),
       ),
   );
-  const isOutdated = (getDraft().activeVersion ?? activeVersion) !== activeVersion;
+  const isOutdated =
+    (getDraft().activeVersion ?? activeVersion) !== activeVersion ||
+    Boolean(getOpenUndo()?.repair.superseding_filter_version);
   const outdatedNotice =
     isOutdated && renderNotice("warning", `Filter v${activeVersion} became active after you edited this script.`);
   const cards = div(

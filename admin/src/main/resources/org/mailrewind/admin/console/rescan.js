@@ -39,7 +39,8 @@ export function describeRescanCounts({ state, selected, unknown_client: unknownC
   if (state === "counting") {
     return "Counting the selected emails";
   }
-  const unknown = unknownCount > 0 ? `, and ${formatCount(unknownCount)} left out because the first scan's input is unknown` : "";
+  const unknown =
+    unknownCount > 0 ? `, and ${formatCount(unknownCount)} left out because the first scan's input is unknown` : "";
   return `${formatQuantity(selected, "email")} selected${unknown}`;
 }
 

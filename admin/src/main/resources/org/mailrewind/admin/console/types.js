@@ -37,6 +37,7 @@
 /**
  * @typedef {{filter: string | null, since: string | null, until: string | null, cancel_operations: string[],
  *   cancel_clients: string[], revert_undos: string[], override_later_filters: boolean, rescan: boolean,
+ *   superseding_filter_version: number | null,
  *   rescan_if: string | null}} Repair
  */
 
@@ -72,7 +73,8 @@
 
 /** @typedef {Undo & {in_force: boolean, reverted_by: string[]}} ListedUndo */
 
-/** @typedef {{old_folder: string | null, new_folder: string | null, count: number}} VerdictChange */
+/** @typedef {{old_folder: string | null, new_folder: string | null, count: number,
+ *   partly_changed?: number}} VerdictChange */
 
 /** @typedef {{reason: string, old_folder: string | null, new_folder: string | null}} UnchangedVerdict */
 

@@ -1,6 +1,7 @@
 // The commands of an open undo, and the conditions that need the operator.
 
 /** @import { Undo } from "./types.js" */
+import { getJson } from "./api.js";
 import { renderActionButton, renderCard, renderNotice, renderTable, requestConfirmation } from "./components.js";
 import { a, button, p, span, strong } from "./dom.js";
 import { DIFFERENT_DRAFT_TEXT, describeRevision } from "./draft-notices.js";
@@ -36,6 +37,16 @@ async function commitUndo(undo) {
     renderNotice("warning", "A commit cannot be aborted. A later undo can revert it."),
   ];
   if (await requestConfirmation(`Commit undo ${undo.id}?`, description, "Commit", "primary")) {
+    // A filter change ends the repair's range without a new revision.
+    /** @type {Undo} */
+    const current = await getJson("/undo", { id: undo.id });
+    if (
+      current.state === "replayed" &&
+      current.repair_revision === undo.repair_revision &&
+      JSON.stringify(current.filter_after_commit) !== JSON.stringify(undo.filter_after_commit)
+    ) {
+      throw new Error("Nothing was committed: another filter has become active. Check the repair, and commit again.");
+    }
     await changeUndo("commit", undo, { repair_revision: undo.repair_revision });
   }
 }

@@ -50,6 +50,11 @@ export function renderRepairSummary(undo) {
     ["Rewind point", undo.to],
     ["Scope", describeScope(undo) || "All mailboxes"],
     ["Filter", repair.filter === null ? "Not replaced" : pre({ class: "script", tabindex: 0 }, repair.filter)],
+    [
+      "Filter ends at",
+      repair.superseding_filter_version !== null && `v${repair.superseding_filter_version}, whose verdicts stay`,
+    ],
+    ["Override later filters", repair.override_later_filters && "Yes"],
     ["Active filter", renderFilterOutcome(undo)],
     ["Rescan", undo.rescan && describeRescanCounts(undo.rescan)],
     ["Rescan if", repair.rescan_if],

@@ -106,14 +106,23 @@ export function renderVerdictChanges(changes) {
     return renderEmptyState("No verdicts to compare", "No delivery in the range is filtered again.");
   }
   /** @param {VerdictChange} change */
-  const isUnchanged = (change) => change.old_folder === change.new_folder;
+  const isUnchanged = (change) => change.old_folder === change.new_folder && !change.partly_changed;
+  /** @param {VerdictChange} change */
+  const renderNewVerdict = (change) =>
+    change.partly_changed
+      ? span({}, renderFolder(change.new_folder), " with other flags or further folders")
+      : renderFolder(change.new_folder);
   const total = sumCounts(changes);
-  const rows = changes.toSorted(
-    (left, right) => Number(isUnchanged(left)) - Number(isUnchanged(right)) || right.count - left.count,
-  );
+  const splitChanges = changes.flatMap(({ partly_changed: count = 0, ...change }) => [
+    { ...change, count, partly_changed: count },
+    { ...change, count: change.count - count, partly_changed: 0 },
+  ]);
+  const rows = splitChanges
+    .filter(({ count }) => count > 0)
+    .toSorted((left, right) => Number(isUnchanged(left)) - Number(isUnchanged(right)) || right.count - left.count);
   return renderTable(rows, [
     ["Old verdict", (row) => renderFolder(row.old_folder)],
-    ["New verdict", (row) => (isUnchanged(row) ? span("muted", "unchanged") : renderFolder(row.new_folder))],
+    ["New verdict", (row) => (isUnchanged(row) ? span("muted", "unchanged") : renderNewVerdict(row))],
     ["Deliveries", (row) => formatCount(row.count), "number"],
     [
       "Share",

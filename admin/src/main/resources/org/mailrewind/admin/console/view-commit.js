@@ -13,7 +13,7 @@ import { createRegion, div, span } from "./dom.js";
 import { renderRevisionNotices } from "./draft-notices.js";
 import { formatCount, formatLatency, formatQuantity } from "./format.js";
 import { renderLatencyCard } from "./latency-chart.js";
-import { getReportedUndo, state, watchState } from "./monitor.js";
+import { findCurrentLatency, getReportedUndo, state, watchState } from "./monitor.js";
 import { getControlsKey, getProblemsKey, renderControls, renderProblems } from "./undo-actions.js";
 import { renderNoUndo, renderProgress, renderRepairSummary } from "./undo-status.js";
 
@@ -72,13 +72,14 @@ function renderVerificationResult({ state: result, mailboxes_different: count, d
 
 /** @param {Undo} undo */
 function renderFigures(undo) {
+  const latency = findCurrentLatency();
   return [
     renderStatistics([
       ["Mailboxes changed", formatCount(undo.mailboxes_changed)],
       ["Messages changed", formatCount(undo.changes)],
       ["Compensations", formatCount(undo.compensations)],
       ["Verbs replayed", formatCount(undo.verbs_replayed)],
-      ["Client latency p99", state.errors.cluster ? "Unknown" : formatLatency(state.latencySamples.at(-1)?.p99Ms ?? 0)],
+      ["Client latency p99", latency && !state.errors.cluster ? formatLatency(latency.p99Ms) : "Unknown"],
     ]),
     renderProgress(undo),
   ];
@@ -101,14 +102,14 @@ export function renderCommitView({ signal, readOnly }) {
     });
     problems.update(getProblemsKey(), () => renderProblems(options));
     figures.update(
-      [undo, !state.errors.cluster, state.latencySamples.at(-1)?.p99Ms],
+      [undo, !state.errors.cluster, findCurrentLatency()?.p99Ms],
       () => undo && undo.state !== "rewound" && renderFigures(undo),
     );
     summary.update(
       undo && getControlsKey(undo),
       () => undo && renderCard(`Undo ${undo.id}`, null, renderRepairSummary(undo)),
     );
-    latency.update([!undo, state.latencySamples.at(-1)], () => undo && renderLatencyCard());
+    latency.update([!undo, state.clusterTimeMs], () => undo && renderLatencyCard());
   });
   return [
     renderPageHeader(

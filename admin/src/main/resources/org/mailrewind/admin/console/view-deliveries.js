@@ -19,7 +19,7 @@ import {
 } from "./components.js";
 import { DeliveryChart } from "./delivery-chart.js";
 import { button, createRegion, div, p, span } from "./dom.js";
-import { getDraft, updateDraft } from "./draft.js";
+import { getDraft, setRewindPoint, updateDraft } from "./draft.js";
 import { fetchHistory, findPointTimeMs, listEvents } from "./events.js";
 import { formatDuration, formatTime } from "./format.js";
 import { getOpenUndo, state, watchState } from "./monitor.js";
@@ -83,7 +83,7 @@ class DeliveriesView {
     this.#range = RANGES.find(({ name }) => name === parameters.get("range"));
     this.#chart = new DeliveryChart((selection) => this.#selectPoint(selection), signal);
     this.#pointInput.addEventListener("input", () => {
-      updateDraft({ to: this.#pointInput.value.trim() });
+      setRewindPoint(this.#pointInput.value.trim());
       this.#update();
     });
     watchState(signal, () => this.#showUndoState());
@@ -151,6 +151,8 @@ class DeliveriesView {
   /** @param {(typeof RANGES)[number]} range */
   #selectRange(range) {
     this.#range = range;
+    this.#counts = undefined;
+    this.#bucketText.textContent = "";
     history.replaceState(null, "", `#deliveries?range=${range.name}`);
     void this.#refreshCounts(range);
   }
@@ -158,11 +160,11 @@ class DeliveriesView {
   /** @param {ClusterEvent | number} selection */
   #selectPoint(selection) {
     if (!getOpenUndo()) {
-      updateDraft(
-        typeof selection === "number"
-          ? { to: new Date(selection).toISOString().replace(".000", "") }
-          : { to: selection.point, ...selection.repair },
-      );
+      if (typeof selection === "number") {
+        setRewindPoint(new Date(selection).toISOString().replace(".000", ""));
+      } else {
+        updateDraft({ to: selection.point, ...selection.repair, isPrepared: true });
+      }
       this.#pointInput.value = getDraft().to;
       this.#update();
     }

@@ -60,7 +60,8 @@ function renderWordingForm(settings, scope, readOnly, reload) {
   const options = { readOnly, variant: "primary", errorOutput: div("stack") };
 
   async function saveWording() {
-    await postJson(`/notice?${new URLSearchParams({ ...scope, replace: "true" })}`, {
+    const query = Object.entries({ ...scope, replace: "true" }).filter(([, value]) => value !== "");
+    await postJson(`/notice?${new URLSearchParams(query)}`, {
       sender: sender.value.trim() || null,
       subject: subject.value.trim() || null,
       text: text.value.trim() || null,
@@ -98,9 +99,11 @@ export function renderNoticeView({ parameters, readOnly }) {
       /** @type {NoticeSettings} */
       const settings = await getJson("/notice");
       const preview = await renderNoticePreview({ domain: scope.domain });
+      const undo = settings.wordings.find((wording) => wording.scope === "undo" && wording.name !== scope.undo);
+      const title = undo ? `As saved, with the wording of undo ${undo.name} on top` : "As saved";
       return [
         renderScopeChoice(settings),
-        div("columns", renderWordingForm(settings, scope, readOnly, reload), renderCard("As saved", null, preview)),
+        div("columns", renderWordingForm(settings, scope, readOnly, reload), renderCard(title, null, preview)),
       ];
     });
   }

@@ -3,7 +3,7 @@
 /** @import { Content } from "./dom.js" */
 /** @import { History } from "./events.js" */
 /** @import { Undo, ViewContext } from "./types.js" */
-import { ApiError, getJson } from "./api.js";
+import { ApiError, getJson, waitFor } from "./api.js";
 import {
   createLoader,
   createTextInput,
@@ -27,15 +27,17 @@ import {
   getDraft,
   recordSentRepair,
   replacesFilter,
+  setPendingRun,
   updateDraft,
 } from "./draft.js";
-import { describeOperationEffect, describeUndoEffect, fetchHistory } from "./events.js";
+import { describeOperationEffect, describeUndoEffect, fetchHistory, findPointTimeMs, listEvents } from "./events.js";
 import { formatTime } from "./format.js";
 import { changeUndo, getOpenUndo, state, watchState } from "./monitor.js";
 import { createFilterRepair, findActiveVersion } from "./repair-filter.js";
 import { renderRescanRepair } from "./rescan.js";
 
 const MAX_CHOICE_COUNT = 100;
+const OPERATIONS_INTERVAL_MS = 5_000;
 
 /**
  * @param {"to" | "mailboxes" | "domains" | "since" | "until" | "cancelClients"} name
@@ -67,7 +69,10 @@ function renderChoices(name, title, choices, emptyText) {
         [strong({}, `${id} `), span("user-text", description), span("muted small block", formatTime(time))],
         selectedIds.includes(id),
         (checked) =>
-          updateDraft({ [name]: [...getDraft()[name].filter((other) => other !== id), ...(checked ? [id] : [])] }),
+          updateDraft({
+            [name]: [...getDraft()[name].filter((other) => other !== id), ...(checked ? [id] : [])],
+            isPrepared: false,
+          }),
       ),
     );
   return fieldset({}, legend({}, title), div("choices", checkboxes.length > 0 ? checkboxes : p("muted", emptyText)));
@@ -98,6 +103,33 @@ function renderCancellations({ operations, undos }) {
     ),
     renderDraftField("cancelClients", "Cancel the actions of these client IP addresses", "None"),
   );
+}
+
+/**
+ * Lists new operations while the card is on the page.
+ *
+ * @param {History} history
+ * @param {AbortSignal} signal
+ */
+function renderCurrentCancellations(history, signal) {
+  const region = createRegion();
+  /** @param {History["operations"]} operations */
+  const showOperations = (operations) =>
+    region.update(operations, () => renderCancellations({ ...history, operations }));
+  async function pollOperations() {
+    await waitFor(OPERATIONS_INTERVAL_MS);
+    while (!signal.aborted && region.element.isConnected) {
+      /** @type {Pick<History, "operations"> | null} */
+      const response = await getJson("/operations").catch(() => null);
+      if (response && !region.element.querySelector("[name='cancelClients']:focus")) {
+        showOperations(response.operations);
+      }
+      await waitFor(OPERATIONS_INTERVAL_MS);
+    }
+  }
+  showOperations(history.operations);
+  void pollOperations();
+  return region.element;
 }
 
 /** @param {Undo | null} undo */
@@ -136,7 +168,9 @@ async function startReplay(undo, source, overridesLaterFilters) {
     recordSentRepair(await changeUndo("repair", undo, repair));
     await changeUndo("replay", undo);
   } else {
-    recordSentRepair(await changeUndo("run", null, { ...buildRewindRequest(draft), ...repair, commit: false }));
+    setPendingRun(draft);
+    const request = { ...buildRewindRequest(draft), ...repair, commit: false };
+    recordSentRepair(await changeUndo("run", null, request).finally(() => setPendingRun(null)));
     discardNewDraft();
   }
   location.hash = "preview";
@@ -176,6 +210,12 @@ export function renderRepairView({ signal, readOnly }) {
           `Filter v${findActiveVersion(filters)} became active while this page was open. Check the script, and replay again.`,
         );
       }
+    }
+    const { to, since } = getDraft();
+    const rewindMs = since === "" ? NaN : findPointTimeMs(to, listEvents(await fetchHistory()));
+    if (!Number.isNaN(rewindMs) && formatTime(rewindMs) === since) {
+      // A displayed time is the start of its second, which can precede the rewind point.
+      updateDraft({ since: "" });
     }
     if (!filter.element.isConnected) {
       throw new Error("The undo changed meanwhile. Check the repair, and replay again.");
@@ -255,7 +295,11 @@ export function renderRepairView({ signal, readOnly }) {
         );
       }
       return [
-        div({ class: "columns", oninput: filter.refresh }, renderScope(undo), renderCancellations(history)),
+        div(
+          { class: "columns", oninput: filter.refresh },
+          renderScope(undo),
+          renderCurrentCancellations(history, signal),
+        ),
         div({ oninput: filter.refresh }, renderRescanRepair()),
         filter.element,
       ];
@@ -267,7 +311,14 @@ export function renderRepairView({ signal, readOnly }) {
     const undo = getOpenUndo();
     // The latest undo's id is in the key because an undo that begins and ends between two polls can change the filter.
     body.update(
-      [reloadCount, state.undo === undefined, state.undo?.id, undo?.repair_revision, undo?.state === "committing"],
+      [
+        reloadCount,
+        state.undo === undefined,
+        state.undo?.id,
+        undo?.repair_revision,
+        undo?.repair.superseding_filter_version,
+        undo?.state === "committing",
+      ],
       () => {
         setContents(actions);
         return renderBody(undo);

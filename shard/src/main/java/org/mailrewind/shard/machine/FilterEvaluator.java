@@ -137,6 +137,22 @@ public final class FilterEvaluator {
         return verdict.getTargetsCount() == 0 ? "" : verdict.getTargets(0).getFolder();
     }
 
+    /** Returns whether two verdicts with the same first folder differ in their flags or further folders. */
+    public static boolean differsBeyondFirstFolder(Verdict oldVerdict, Verdict newVerdict) {
+        if (oldVerdict.getTargetsCount() != newVerdict.getTargetsCount()) {
+            return true;
+        }
+        for (int index = 0; index < oldVerdict.getTargetsCount(); index++) {
+            Target oldTarget = oldVerdict.getTargets(index);
+            Target newTarget = newVerdict.getTargets(index);
+            if (!oldTarget.getFlags().equals(newTarget.getFlags())
+                    || (index > 0 && !oldTarget.getFolder().equals(newTarget.getFolder()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the folder into which the verdict's first target files, or the empty string for discard. */
     public static String predictFirstFolder(Verdict verdict, Predicate<String> folderExists) {
         return verdict.getTargetsCount() == 0

@@ -155,6 +155,7 @@ public final class ControlQueries {
                 request.hasRewindPoint() ? Points.resolve(shard, request.getRewindPoint()) : 0);
         long until = request.hasUntil() ? Points.resolve(shard, request.getUntil()) : Long.MAX_VALUE;
         Map<VerdictKey, Long> counts = new LinkedHashMap<>();
+        Map<VerdictKey, Long> partlyChangedCounts = new LinkedHashMap<>();
         MailboxScan scan = new MailboxScan(shard);
         ByteString nextPage = scan.run("", page, (account, mailbox, offset) -> {
             long position = Math.max(offset, since);
@@ -191,6 +192,10 @@ public final class ControlQueries {
                                 .filter(Target::getCreate)
                                 .forEach(target -> createdFolders.add(FolderNames.normalize(target.getFolder())));
                         counts.merge(key, 1L, Long::sum);
+                        if (key.oldFolder().equals(key.newFolder())
+                                && FilterEvaluator.differsBeyondFirstFolder(deliver.getVerdict(), verdict)) {
+                            partlyChangedCounts.merge(key, 1L, Long::sum);
+                        }
                     }
                 });
             }
@@ -199,6 +204,7 @@ public final class ControlQueries {
         counts.forEach((key, count) -> response.addVerdictChanges(VerdictChange.newBuilder()
                 .setOldFolder(key.oldFolder())
                 .setNewFolder(key.newFolder())
+                .setPartlyChangedCount(partlyChangedCounts.getOrDefault(key, 0L))
                 .setCount(count)));
         return response.build();
     }

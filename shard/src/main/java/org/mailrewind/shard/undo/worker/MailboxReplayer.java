@@ -266,7 +266,7 @@ public final class MailboxReplayer {
         UndoTotals.Builder totals =
                 UndoTotals.newBuilder().setVerbsReplayed(verbCount).setFolderChanges(folderChangeCount);
         totals.addAllMatchedClients(matchedClients);
-        verdicts.addTo(totals);
+        verdicts.addTo(totals, plan.hasVersion3(plan.getUndo()));
         changes.addTo(totals);
         UnchangedEmails.addTotals(replay.listUnchangedEmails(), totals);
         if (totals.getChanges() + folderChangeCount > 0) {
@@ -302,7 +302,7 @@ public final class MailboxReplayer {
         Verdict verdict =
                 Objects.requireNonNull(evaluator).evaluateRescanned(rescanUndo, filterUndo, delivery, folderExists);
         if (verdict != null && (rescanUndo == plan.getUndo() || filterUndo == plan.getUndo())) {
-            verdicts.add(delivery.getVerdict(), verdict);
+            verdicts.add(delivery.getVerdict(), verdict, folderExists);
         }
         return verdict;
     }
@@ -315,7 +315,7 @@ public final class MailboxReplayer {
             }
             Verdict verdict = Objects.requireNonNull(evaluator).evaluateFilter(undo, delivery, folderExists);
             if (undo == plan.getUndo()) {
-                verdicts.add(delivery.getVerdict(), verdict);
+                verdicts.add(delivery.getVerdict(), verdict, folderExists);
                 if (!verdict.equals(delivery.getVerdict())
                         || previouslyChangedEmailIds.contains(delivery.getPosition())) {
                     keepDescription(delivery);

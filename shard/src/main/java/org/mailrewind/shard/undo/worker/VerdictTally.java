@@ -2,6 +2,7 @@ package org.mailrewind.shard.undo.worker;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.model.FolderNames;
@@ -14,6 +15,7 @@ final class VerdictTally {
         final String oldFolder;
         final String newFolder;
         long count;
+        long partlyChangedCount;
 
         Row(String oldFolder, String newFolder) {
             this.oldFolder = oldFolder;
@@ -23,16 +25,24 @@ final class VerdictTally {
 
     private final List<Row> rows = new ArrayList<>();
 
-    void add(Verdict oldVerdict, Verdict newVerdict) {
-        findRow(FilterEvaluator.getFirstFolder(oldVerdict), FilterEvaluator.getFirstFolder(newVerdict)).count++;
+    void add(Verdict oldVerdict, Verdict newVerdict, Predicate<String> folderExists) {
+        Row row = findRow(
+                FilterEvaluator.predictFirstFolder(oldVerdict, folderExists),
+                FilterEvaluator.predictFirstFolder(newVerdict, folderExists));
+        row.count++;
+        if (row.oldFolder.equals(row.newFolder) && FilterEvaluator.differsBeyondFirstFolder(oldVerdict, newVerdict)) {
+            row.partlyChangedCount++;
+        }
     }
 
-    void addTo(UndoTotals.Builder totals) {
+    /** The totals are logged, and a release before rules version 3 does not know the partly changed count. */
+    void addTo(UndoTotals.Builder totals, boolean isVersion3) {
         for (Row row : rows) {
             totals.addVerdictChanges(VerdictChange.newBuilder()
                     .setOldFolder(row.oldFolder)
                     .setNewFolder(row.newFolder)
-                    .setCount(row.count));
+                    .setCount(row.count)
+                    .setPartlyChangedCount(isVersion3 ? row.partlyChangedCount : 0));
         }
     }
 

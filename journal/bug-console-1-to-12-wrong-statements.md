@@ -1,0 +1,26 @@
+# The console made wrong statements
+
+**Found by** an independent tester (a model) in the area console, in a browser with a second operator.
+
+| Bug | How it showed, and cause | Fix |
+| --- | --- | --- |
+| console-1 | Only a verdict's first folder was compared, so other flags or a second copy counted as unchanged | `partly_changed` counts them, in `filter test` and the report. The report shows INBOX for a missing folder. |
+| console-2 | A filter that was set during the confirmation ended the repair's range without a new revision | The console compares the forecast again before it commits, and the summary shows the end |
+| console-3 | Every new undo was acknowledged silently | One that follows a known undo is announced |
+| console-4 | A displayed time lacks milliseconds | "Repair until" includes the second; "Repair from" in the rewind point's second means that point |
+| console-5 | A prepared revert or cancellation outlived its rewind point | Another point drops it |
+| console-6 | Session storage belongs to one node's origin | The link to another node removes the token |
+| console-7 | A previewed script forgot which filter was active | The undo's superseding filter gives the warning |
+| console-8 | A reload lost the answer that would have discarded the draft | The request is noted first, and a poll recognizes its undo |
+| console-9 | The last latency sample counted as current | Only that of the latest poll does |
+| console-10 | The opener's name stood beside the commit's time | The row says "Opened by" |
+| console-11 | A draft lost its scope in another operator's undo | It is offered only for the same scope |
+| console-12 | Several small statements | The stale banner has the cluster's time; a failed range shows no old totals; the summary, the test's range and the notice's title are complete; new purges are listed; a dialog closes with its view |
+
+**Not fixed.** Run test still answers for a range that Replay refuses. In console-2, a filter that becomes active between the
+comparison and the commit request is not noticed. In console-6, an operator who types another node's address stays signed in at the first.
+
+**Tests.** Seven new cases of `ConsoleIT`, and the end of `marksFiguresAsStaleAndLinksToOtherNodesWhenItsNodeStops`. They were not run
+without the fixes. Of console-12 they cover only the new purge and the dialog.
+
+Refusing an empty `domain` parameter had broken the Notice page's Save, which sent one. `wordsTheNoticeAndRequestsARescan` showed that.
