@@ -13,7 +13,9 @@ Found by an independent tester (a model), area `rules`, who read those fixes and
 ## Rejected
 
 - For rules-2, running the filter again for every `duplicate` result that differs. An undo with `--until` and a filter without that test would
-  then restore the duplicates after its range. So a duplicate after the range still stays discarded if the repair discards its original.
+  then restore the duplicates after its range. Instead, a duplicate after the range also returns if the repair discards its original.
+  Without that, both were gone: `bounded_undo_loses_both_duplicates.py` exited with 1 and now exits with 0, and
+  `MailboxTestsReplayTest.duplicateAfterTheRangeReturnsOnlyIfItsOriginalIsDiscarded` failed. This is a change outside the repair's range.
 - For rules-3, keeping the version 2 ids beyond their cutover. The live mailbox never had them, so a replay that starts after that cutover
   would disagree with one that starts before it.
 

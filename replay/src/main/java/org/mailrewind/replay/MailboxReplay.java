@@ -214,7 +214,7 @@ public final class MailboxReplay {
                 verdict = filter.evaluate(filterUndo, delivery, folderExists);
             } else if (repairs.hasVersion3(repairs.findRescanning(position, Long.MAX_VALUE))) {
                 verdict = filter.evaluateRecorded(delivery, folderExists);
-            } else if (isVersion3 && (hasReplayedCutover || !layout.isAligned())) {
+            } else if (isVersion3 && (hasReplayedCutover || !layout.isAligned() || filter.hasDiscardedOriginal())) {
                 verdict = filter.evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists);
             }
             long decidingUndo = Math.max(filterUndo, rescanned == null ? 0 : rescanned.undo());

@@ -23,7 +23,7 @@ public interface RepairFilter {
 
     /**
      * Like {@link #evaluateRecorded}, for a delivery outside every range. The recorded verdict stands unless the filter
-     * tests a folder that only one timeline has or an id that only an earlier cutover added, and then files the email.
+     * tests a folder that only one timeline has or an id whose email this timeline may lack, and then files the email.
      */
     default Verdict evaluateIfInputsDiffer(
             DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists) {
@@ -35,6 +35,11 @@ public interface RepairFilter {
      * filter has its own tracked ids, which its remaining deliveries need.
      */
     default void trackReplacedDelivery(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {}
+
+    /** Returns whether a run has discarded an email whose live ids later deliveries may have found. */
+    default boolean hasDiscardedOriginal() {
+        return false;
+    }
 
     /** Announces that a repeat which had an effect live has none on the repaired timeline, so it tracks no ids. */
     default void ignoreRepeat(DeliveryOutline delivery) {}

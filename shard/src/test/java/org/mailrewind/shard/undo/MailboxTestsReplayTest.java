@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -149,6 +150,19 @@ class MailboxTestsReplayTest extends UndoFixture {
         runUndo(createFilterRepair(repaired).setUntil(between));
 
         assertThat(listMessages()).containsExactly("INBOX: first", "INBOX: second");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"spam, INBOX: good", "letter, INBOX: letter"})
+    void duplicateAfterTheRangeReturnsOnlyIfItsOriginalIsDiscarded(String firstSubject, String expectedMessage) {
+        activateFilter(DISCARD_DUPLICATES);
+        deliverEmail(firstSubject, MESSAGE_ID);
+        Point between = createSnapshot();
+        deliverEmail("good", MESSAGE_ID);
+
+        runUndo(createFilterRepair(DISCARD_SPAM).setUntil(between));
+
+        assertThat(listMessages()).containsExactly(expectedMessage);
     }
 
     @Test

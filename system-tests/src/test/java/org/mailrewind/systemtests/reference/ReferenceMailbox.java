@@ -158,7 +158,7 @@ public final class ReferenceMailbox {
                 filter,
                 result,
                 Set.copyOf(live.folders),
-                live.correctedThreads.contains(header.thread()),
+                live.correctedThreads.contains(header.thread()), live.trackedTimesMsByThread.containsKey(header.thread()) ? live.trackingPositionsByThread.getOrDefault(header.thread(), 0L) : 0,
                 new HashMap<>());
         long position = addEntry(null, 0, verb, List.of()).position();
         live.rulesVersion = getLiveVersion();
@@ -240,6 +240,8 @@ public final class ReferenceMailbox {
                 repaired.correctedThreads.add(thread);
             }
         });
+        repaired.trackingPositionsByThread.clear();
+        repaired.trackingPositionsByThread.putAll(live.trackingPositionsByThread);
         live = repaired;
         var cutover = new Verb.Cutover(
                 repair.undo(),
@@ -288,6 +290,7 @@ public final class ReferenceMailbox {
                     .orElseThrow()
                     .timeMs();
             timeline.trackedTimesMsByThread.put(deliver.header().thread(), timeMs);
+            timeline.trackingPositionsByThread.put(deliver.header().thread(), position);
             timeline.correctedThreads.remove(deliver.header().thread());
         }
         maxTargetCounts.merge(emailId, verdict.size(), Math::max);
@@ -318,11 +321,13 @@ public final class ReferenceMailbox {
             timeline.rulesVersion =
                     disabledRules.contains(Rule.RULE_12_FORWARDED_VERBS) ? version : entry.getRulesVersion(version);
             if (entry.verb() instanceof Verb.Deliver deliver) {
-                applyDelivery(
-                        timeline,
-                        entry.position(),
-                        deliver,
-                        filterDelivery(timeline, entry.position(), deliver, repairs));
+                Filter.Result result = filterDelivery(timeline, entry.position(), deliver, repairs);
+                boolean takesEffect = deliver.firstEmailId() == 0 || timeline.discardedEmails.contains(deliver.firstEmailId());
+                // A delivery that keeps its live result also keeps its thread, so no later test differs for it.
+                if (takesEffect && result.verdict().isEmpty() && !result.equals(deliver.liveResult())) {
+                    timeline.discardedPositions.add(entry.position());
+                }
+                applyDelivery(timeline, entry.position(), deliver, result);
             } else {
                 timeline.applyVerb(entry);
             }
@@ -363,7 +368,7 @@ public final class ReferenceMailbox {
                         && !result.verdict().isEmpty()
                         && !disabledRules.contains(Rule.RULE_1_CHANGED_FOLDER_TEST_RUNS_AGAIN);
         runsAgain |= covering == null
-                && deliver.isThreadCorrected()
+                && (deliver.isThreadCorrected() || timeline.discardedPositions.contains(deliver.originalPosition()))
                 && result.tracksThread()
                 && !result.verdict().isEmpty()
                 && !disabledRules.contains(Rule.RULE_1_CORRECTED_DUPLICATE_RUNS_AGAIN);

@@ -35,6 +35,12 @@ final class Timeline {
     final Set<Long> discardedEmails = new HashSet<>();
     final Map<Integer, Long> trackedTimesMsByThread = new HashMap<>();
 
+    /** The deliveries that this replay has filtered again and discarded. */
+    final Set<Long> discardedPositions = new HashSet<>();
+
+    /** On the live timeline: the delivery that last tracked each thread. */
+    final Map<Integer, Long> trackingPositionsByThread = new HashMap<>();
+
     /** On the live timeline: the tracked threads whose time a cutover has set. */
     final Set<Integer> correctedThreads = new HashSet<>();
 

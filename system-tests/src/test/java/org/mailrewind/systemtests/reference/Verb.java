@@ -17,6 +17,7 @@ public sealed interface Verb {
      *
      * @param firstEmailId the email that this delivery repeats, or zero
      * @param isThreadCorrected the live mailbox tracked the header's thread with a time that a cutover had set
+     * @param originalPosition otherwise, the delivery that had tracked that thread live, or zero
      * @param liveOrdinals by folder, filled in when the verb first applies
      */
     record Deliver(
@@ -27,6 +28,7 @@ public sealed interface Verb {
             Filter.Result liveResult,
             Set<String> liveFolders,
             boolean isThreadCorrected,
+            long originalPosition,
             Map<String, Integer> liveOrdinals)
             implements Verb {}
 

@@ -341,6 +341,11 @@ public final class MailboxReplayer {
         }
 
         @Override
+        public boolean hasDiscardedOriginal() {
+            return repairedIds.hasDiscarded();
+        }
+
+        @Override
         public void ignoreRepeat(DeliveryOutline delivery) {
             Objects.requireNonNull(evaluator).removeLiveIds(delivery, RepairedIds.PERMANENT);
         }

@@ -149,19 +149,19 @@ final class RepairEvaluator {
                         && (testedFolders.stream()
                                         .anyMatch(name -> folderExists.test(name) != liveFolderExists.test(name))
                                 || duplicates.getTests().stream()
-                                        .anyMatch(test -> heldOnlyByCorrection(test, delivery)))
+                                        .anyMatch(test -> heldForMissingOriginal(test, delivery)))
                 ? adoptVerdict(verdict, 0, delivery, duplicates)
                 : delivery.getVerdict();
     }
 
-    /** Returns whether a test that fails on this timeline held live, for an id that an earlier cutover had added. */
-    private boolean heldOnlyByCorrection(DuplicateTest test, DeliveryOutline delivery) {
+    /** Returns whether a test that fails on this timeline held live, for an email that this timeline may lack. */
+    private boolean heldForMissingOriginal(DuplicateTest test, DeliveryOutline delivery) {
         TrackedId live = test.getDuplicate()
                 ? null
                 : new TrackedIdTable(mailbox)
                         .findLive(test.getIdHash(), delivery.getPosition(), delivery.getLastUndo());
         return live != null
-                && live.isCorrection()
+                && repairedIds.mayLackOriginal(live)
                 && DuplicateTests.isDuplicate(live.timeMs(), test.getWindowStartMs());
     }
 
@@ -225,7 +225,11 @@ final class RepairEvaluator {
                         filterUndo == 0
                                 ? reader.readFilterSource(delivery.getFilterVersion())
                                 : plan.getFilter(filterUndo).getSource());
-        return isUnfoundedDiscard ? delivery.getVerdict() : verdict;
+        Verdict adopted = isUnfoundedDiscard ? delivery.getVerdict() : verdict;
+        if (adopted.getTargetsCount() == 0 && plan.readsMailbox(mailbox.getShard(), delivery.getFilterVersion())) {
+            repairedIds.markDiscarded(delivery);
+        }
+        return adopted;
     }
 
     private void replaceIds(DeliveryOutline delivery, DuplicateTests duplicates, long endUndo) {

@@ -39,6 +39,7 @@ final class RepairedIds {
     /** The deliveries whose live rows do not count. */
     private final Long2LongMap endUndosByPosition = new Long2LongOpenHashMap(0);
 
+    private final LongSet discardedPositions = new LongOpenHashSet(0);
     private final Long2ObjectMap<ReplayedId> permanentIdsByHash = new Long2ObjectOpenHashMap<>(0);
     private final Long2ObjectMap<ReplayedId> temporaryIdsByHash = new Long2ObjectOpenHashMap<>(0);
 
@@ -68,6 +69,20 @@ final class RepairedIds {
             (endUndo == PERMANENT ? permanentIdsByHash : temporaryIdsByHash)
                     .put(hash, new ReplayedId(delivery.getPosition(), delivery.getTimeMs(), endUndo));
         }
+    }
+
+    /** Notes that the new run of {@code delivery} discards its email. */
+    void markDiscarded(DeliveryOutline delivery) {
+        discardedPositions.add(delivery.getPosition());
+    }
+
+    boolean hasDiscarded() {
+        return !discardedPositions.isEmpty();
+    }
+
+    /** Returns whether {@code row} may stand for an email that this timeline lacks. */
+    boolean mayLackOriginal(TrackedId row) {
+        return row.isCorrection() || discardedPositions.contains(row.position());
     }
 
     /** Returns whether the replay has left every delivery's ids as they were. */
@@ -102,7 +117,7 @@ final class RepairedIds {
     }
 
     long estimateSizeBytes() {
-        return (long) endUndosByPosition.size() * POSITION_SIZE_BYTES
+        return (long) (endUndosByPosition.size() + discardedPositions.size()) * POSITION_SIZE_BYTES
                 + (long) (permanentIdsByHash.size() + temporaryIdsByHash.size()) * ID_SIZE_BYTES;
     }
 
