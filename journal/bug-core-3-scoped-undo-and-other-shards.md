@@ -8,3 +8,7 @@
   that is created there meanwhile. A verification does the same.
 - **Cost:** for a domain, such a shard lists its accounts once on the apply thread.
 - **Test:** `ScopedRetentionTest`, which failed without the fix. Only `scoped_undo_refused_for_other_shard.py` covers the API's part; it exits with 0.
+- **Regression of this fix:** another independent tester (a model) found that a shard which had reclaimed a domain's only mailbox counted as out of
+  scope. `--domain --cancel-operation` then reported the deletion as cancelled and restored nothing. Such a shard now refuses a domain's repair that
+  cancels an operation or reverts an undo. `ScopedRetentionTest` failed without that check, and its domain case no longer reverts an undo.
+  `domain_undo_cancels_reclaimed_deletion.py` exits with 0.

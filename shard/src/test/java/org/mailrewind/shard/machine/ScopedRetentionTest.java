@@ -43,6 +43,7 @@ class ScopedRetentionTest extends ShardFixture {
     void shardWithoutAMailboxInScopeTakesEveryStep(boolean namesDomain) {
         if (namesDomain) {
             directive.getScopeBuilder().addDomains("other.example");
+            directive.getRepairBuilder().clearRevertedUndos();
         } else {
             directive.getScopeBuilder().addAddresses("bob@example.org");
         }
@@ -62,8 +63,24 @@ class ScopedRetentionTest extends ShardFixture {
     @Test
     void shardWithAMailboxInScopeRefuses() {
         directive.getScopeBuilder().addDomains("example.org");
+        directive.getRepairBuilder().clearRevertedUndos();
 
         assertThatThrownBy(() -> applyStep(UndoStep.UNDO_STEP_REWIND)).hasMessageContaining("older than the retained");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void domainRepairThatCanRestoreAReclaimedMailboxIsRefused(boolean isRevert) {
+        directive.getScopeBuilder().addDomains("other.example");
+        directive.getRepairBuilder().clearRevertedUndos();
+        applyStep(UndoStep.UNDO_STEP_REWIND);
+        if (isRevert) {
+            directive.getRepairBuilder().addRevertedUndos(1);
+        } else {
+            directive.getRepairBuilder().addCancelledOperations(1);
+        }
+
+        assertThatThrownBy(() -> applyStep(UndoStep.UNDO_STEP_REPLAY)).hasMessageContaining("reclaimed");
     }
 
     private UndoState applyStep(UndoStep step) {

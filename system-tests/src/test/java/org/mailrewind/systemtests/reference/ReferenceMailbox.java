@@ -158,7 +158,10 @@ public final class ReferenceMailbox {
                 filter,
                 result,
                 Set.copyOf(live.folders),
-                live.correctedThreads.contains(header.thread()), live.trackedTimesMsByThread.containsKey(header.thread()) ? live.trackingPositionsByThread.getOrDefault(header.thread(), 0L) : 0,
+                live.correctedThreads.contains(header.thread()),
+                live.trackedTimesMsByThread.containsKey(header.thread())
+                        ? live.trackingPositionsByThread.getOrDefault(header.thread(), 0L)
+                        : 0,
                 new HashMap<>());
         long position = addEntry(null, 0, verb, List.of()).position();
         live.rulesVersion = getLiveVersion();
@@ -322,7 +325,8 @@ public final class ReferenceMailbox {
                     disabledRules.contains(Rule.RULE_12_FORWARDED_VERBS) ? version : entry.getRulesVersion(version);
             if (entry.verb() instanceof Verb.Deliver deliver) {
                 Filter.Result result = filterDelivery(timeline, entry.position(), deliver, repairs);
-                boolean takesEffect = deliver.firstEmailId() == 0 || timeline.discardedEmails.contains(deliver.firstEmailId());
+                boolean takesEffect =
+                        deliver.firstEmailId() == 0 || timeline.discardedEmails.contains(deliver.firstEmailId());
                 // A delivery that keeps its live result also keeps its thread, so no later test differs for it.
                 if (takesEffect && result.verdict().isEmpty() && !result.equals(deliver.liveResult())) {
                     timeline.discardedPositions.add(entry.position());

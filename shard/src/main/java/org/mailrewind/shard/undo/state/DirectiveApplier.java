@@ -178,6 +178,9 @@ public final class DirectiveApplier {
         }
         Repair.Builder requested = directive.getRepair().toBuilder().clearSupersedingFilterVersion();
         if (resolved.getStartsLate()) {
+            if (mayRestoreUnlistedMailbox(directive)) {
+                throw createExpiredRefusal(directive.getUndo(), reader);
+            }
             requested.clearRevertedUndos();
         }
         Repair repair = requested.build();
@@ -205,6 +208,13 @@ public final class DirectiveApplier {
                                 ? supersedingVersion - 1
                                 : directive.getActiveFilter().getVersion())
                 .build();
+    }
+
+    /** A shard that has reclaimed a deleted mailbox no longer knows that the mailbox was in a domain of the scope. */
+    private static boolean mayRestoreUnlistedMailbox(UndoDirective directive) {
+        Repair repair = directive.getRepair();
+        return directive.getScope().getDomainsCount() > 0
+                && (repair.getCancelledOperationsCount() > 0 || repair.getRevertedUndosCount() > 0);
     }
 
     private static long resolveOrClamp(Point point, ShardTransaction transaction) {
