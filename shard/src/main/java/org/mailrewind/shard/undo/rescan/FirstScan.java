@@ -15,7 +15,6 @@ import org.mailrewind.mime.HeaderField;
  * @param score the total as {@code X-Spamd-Result} prints it; empty if the field is absent
  * @param spamFieldName the name of the field with which the milter marked the email as spam; empty if there is none
  * @param hasAmbiguousSpamField whether the last field can be either the sender's or the milter's {@code spam_header}
- * @param hasUpstreamStatus whether another scanner wrote an {@code X-Spam-Status} field
  */
 record FirstScan(
         String action,
@@ -23,8 +22,7 @@ record FirstScan(
         Map<String, Double> scoresBySymbol,
         String spamFieldName,
         String spamFieldValue,
-        boolean hasAmbiguousSpamField,
-        boolean hasUpstreamStatus) {
+        boolean hasAmbiguousSpamField) {
     static final String DEFAULT_SPAM_FIELD = "X-Spam";
 
     /** rspamd's symbol for a field with which an upstream scanner marked the email as spam. */
@@ -70,8 +68,7 @@ record FirstScan(
                 parseSymbols(result),
                 spamField == null ? "" : spamField.getName(),
                 spamField == null ? "" : spamField.getValue(),
-                action.isEmpty() && score.isEmpty() && spamField == null && lastField != null && isYes(lastField),
-                header.streamFields("X-Spam-Status").anyMatch(field -> !isRspamdStatus(field, score)));
+                action.isEmpty() && score.isEmpty() && spamField == null && lastField != null && isYes(lastField));
     }
 
     boolean hasResult() {
@@ -82,18 +79,19 @@ record FirstScan(
         return action.isEmpty() ? !spamFieldName.isEmpty() : RspamdReply.SPAM_ACTIONS.contains(action);
     }
 
-    /** Returns whether the first scan added {@code field}, rather than the sender or an upstream scanner. */
+    /** Returns whether the header shows that the first scan added {@code field}. A reply can name further fields. */
     boolean isOwnField(HeaderField field) {
         if (hasRspamdName(field) || field.hasName(DEFAULT_SPAM_FIELD) || field.hasName(spamFieldName)) {
             return true;
         }
+        if (!hasResult()) {
+            return false;
+        }
         if (field.hasName("X-Spam-Status")) {
-            return isRspamdStatus(field, score);
+            Matcher status = RSPAMD_STATUS.matcher(field.getValue());
+            return status.matches() && score.equals(status.group(1));
         }
-        if (field.hasName("X-Spam-Level")) {
-            return !hasUpstreamStatus;
-        }
-        return isSpamFlag(field) && isSpam() && hasResult() && !scoresBySymbol.containsKey(UPSTREAM_FLAG_SYMBOL);
+        return field.hasName("X-Spam-Level") && field.unfoldValue().getLength() == (int) Double.parseDouble(score);
     }
 
     /** Returns whether {@code field} triggers {@link #UPSTREAM_FLAG_SYMBOL}. */
@@ -108,11 +106,6 @@ record FirstScan(
 
     private static boolean isYes(HeaderField field) {
         return field.unfoldValue().getLength() == 3 && field.getValue().equals("Yes");
-    }
-
-    private static boolean isRspamdStatus(HeaderField field, String score) {
-        Matcher status = RSPAMD_STATUS.matcher(field.getValue());
-        return status.matches() && (score.isEmpty() || score.equals(status.group(1)));
     }
 
     private static Map<String, Double> parseSymbols(String result) {

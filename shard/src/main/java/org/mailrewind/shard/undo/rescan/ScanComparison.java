@@ -78,14 +78,15 @@ final class ScanComparison {
                 !selectSymbols(first.scoresBySymbol(), "FORGED_RECIPIENTS\\w*").isEmpty();
         boolean isForged =
                 !selectSymbols(reply.scoresBySymbol(), "FORGED_RECIPIENTS\\w*").isEmpty();
-        if (first.hasResult() && (isForged ? !wasForged : wasForged && isFullScan())) {
+        if (first.hasResult() && (isForged ? !wasForged && !first.isSpam() : wasForged && isFullScan())) {
             throw new UnknownInputException("only one of the scans found FORGED_RECIPIENTS");
         }
     }
 
-    /** An allow list ends a scan early, and then the absence of a symbol says nothing about the input. */
+    /** An allow list or a score above the highest threshold ends a scan early. An absent symbol then says nothing. */
     private boolean isFullScan() {
-        return !selectSymbols(reply.scoresBySymbol(), RELAY_COUNT_SYMBOLS).isEmpty();
+        return !reply.isSpam()
+                && !selectSymbols(reply.scoresBySymbol(), RELAY_COUNT_SYMBOLS).isEmpty();
     }
 
     private boolean hasSymbol(String symbol) {

@@ -140,6 +140,26 @@ class RescannerTest {
                 .hasMessageContaining("exempt");
     }
 
+    @ParameterizedTest
+    @CsvSource({"X-Spam-Flag: YES|", "X-Spam-Level: ********|", "'X-Spam-Status: Yes, score=12.00|'"})
+    void upstreamFieldStaysAlthoughTheFirstScanEndedBeforeScoringIt(String upstream) throws Exception {
+        assertThat(rescan(upstream + RESULT + "FAULTY(7.00)[]|X-Spam: Yes||", HAM))
+                .isEqualTo(upstream + "|");
+    }
+
+    @Test
+    void levelAndStatusWithTheFirstScoreAreRemoved() throws Exception {
+        assertThat(rescan("A: b|" + RESULT + "|X-Spam-Level: *****|X-Spam-Status: No, score=5.50||", HAM))
+                .isEqualTo("A: b||");
+    }
+
+    @Test
+    void symbolThatASpamScanMayHaveSkippedIsNoDifference() throws Exception {
+        String reply = "{'action': 'no action', 'symbols': {'FORGED_RECIPIENTS': {'score': 2}}}";
+        assertThat(rescan("A: b|" + RESULT + "FAULTY(7.00)[]|X-Spam: Yes||", reply))
+                .isEqualTo("A: b||");
+    }
+
     private String getPostedContent() {
         return requests.getLast().content().toStringUtf8().replace("\r\n", "|");
     }

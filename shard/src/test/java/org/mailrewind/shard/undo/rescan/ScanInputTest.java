@@ -41,7 +41,7 @@ class ScanInputTest {
                 x-spam: Yes\r
                 Received: from helo (host [192.0.2.1])\r
                 \t(Authenticated sender: bob) by mx (Postfix) with ESMTPSA\r
-                X-Spamd-Result: default;\r
+                X-Spamd-Result: default: False [9.00 / 6.00];\r
                 \tBAD(9.00)[]\r
                 X-Spam-Status: Yes, score=9.00\r
                 X-Rspamd-Server: mx\r
