@@ -268,23 +268,26 @@ public final class MaildirExporter {
 
     /** Records which files are current. It runs last, so an interrupted export leaves the previous one's record. */
     private static void writeUidLists(Path root, Map<Path, ExportedFolder> foldersByDirectory) throws IOException {
-        Set<String> currentEmailIds = foldersByDirectory.values().stream()
-                .flatMap(folder -> folder.uidsByBaseName().keySet().stream())
+        Map<Path, Set<String>> currentBaseNames = new HashMap<>();
+        foldersByDirectory.forEach((directory, folder) ->
+                currentBaseNames.put(directory, folder.uidsByBaseName().keySet()));
+        Set<String> currentEmailIds = currentBaseNames.values().stream()
+                .flatMap(Set::stream)
                 .map(baseName ->
                         requireNonNull(MaildirFormat.findExportedName(baseName)).emailId())
                 .collect(Collectors.toSet());
         createSubdirectories(root);
         Set<Path> directories = new TreeSet<>(foldersByDirectory.keySet());
         directories.addAll(listExportedDirectories(root));
+        Map<Path, Set<String>> deletedLists = new HashMap<>();
+        for (Path directory : directories) {
+            deletedLists.put(directory, listDeletedBaseNames(directory, currentEmailIds));
+        }
+        SupersededFiles.removeSuperseded(deletedLists, currentBaseNames);
         for (Path directory : directories) {
             createSubdirectories(directory);
             ExportedFolder folder = foldersByDirectory.get(directory);
-            Set<String> deletedBaseNames = new TreeSet<>(readListedBaseNames(directory));
-            deletedBaseNames.addAll(MaildirFormat.readControlFile(directory.resolve(MaildirFormat.DELETED_LIST_FILE)));
-            deletedBaseNames.removeIf(baseName -> {
-                MaildirFormat.ExportedName name = MaildirFormat.findExportedName(baseName);
-                return name == null || currentEmailIds.contains(name.emailId());
-            });
+            Set<String> deletedBaseNames = requireNonNull(deletedLists.get(directory));
             try (MaildirWriter writer = new MaildirWriter(directory, 0)) {
                 writer.deleteTemporaryMessages();
                 writer.writeLinesIfAny(MaildirFormat.DELETED_LIST_FILE, List.copyOf(deletedBaseNames));
@@ -294,6 +297,16 @@ public final class MaildirExporter {
                 writer.writeControlFile(MaildirFormat.UID_LIST_FILE, formatUidList(directory, folder));
             }
         }
+    }
+
+    private static Set<String> listDeletedBaseNames(Path directory, Set<String> currentEmailIds) throws IOException {
+        Set<String> baseNames = new TreeSet<>(readListedBaseNames(directory));
+        baseNames.addAll(MaildirFormat.readControlFile(directory.resolve(MaildirFormat.DELETED_LIST_FILE)));
+        baseNames.removeIf(baseName -> {
+            MaildirFormat.ExportedName name = MaildirFormat.findExportedName(baseName);
+            return name == null || currentEmailIds.contains(name.emailId());
+        });
+        return baseNames;
     }
 
     /** A removed folder keeps only the header of its list. */

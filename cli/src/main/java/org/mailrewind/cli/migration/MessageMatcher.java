@@ -71,28 +71,48 @@ final class MessageMatcher {
 
     /**
      * Here an email is its bytes and date, which a restoration keeps although it changes the id. One file represents it,
-     * or all the copies that the mailbox held when it was deleted.
+     * or all the copies that the mailbox held when it was deleted, whatever their ids.
      */
     private static Set<Message> findSuperseded(List<Source> sources, Map<Item, String> storedDigests) {
-        Set<Key> storedEmails = new HashSet<>();
-        storedDigests.forEach((item, digest) -> storedEmails.add(new Key(item.dateSeconds(), digest)));
-        Map<Key, Message> representatives = new HashMap<>();
-        Set<Message> superseded = new HashSet<>();
-        for (Source source : sources.stream()
+        Map<Key, List<String>> storedFoldersByEmail = new HashMap<>();
+        storedDigests.forEach((item, digest) -> storedFoldersByEmail
+                .computeIfAbsent(new Key(item.dateSeconds(), digest), _ -> new ArrayList<>(1))
+                .add(item.folder()));
+        Set<Message> superseded = sources.stream()
+                .map(Source::message)
+                .filter(message -> message.origin().isOutdated())
+                .collect(Collectors.toCollection(HashSet::new));
+        sources.stream()
                 .sorted(Comparator.comparing(source -> source.message().origin()))
-                .toList()) {
-            Message message = source.message();
-            Key email = new Key(source.item().dateSeconds(), source.digest());
-            Message first = representatives.putIfAbsent(email, message);
-            boolean isMissingCopy = first == null
-                    || (first.origin() == Origin.DELETED_EXPORT
-                            && message.origin() == Origin.DELETED_EXPORT
-                            && Objects.equals(first.exportedEmailId(), message.exportedEmailId()));
-            if (message.origin().isOutdated() && (storedEmails.contains(email) || !isMissingCopy)) {
-                superseded.add(message);
+                .collect(Collectors.groupingBy(source -> new Key(source.item().dateSeconds(), source.digest())))
+                .forEach((email, files) -> findMissingFiles(files, storedFoldersByEmail.getOrDefault(email, List.of()))
+                        .forEach(file -> superseded.remove(file.message())));
+        return superseded;
+    }
+
+    /**
+     * Returns the outdated files of one email that the import must store.
+     *
+     * @param files ordered by origin
+     * @param storedFolders the folder of each stored copy, which stands for one file: of its own folder if there is one
+     */
+    private static List<Source> findMissingFiles(List<Source> files, List<String> storedFolders) {
+        List<Source> representatives = switch (files.getFirst().message().origin()) {
+            case MBOX, MAILDIR -> List.of();
+            case DELETED_EXPORT ->
+                files.stream()
+                        .filter(file -> file.message().origin() == Origin.DELETED_EXPORT)
+                        .toList();
+            case STALE_EXPORT -> files.subList(0, 1);
+        };
+        List<String> unpairedFolders = new ArrayList<>(storedFolders);
+        List<Source> unpairedFiles = new ArrayList<>();
+        for (Source file : representatives) {
+            if (!unpairedFolders.remove(file.item().folder())) {
+                unpairedFiles.add(file);
             }
         }
-        return superseded;
+        return unpairedFiles.stream().skip(unpairedFolders.size()).toList();
     }
 
     private static Map<Message, Deque<Message>> findPairedCopies(List<Source> sources, Set<Message> paired) {
