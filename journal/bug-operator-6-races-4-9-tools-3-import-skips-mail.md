@@ -10,8 +10,8 @@
 | Every leading email with an `X-IMAP` field was skipped | Each passed for the folder's pseudo-message | Only the first entry, with two numbers and no `Received` field, and with a warning |
 | Files and folders behind broken symbolic links were skipped | `isRegularFile` and `isDirectory` hide errors | They are listed as failures |
 
-**Cost.** The source ids of Maildir and Takeout messages have changed. A message that an earlier release imported within the
-last 7 days, and that the user has since moved, is stored again by a rerun.
+**Cost.** The source ids of Maildir and Takeout messages have changed. At first that duplicated mail after an upgrade;
+see [backup-3](bug-backup-3-import-rerun-after-upgrade.md).
 
 **Tests.** `BackupIT.importStoresOtherBytesUnderAKnownFileName`. `SourceReadersTest`:
 `anMboxSourceIdIgnoresExactlyTheStateFields`, `onlyAFirstEntryWithCountersIsAPseudoMessage`,

@@ -202,6 +202,7 @@ paths:
       parameters:
         - {name: folder, in: query, required: true, schema: {type: string}}
         - {name: source_id, in: query, required: true, schema: {type: string}, description: Identifies the message in its source}
+        - {name: previous_source_id, in: query, schema: {type: string}, description: The `source_id` of an earlier release. It marks a repeat only if the email that was stored under it has the same bytes.}
         - {name: flags, in: query, schema: {type: string}, description: "IMAP flags, separated by spaces"}
         - {name: internal_date, in: query, schema: {type: string}}
         - {name: uid, in: query, schema: {type: integer, maximum: 4000000000}}

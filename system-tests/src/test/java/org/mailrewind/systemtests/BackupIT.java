@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -293,6 +294,105 @@ class BackupIT {
             importBackup(address);
             assertThat(describeMessages(address)).containsExactlyInAnyOrderElementsOf(expected);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreReturnsEachAppendedCopy(boolean interrupts) throws Exception {
+        for (String folder : List.of("Invoices", "Taxes")) {
+            runImap("CREATE " + folder);
+            append(folder + " \"01-Jan-2020 00:00:00 +0000\"", createEmail("invoice"));
+        }
+        List<String> expected = describeMessages(address);
+        exportMailbox();
+        runImap("DELETE Invoices", "DELETE Taxes");
+        exportMailbox();
+        if (interrupts) {
+            AtomicInteger uploadCount = new AtomicInteger();
+            hook = request -> request.matches("POST .*/messages.*") && uploadCount.incrementAndGet() == 2
+                    ? Fault.REFUSAL
+                    : Fault.NONE;
+            assertThatThrownBy(() -> importBackup(address)).hasMessageContaining("500");
+        }
+
+        importBackup(address);
+
+        assertThat(describeMessages(address)).isEqualTo(expected);
+        runImap("RENAME Taxes Old");
+        assertThat(importBackup(address).path("imported").asInt()).isZero();
+    }
+
+    @Test
+    void secondRestoreUsesTheNewestFile() throws Exception {
+        append("INBOX", createEmail("invoice"));
+        exportMailbox();
+        runImap("SELECT INBOX", "STORE 1 +FLAGS (\\Deleted)", "CLOSE");
+        exportMailbox();
+        importBackup(address);
+        runImap("CREATE Taxes", "SELECT INBOX", "STORE 1 +FLAGS (\\Flagged)", "MOVE 1 Taxes");
+        List<String> expected = describeMessages(address);
+        exportMailbox();
+        runImap("DELETE Taxes");
+        exportMailbox();
+
+        importBackup(address);
+
+        assertThat(describeMessages(address)).isEqualTo(expected);
+    }
+
+    @Test
+    void backupWithARenamedFolderUnderBothNamesDoesNotReuseUids() throws Exception {
+        runImap("CREATE Work");
+        append("Work", createEmail("exported"));
+        exportMailbox();
+        String uidList = Files.readString(backup.resolve(".Work/dovecot-uidlist"));
+        append("Work", createEmail("later"));
+        Map<String, String> contentsByUid = new HashMap<>();
+        checkUidsAreUnique(contentsByUid);
+        runImap("RENAME Work Old");
+        exportMailbox();
+        // Release 0.2.0 leaves the directory of the previous name unchanged.
+        writeSourceFile(".Work/dovecot-uidlist", uidList);
+        Files.delete(backup.resolve(".Work/mailrewind-removed"));
+
+        importBackup(address);
+
+        append("Work", createEmail("other"));
+        checkUidsAreUnique(contentsByUid);
+    }
+
+    @Test
+    void importRecognizesMovedMailByTheSourceIdOfRelease02() throws Exception {
+        String labelled = "X-Gmail-Labels: Inbox\r\n" + createEmail("takeout");
+        String large = createEmail("large") + "several chunks\r\n".repeat(150_000);
+        Map<String, String> emailsBySourceId = Map.of(
+                "maildir:1",
+                large,
+                "maildir:2",
+                createEmail("changed"),
+                "mbox:" + DigestUtils.sha256Hex(labelled) + ":1",
+                labelled);
+        for (Map.Entry<String, String> entry : emailsBySourceId.entrySet()) {
+            directClient.uploadEmail(
+                    Resource.of("mailboxes", address, "messages")
+                            .with("folder", "INBOX")
+                            .with("source_id", entry.getKey()),
+                    entry.getValue().getBytes(ISO_8859_1));
+        }
+        runImap("SELECT INBOX", "MOVE 1:* Archive");
+        String changed = createEmail("changed").replace("body", "text");
+        writeSourceFile("cur/1", large);
+        writeSourceFile("cur/2", changed);
+        writeSourceFile("mbox", "From a Mon Jan  4 10:00:00 2021\r\n" + labelled + "\r\n");
+
+        importBackup(address);
+        new Importer(proxiedClient, address, createProgressBar())
+                .importFolders(List.of(MboxReader.readFolder(backup.resolve("mbox"), "INBOX")));
+
+        assertThat(listMessages(address))
+                .filteredOn(message -> message.folder().equals("INBOX"))
+                .extracting(Message::content)
+                .containsExactly(changed);
     }
 
     private List<String> describeMessages(String mailbox) throws Exception {

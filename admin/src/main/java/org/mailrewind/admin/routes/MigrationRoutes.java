@@ -123,12 +123,14 @@ public final class MigrationRoutes {
     private JsonNode importMessage(Request request) throws InterruptedException {
         String address = MailboxRoutes.getAddress(backend, request);
         String folder = FolderNames.validate(request.getParameter("folder"));
-        String source = folder + "\n" + request.getParameter("source_id");
-        AppendEmail.Builder append = AppendEmail.newBuilder()
-                .setFolder(folder)
-                .setImportOptions(ImportOptions.newBuilder()
-                        .setFingerprint(ByteString.copyFrom(DigestUtils.sha256(source)))
-                        .setUid((int) request.getNumber("uid", 0, FolderNames.MAX_IMPORTED_UID)));
+        ImportOptions.Builder options = ImportOptions.newBuilder()
+                .setFingerprint(computeFingerprint(folder, request.getParameter("source_id")))
+                .setUid((int) request.getNumber("uid", 0, FolderNames.MAX_IMPORTED_UID));
+        request.findParameter("previous_source_id")
+                .ifPresent(sourceId -> options.setPreviousFingerprint(computeFingerprint(folder, sourceId))
+                        .setEmailDigest(ByteString.copyFrom(DigestUtils.digest(
+                                DigestUtils.getSha256Digest(), request.body().asReadOnlyByteBuffer()))));
+        AppendEmail.Builder append = AppendEmail.newBuilder().setFolder(folder).setImportOptions(options);
         request.findParameter("flags")
                 .ifPresent(flags ->
                         append.setFlags(Flags.parse(List.of(flags.strip().split(" +")))));
@@ -149,6 +151,10 @@ public final class MigrationRoutes {
                 .put(
                         "uid",
                         uids.stream().findFirst().map(Integer::toUnsignedLong).orElse(null));
+    }
+
+    private static ByteString computeFingerprint(String folder, String sourceId) {
+        return ByteString.copyFrom(DigestUtils.sha256(folder + "\n" + sourceId));
     }
 
     /** Lists a folder for an import, or with {@code uids} those messages and the digests of their emails. */

@@ -70,7 +70,7 @@ public final class Importer {
                 .map(folder -> folder.path("name").asText())
                 .collect(Collectors.toSet());
         Matches matches = MessageMatcher.matchMessages(folders, usedFolders, inventory);
-        Set<Long> renamedUidValidities = findRenamedUidValidities(mailbox, folders);
+        Set<String> renamedFolders = findRenamedFolders(mailbox, folders);
         int folderCount = 0;
         for (SourceFolder folder : folders) {
             if (folder.kind() == SourceFolder.Kind.UNREADABLE) {
@@ -85,7 +85,7 @@ public final class Importer {
             if (folder.kind() == SourceFolder.Kind.SUBSCRIPTION) {
                 importSubscription(folder.name());
             } else if (folder.kind() == SourceFolder.Kind.PRESENT || !messages.isEmpty()) {
-                importFolder(folder, messages, selectUidValidity(folder, renamedUidValidities), matches);
+                importFolder(folder, messages, selectUidValidity(folder, renamedFolders), matches);
                 folderCount++;
             }
         }
@@ -99,28 +99,39 @@ public final class Importer {
     }
 
     /**
-     * Returns the UIDVALIDITY of each folder of the destination that the source has under no such name. If the source has
-     * that value, the folder has been renamed, and may have used further UIDs under its old name.
+     * Returns the names of the source's folders whose UIDVALIDITY the destination has under another name. Such a folder
+     * has been renamed, and may have used further UIDs under its old name. If the source has the value under both names,
+     * another server has given it to two folders, whereas an export may have kept the directory of the old name.
      */
-    private static Set<Long> findRenamedUidValidities(JsonNode mailbox, List<SourceFolder> folders) {
+    private static Set<String> findRenamedFolders(JsonNode mailbox, List<SourceFolder> folders) {
+        List<SourceFolder.Message> messages =
+                folders.stream().flatMap(folder -> folder.messages().stream()).toList();
+        boolean mayBeExport =
+                messages.isEmpty() || messages.stream().anyMatch(message -> message.exportedEmailId() != null);
         Map<String, Long> sourceValues = new HashMap<>();
         folders.forEach(folder -> sourceValues.merge(folder.name(), folder.uidValidity(), Math::max));
-        Set<Long> values = new HashSet<>();
+        Set<Long> renamedValues = new HashSet<>();
+        Set<String> names = new HashSet<>(sourceValues.keySet());
         for (JsonNode folder : mailbox.path("folders")) {
             String name = folder.path("name").asText();
             long uidValidity = folder.path("uid_validity").asLong();
-            if (!FolderNames.isPermanent(name) && sourceValues.getOrDefault(name, 0L) != uidValidity) {
-                values.add(uidValidity);
+            boolean isInSource = sourceValues.getOrDefault(name, 0L) == uidValidity;
+            if (isInSource) {
+                names.remove(name);
+            }
+            if (!FolderNames.isPermanent(name) && (mayBeExport || !isInSource)) {
+                renamedValues.add(uidValidity);
             }
         }
-        return values;
+        names.removeIf(name -> FolderNames.isPermanent(name) || !renamedValues.contains(sourceValues.get(name)));
+        return names;
     }
 
     /** Returns the UIDVALIDITY to request, or 0 if the folder must not keep its UIDs. */
-    private static long selectUidValidity(SourceFolder folder, Set<Long> renamedUidValidities) {
-        boolean renamed =
-                !FolderNames.isPermanent(folder.name()) && renamedUidValidities.contains(folder.uidValidity());
-        return renamed || folder.uidNext() > FolderNames.MAX_IMPORTED_UID ? 0 : folder.uidValidity();
+    private static long selectUidValidity(SourceFolder folder, Set<String> renamedFolders) {
+        return renamedFolders.contains(folder.name()) || folder.uidNext() > FolderNames.MAX_IMPORTED_UID
+                ? 0
+                : folder.uidValidity();
     }
 
     private void importSubscription(String name) throws IOException, InterruptedException {
@@ -220,6 +231,9 @@ public final class Importer {
         Resource resource = Resource.of("mailboxes", address, "messages")
                 .with("folder", folder.name())
                 .with("source_id", sourceId)
+                .with(
+                        "previous_source_id",
+                        sourceId.equals(message.previousSourceId()) ? null : message.previousSourceId())
                 .with("flags", message.flags().isEmpty() ? null : String.join(" ", message.flags()))
                 .with("internal_date", message.internalDate().truncatedTo(ChronoUnit.SECONDS))
                 .with("uid", uid == 0 ? null : uid);

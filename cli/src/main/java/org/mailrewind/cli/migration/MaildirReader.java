@@ -121,9 +121,11 @@ public final class MaildirReader {
                     throw e;
                 };
             }
+            String sourceId = "maildir:" + baseName;
             messages.add(new SourceFolder.Message(
                     origin,
-                    "maildir:" + baseName,
+                    sourceId,
+                    sourceId,
                     file.toString(),
                     uid,
                     exported == null ? null : exported.emailId(),

@@ -52,6 +52,10 @@ public final class MboxReader {
             entry(12, List.of("NZST")),
             entry(13, List.of("NZDT")));
 
+    /** The lines that release 0.2.0 left out of an email's identity. */
+    private static final Pattern PREVIOUS_STATE_LINES = Pattern.compile(
+            "(?mi)^(?:(?:X-)?Status|X-Keywords|X-UID|X-IMAPbase|X-Mozilla-(?:Status2?|Keys)|Content-Length|Lines):.*\r\n");
+
     private static final Pattern FIELD_BOUNDARY = Pattern.compile("(?<=\n)(?![ \t])");
     private static final Pattern TRAILING_ZONE = Pattern.compile(" +([A-Z]{2,5})\\s*");
 
@@ -70,6 +74,7 @@ public final class MboxReader {
         Instant fileTime = Files.getLastModifiedTime(file).toInstant();
         List<SourceFolder.Message> messages = new ArrayList<>();
         Map<String, Integer> copyCounts = new HashMap<>();
+        Map<String, Integer> previousCopyCounts = new HashMap<>();
         List<String> warnings = new ArrayList<>();
         boolean hasLabels = false;
         List<MboxFile.Entry> entries = mbox.listEntries();
@@ -82,7 +87,6 @@ public final class MboxReader {
                 continue;
             }
             hasLabels |= headers.findFirst(MboxFlags.LABELS_FIELD) != null;
-            String digest = computeIdentity(email);
             List<String> losses = new ArrayList<>();
             List<String> flags = MboxFlags.parse(headers, losses);
             Instant date = parseSeparatorDate(entry.separator(), losses)
@@ -90,7 +94,8 @@ public final class MboxReader {
                     .orElse(fileTime);
             messages.add(new SourceFolder.Message(
                     SourceFolder.Origin.MBOX,
-                    "mbox:" + digest + ":" + copyCounts.merge(digest, 1, Integer::sum),
+                    createSourceId(computeIdentity(email), copyCounts),
+                    createSourceId(computePreviousIdentity(email), previousCopyCounts),
                     file + ", message " + (messages.size() + 1),
                     0,
                     null,
@@ -129,6 +134,17 @@ public final class MboxReader {
     private static boolean isPseudoMessage(HeaderBlock headers) {
         String counters = headers.findText("X-IMAP");
         return counters != null && FOLDER_COUNTERS.matcher(counters).matches() && headers.findFirst("Received") == null;
+    }
+
+    private static String createSourceId(String digest, Map<String, Integer> copyCounts) {
+        return "mbox:" + digest + ":" + copyCounts.merge(digest, 1, Integer::sum);
+    }
+
+    private static String computePreviousIdentity(byte[] email) {
+        return DigestUtils.sha256Hex(PREVIOUS_STATE_LINES
+                .matcher(new String(email, ISO_8859_1))
+                .replaceAll("")
+                .getBytes(ISO_8859_1));
     }
 
     /** Returns the digest of {@code email} without the header fields that hold a mail client's state. */

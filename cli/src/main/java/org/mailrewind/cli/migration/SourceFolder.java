@@ -49,6 +49,7 @@ public record SourceFolder(
      * A message to import.
      *
      * @param sourceId identifies the message within its folder on every run, whatever happens to its flags
+     * @param previousSourceId the source id under which release 0.2.0 imported the message
      * @param location names the message in an error
      * @param uid 0 if it has none
      * @param exportedEmailId the id of its email, if {@code mailbox export} wrote the message
@@ -57,6 +58,7 @@ public record SourceFolder(
     public record Message(
             Origin origin,
             String sourceId,
+            String previousSourceId,
             String location,
             long uid,
             @Nullable String exportedEmailId,

@@ -1,8 +1,10 @@
 package org.mailrewind.shard.machine;
 
 import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Objects;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.proto.AppendEmail;
@@ -10,6 +12,7 @@ import org.mailrewind.client.proto.CompleteDelivery;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
 import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.ImportOptions;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Placed;
 import org.mailrewind.mime.HeaderBlock;
@@ -168,11 +171,31 @@ public final class EmailCommands {
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) folder.getUidValidity());
         DuplicateRecord imported =
                 findDuplicate(mailbox, request.getImportOptions().getFingerprint());
-        if (imported == null || canImportAgain(imported.emailId())) {
+        if ((imported == null || canImportAgain(imported.emailId()))
+                && !isPreviouslyImported(request.getImportOptions())) {
             placed.addUids(
                     (int) appendEmail(request, getSummary(command), folder).uid());
         }
         return MailboxResponse.newBuilder().setPlaced(placed).build();
+    }
+
+    /** An earlier release's fingerprint does not cover all bytes, so it may belong to another email. */
+    private boolean isPreviouslyImported(ImportOptions options) {
+        DuplicateRecord imported = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
+                ? findDuplicate(mailbox, options.getPreviousFingerprint())
+                : null;
+        if (imported == null || canImportAgain(imported.emailId())) {
+            return false;
+        }
+        StoredEmail email = mailbox.getEmails().get(imported.emailId());
+        MessageDigest digest = DigestUtils.getSha256Digest();
+        for (int start = 0; start < email.sizeBytes(); start += EmailUploader.CHUNK_SIZE_BYTES) {
+            int end = Math.min(email.sizeBytes(), start + EmailUploader.CHUNK_SIZE_BYTES);
+            digest.update(mailbox.getEmails()
+                    .read(imported.emailId(), email, start, end)
+                    .asReadOnlyByteBuffer());
+        }
+        return options.getEmailDigest().equals(ByteString.copyFrom(digest.digest()));
     }
 
     /** An imported email is stored again once no folder holds it. */
