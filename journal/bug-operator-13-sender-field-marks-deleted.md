@@ -9,6 +9,7 @@
 **Fix.** Thunderbird's or Takeout's field alone counts if it precedes every `Received` field. Otherwise the last `Status`
 and `X-Status` count whose values a client would write, and a lower `X-Mozilla-Status` cannot set `\Deleted`. A sender's
 exact `X-Status: D` in a file of mutt or Dovecot cannot be told from the client's. No cost.
+This rule caused [backup-8](bug-backup-8-stale-thunderbird-field.md), whose fix narrows it.
 
 **Test.** `SourceReadersTest.onlyTheMailClientsFieldsSetFlags`.
 It failed without the fix, and the tester's script now exits with 0.

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.mailrewind.imap.syntax.ModifiedUtf7;
@@ -42,7 +43,7 @@ final class MboxFlags {
 
     /** Adds the keywords that it cannot keep to {@code losses}. */
     static List<String> parse(HeaderBlock headers, Collection<String> losses) {
-        List<String> labels = LABEL.matcher(getText(headers, LABELS_FIELD))
+        List<String> labels = LABEL.matcher(findLabels(headers).orElse(""))
                 .results()
                 .map(label -> Objects.requireNonNullElse(label.group(1), label.group())
                         .strip())
@@ -73,9 +74,18 @@ final class MboxFlags {
                 .toList();
     }
 
+    /** Returns the value of Takeout's labels field. One below a Received field is the sender's, and is ignored. */
+    static Optional<String> findLabels(HeaderBlock headers) {
+        return headers.streamFields()
+                .takeWhile(field -> !field.hasName("Received"))
+                .filter(field -> field.hasName(LABELS_FIELD))
+                .findFirst()
+                .map(HeaderField::decodeText);
+    }
+
     /**
-     * Thunderbird and Takeout put their field above the email's own, where it alone counts. The other programs append
-     * theirs, or replace the sender's.
+     * Thunderbird and Takeout put their field above the email's own, where it alone counts unless Dovecot or mutt has
+     * also stored the email. Those programs append their fields, or replace the sender's.
      */
     private static int parseSystemBits(HeaderBlock headers, int labelBits) {
         String mozillaStatus = getText(headers, MOZILLA_FIELD);
@@ -87,13 +97,25 @@ final class MboxFlags {
                         || (hasMozillaStatus && field.hasName(MOZILLA_FIELD)))
                 .findFirst()
                 .orElse(null);
-        if (first != null && !first.hasName("Received")) {
-            return first.hasName(LABELS_FIELD) ? labelBits : mozillaBits;
+        int statusBits = parseStatusBits(headers, "Status") | parseStatusBits(headers, "X-Status");
+        if (first == null || first.hasName("Received")) {
+            return statusBits | (mozillaBits & ~Flags.DELETED);
         }
-        return parseStatusBits(headers, "Status")
-                | parseStatusBits(headers, "X-Status")
-                | labelBits
-                | (mozillaBits & ~Flags.DELETED);
+        int leadingBits = first.hasName(LABELS_FIELD) ? labelBits : mozillaBits;
+        if (!hasDovecotOrMuttFields(headers)) {
+            return leadingBits;
+        }
+        // The header does not show which program wrote last, so DELETED requires both.
+        return ((leadingBits | statusBits) & ~Flags.DELETED) | (leadingBits & statusBits);
+    }
+
+    /** Dovecot writes X-UID, and mutt writes Content-Length with its Status and X-Status. */
+    private static boolean hasDovecotOrMuttFields(HeaderBlock headers) {
+        return headers.findFirst("X-UID") != null
+                || (headers.findFirst("Content-Length") != null
+                        && Stream.of("Status", "X-Status")
+                                .flatMap(headers::streamFields)
+                                .anyMatch(MboxFlags::isStateField));
     }
 
     private static int parseStatusBits(HeaderBlock headers, String name) {

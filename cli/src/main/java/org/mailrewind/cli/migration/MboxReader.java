@@ -86,7 +86,7 @@ public final class MboxReader {
                 warnings.add("the first entry of " + file + " is skipped, because it holds only the folder's counters");
                 continue;
             }
-            hasLabels |= headers.findFirst(MboxFlags.LABELS_FIELD) != null;
+            hasLabels |= MboxFlags.findLabels(headers).isPresent();
             List<String> losses = new ArrayList<>();
             List<String> flags = MboxFlags.parse(headers, losses);
             Instant date = parseSeparatorDate(entry.separator(), losses)

@@ -248,6 +248,15 @@ class SourceReadersTest {
                 "Status: APPROVED; X-Status: DATA; Status: R | \\Seen",
                 "X-Keywords: \\Deleted | ''",
                 "Status: O; X-Status: D | \\Deleted",
+                "X-Mozilla-Status: 0000; Received: by a; X-UID: 4; Status: RO; X-Status: A | \\Seen \\Answered",
+                "X-Mozilla-Status: 0000; Status: RO; Content-Length: 5 | \\Seen",
+                "X-Gmail-Labels: Unread; X-UID: 4; X-Status: F | \\Flagged",
+                "X-Mozilla-Status: 0008; X-UID: 4; Status: O | ''",
+                "X-Mozilla-Status: 0001; X-UID: 4; X-Status: D | \\Seen",
+                "X-Mozilla-Status: 0008; X-UID: 4; X-Status: D | \\Deleted",
+                "X-Mozilla-Status: 0008; Status: APPROVED; Content-Length: 5 | \\Deleted",
+                "X-Mozilla-Status: 0000; Status: RO | ''",
+                "Received: by a; X-Gmail-Labels: Starred,Work | ''",
                 "X-UID: 1; X-Keywords: a,b | a,b"
             })
     void onlyTheMailClientsFieldsSetFlags(String fields, String expectedFlags) throws IOException {
