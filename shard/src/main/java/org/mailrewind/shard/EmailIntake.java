@@ -171,7 +171,7 @@ final class EmailIntake {
             command.setFilterVersion(filter.getVersion())
                     .setVerdict(
                             filter.getScript().readsBody()
-                                    ? filter.getBodyTests().runFilter(deliver, runFilter::apply)
+                                    ? filter.getBodyTests().runFilter(deliver, runFilter)
                                     : runFilter.apply(null))
                     .addAllTrackedIdHashes(duplicates.getTrackedHashes());
             if (replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
