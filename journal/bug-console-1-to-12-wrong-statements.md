@@ -20,7 +20,24 @@
 **Not fixed.** Run test still answers for a range that Replay refuses. In console-2, a filter that becomes active between the
 comparison and the commit request is not noticed. In console-6, an operator who types another node's address stays signed in at the first.
 
-**Tests.** Seven new cases of `ConsoleIT`, and the end of `marksFiguresAsStaleAndLinksToOtherNodesWhenItsNodeStops`. They were not run
-without the fixes. Of console-12 they cover only the new purge and the dialog.
+**Tests.** Seven new cases of `ConsoleIT`, and the end of `marksFiguresAsStaleAndLinksToOtherNodesWhenItsNodeStops`. Of console-12 they
+cover only the new purge and the dialog.
+
+The seven cases ran once with the console's JavaScript of 05d51b9 and the fixed server, and all failed. With the fixed JavaScript,
+all passed. Both runs used a browser timeout of 20 seconds instead of 3 minutes. A case stops at its first failed check, so the
+checks in the last column were not seen to fail.
+
+| Case | Failed at | Not reached |
+| --- | --- | --- |
+| `verdictThatDiffersOnlyInFlagsCountsAsChanged` | The report's "INBOX with other flags" (console-1) | |
+| `laterFilterStopsTheConfirmedCommitAndIsShown` | The commit's refusal (console-2) | The summary's end (console-2), console-7, the dialog |
+| `replacementUndoIsAnnouncedAndTakesNoDraftWithAnotherScope` | The notice of another scope (console-11) | console-3 |
+| `displayedTimesIncludeTheirMessage` | The count of changed messages (console-4) | |
+| `anotherPointDropsThePreparedRevertAndNewPurgesAreListed` | "Opened by" (console-10) | console-5, the new purge |
+| `reloadBeforeTheAnswerKeepsNoSentDraft` | The empty draft (console-8) | |
+| `latencyIsUnknownWithoutAFrontend` | The chart's "p99 unknown" (console-9) | The statistic's "Unknown" (console-9) |
+
+The first case's check of the filter test, "1 of 1 delivery", passed with the old JavaScript. Neither the server's part of console-1
+nor the check for console-6, in `marksFiguresAsStaleAndLinksToOtherNodesWhenItsNodeStops`, was run without its fix.
 
 Refusing an empty `domain` parameter had broken the Notice page's Save, which sent one. `wordsTheNoticeAndRequestsARescan` showed that.
