@@ -11,11 +11,17 @@
 
 **Cost.** A rolling restart waits while a node is below its reserve. A dead voter stays a voter while another one is.
 
-**What remains.** A move is not redirected if its destination fills up after the move has begun; status now names that node.
-The script of operator-18 still exits with 1. The shard now has a leader, `LOGIN` and `EXAMINE` work, and status names the
-disks. But its `FETCH` includes an email that no client has seen, and gets `NO [UNAVAILABLE]`. Presumably the command that
-marks it as shown is refused; that was not traced.
+**A second round** closed what these fixes had left.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| operator-18: the first `FETCH` of an email got `NO [UNAVAILABLE]` | It logs that the email was shown, and below half of the reserve every command was refused | Such commands, and the coordinator's, are logged down to a quarter of the reserve or 128 MiB |
+| recovery-9, by reading: a move continued to a node that had filled up, or had space above its reserve but not for the checkpoint | Only a new move looked at space | The move is redirected. A node that has refused a checkpoint is no destination for an hour, or until that checkpoint would fit |
+
+Below that last limit a first fetch is still refused: an undo must know what was shown, so it cannot be answered without its entry.
 
 **Tests.** `ClusterDiagnosisTest.clusterIsUnhealthyWhileANodeIsBelowItsDiskReserve`, `FullNodePlacementTest`, and in
 `RecoveryTest`: `voterIsNotDemotedInFavourOfOneWithAFullDisk`, `newLeaderServesReadsAlthoughItsOnlyFollowerIsFull`.
-Each failed without its fix. The scripts of the other three bugs exit with 0.
+Each failed without its fix, and so did `FullDiskTest.exhaustedDisksCommitOnlyCriticalCommands`. The second round also added
+`ProposerTest.exhaustedDiskAcceptsOnlyTheCommandsOfReads` and `FullNodePlacementTest.moveIsRedirectedWhenItsDestinationFillsUp`.
+The scripts of all four bugs exit with 0.

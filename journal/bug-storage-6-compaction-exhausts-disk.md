@@ -11,7 +11,10 @@ refused, the compaction's next step too, and the shard never recovered.
 
 **Cost.** Close to the limit, only segments with little live data are compacted.
 
-**What remains.** Only the leader's disk counts, and `SpaceReclaimer` still ignores the reserve.
+**The same mistake** was in two more places. Only the leader's disk counted; now the space of a quorum does, from the
+heartbeats. A single low follower may therefore still fall behind, as it does for mail. `SpaceReclaimer` ignored the reserve;
+now a rewrite needs twice the family's size above that limit. `FullDiskTest.spareBytesAreThoseOfAQuorum` and
+`ResourceLimitTest.erasureLeavesTheMinimumFreeSpace` failed with these changes disabled.
 
 **Test.** `BodySegmentTest.compactionLeavesTheSpaceThatItsOwnStepsNeed`, which failed without the fix.
 The tester's script now exits with 0.

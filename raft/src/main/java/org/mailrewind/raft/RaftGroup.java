@@ -34,8 +34,18 @@ public interface RaftGroup<A, R> {
      */
     CompletableFuture<R> propose(ByteString command, @Nullable A attachment);
 
-    /** Like {@link #propose}, but may use the disk reserve: for commands that free space or serve a read. */
+    /** Like {@link #propose}, but may use half of the disk reserve: for commands that lead to freeing space. */
     CompletableFuture<R> proposeEssential(ByteString command, @Nullable A attachment);
+
+    /** Like {@link #propose}, but may use most of the disk reserve: for small commands that serve a read or add a node. */
+    default CompletableFuture<R> proposeCritical(ByteString command, @Nullable A attachment) {
+        return proposeEssential(command, attachment);
+    }
+
+    /** Returns how many bytes the leader and a quorum can write before {@link #proposeEssential} fails; 0 on a follower. */
+    default long getSpareDiskBytes() {
+        return Long.MAX_VALUE;
+    }
 
     /**
      * Completes once the local state contains every entry committed before this call, so that a read made afterwards

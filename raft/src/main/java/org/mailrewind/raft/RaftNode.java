@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.mailrewind.rpc.NodeAddress;
 
 /**
@@ -62,7 +63,15 @@ public interface RaftNode extends AutoCloseable {
         return Optional.empty();
     }
 
-    /** Returns the free disk space below which this node accepts no command. */
+    /** Returns whether the last checkpoint that did not fit on this node's disk, within the past hour, still would not. */
+    default boolean lacksDownloadSpace() {
+        return false;
+    }
+
+    /** Makes the bytes that the state machines have yet to write to their files count against the disk reserve. */
+    default void setUnflushedBytesProbe(LongSupplier probe) {}
+
+    /** Returns the free disk space below which this node refuses {@link RaftGroup#proposeEssential}. */
     default long getMinFreeBytes() {
         return 0;
     }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,13 @@ public interface StateMachine<A, R> {
      * an {@code apply} and its {@code endBatch}.
      */
     default void endBatch(long lastIndex) throws IOException {}
+
+    /**
+     * Supplies an executor that runs a write of {@link #apply} or {@link #endBatch} on the calling thread, and repeats it
+     * while it throws {@link DiskFullException}. If the replica stops meanwhile, the executor throws that exception. The
+     * state machine must then drop its unwritten changes and rethrow it, and is not {@linkplain #reset() reset}.
+     */
+    default void setWriteRetrier(Executor retrier) {}
 
     /** This replica leads {@code term} and has applied every entry of earlier terms. */
     default void onLeaderStart(long term) {}

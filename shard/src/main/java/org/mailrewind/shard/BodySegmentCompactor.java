@@ -2,6 +2,7 @@ package org.mailrewind.shard;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.store.ShardView;
@@ -25,11 +26,12 @@ final class BodySegmentCompactor {
     private static final Duration MAX_BURST = Duration.ofMillis(250);
 
     private final NodeResources resources;
-    private final long minFreeBytes;
+    private final LongSupplier spareBytes;
     private long nextStepNanos = System.nanoTime();
 
-    BodySegmentCompactor(NodeResources resources, long minFreeBytes) {
-        this.minFreeBytes = minFreeBytes;
+    /** @param spareBytes see {@link org.mailrewind.raft.RaftGroup#getSpareDiskBytes} */
+    BodySegmentCompactor(NodeResources resources, LongSupplier spareBytes) {
+        this.spareBytes = spareBytes;
         this.resources = resources;
     }
 
@@ -39,10 +41,9 @@ final class BodySegmentCompactor {
         if (nextStepNanos - nowNanos > MAX_BURST.toNanos()) {
             return null;
         }
+        long freeBytes = resources.options.dataDirectory().toFile().getUsableSpace();
         CompactionPolicy policy = CompactionPolicy.createAboveLimit(
-                view.listBodySegments(),
-                resources.options.dataDirectory().toFile().getUsableSpace(),
-                minFreeBytes);
+                view.listBodySegments(), freeBytes, freeBytes - Math.min(freeBytes, spareBytes.getAsLong()));
         BodySegment expired = policy.findSegmentToErase(view.getTimeMs(), resources.options.getErasureInterval());
         if (expired != null && resources.nextErasureNanos.get() - nowNanos <= MAX_BURST.toNanos()) {
             long stepBytes = view.prefetchCompactionStep(expired);

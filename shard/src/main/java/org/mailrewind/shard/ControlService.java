@@ -40,7 +40,9 @@ final class ControlService {
         // The proposer cannot check what the undo engine copies into its commands.
         LogRecords.checkRequest(request);
         return switch (request.getOperationCase()) {
-            case CONFIRM_LEADER -> replica.readBarrier().thenApply(_ -> ControlResponse.getDefaultInstance());
+            // Reads need no more than this, so clients also find a leader whose state machine waits for disk space.
+            case CONFIRM_LEADER ->
+                replica.getGroup().confirmLeadership().thenApply(_ -> ControlResponse.getDefaultInstance());
             case DIRECT_UNDO, INSPECT_UNDO -> undo.handle(request);
             // A script that does not compile would fail every delivery.
             case ACTIVATE_FILTER ->

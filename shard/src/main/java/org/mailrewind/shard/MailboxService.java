@@ -58,7 +58,8 @@ final class MailboxService {
             case STORE_FLAGS -> storeFlags(id, request);
             case EXPUNGE, DELETE_FOLDER, CONFIRM_SEEN -> write(id, request, Priority.REMOVAL);
             // SELECT claims \Recent, and must work while the disk is full or the mailbox is held.
-            case CLAIM_RECENT, COMPLETE_DELIVERY -> write(id, request, Priority.ESSENTIAL);
+            case CLAIM_RECENT -> write(id, request, Priority.READ);
+            case COMPLETE_DELIVERY -> write(id, request, Priority.ESSENTIAL);
             case COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE -> write(id, request, Priority.WRITE);
             case OPERATION_NOT_SET -> throw new IllegalArgumentException("the request has no known operation");
         };
@@ -133,7 +134,7 @@ final class MailboxService {
                         .setShow(request.getFetchMessages().getShow())
                         .setUids(page.getUnshownUids().toProto()))
                 .build();
-        return write(id, logged, Priority.ESSENTIAL)
+        return write(id, logged, Priority.READ)
                 .thenCompose(result -> result.hasFailure()
                         ? completedFuture(result)
                         : pool.submit(
@@ -159,7 +160,7 @@ final class MailboxService {
         }
         MailboxRequest.Builder logged = request.toBuilder();
         logged.getStoreFlagsBuilder().clearImplicit();
-        return write(id, logged.build(), Priority.ESSENTIAL);
+        return write(id, logged.build(), Priority.READ);
     }
 
     private CompletableFuture<MailboxResponse> write(MailboxId id, MailboxRequest request, Priority priority) {
@@ -169,7 +170,7 @@ final class MailboxService {
         Supplier<CompletableFuture<Object>> proposal = () -> replica.getProposer()
                 .submit(Command.newBuilder().setMailbox(command).build(), priority, id);
         int permitCount = request.hasRenameFolder() ? WriteLimiter.PERMIT_COUNT : 1;
-        CompletableFuture<Object> result = priority == Priority.ESSENTIAL
+        CompletableFuture<Object> result = priority.isAtLeast(Priority.ESSENTIAL)
                 ? proposal.get()
                 : writeLimiter.submit(id, permitCount, RequestDeadline.of(request), proposal);
         return addChanges(id, request, result.thenApply(MailboxResponse.class::cast));

@@ -45,7 +45,7 @@ final class Maintenance {
     Maintenance(ShardReplica replica, NodeResources resources) {
         this.replica = replica;
         this.resources = resources;
-        compactor = new BodySegmentCompactor(resources, replica.getMinFreeBytes());
+        compactor = new BodySegmentCompactor(resources, () -> replica.getGroup().getSpareDiskBytes());
     }
 
     /** Returns the size of the history and of removed mail, or zero unless this replica leads. */

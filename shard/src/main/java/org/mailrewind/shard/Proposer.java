@@ -50,8 +50,14 @@ final class Proposer {
         WRITE,
         /** A client's write that leads to freeing space: it may use the disk reserve. */
         REMOVAL,
-        /** A Fetch, or a command of the system: it is not refused for its mailbox, and may use the disk reserve. */
-        ESSENTIAL
+        /** A command of the system: it is not refused for its mailbox, and may use the disk reserve. */
+        ESSENTIAL,
+        /** What a client's read must log: like {@link #ESSENTIAL}, but it may use more of the disk reserve. */
+        READ;
+
+        boolean isAtLeast(Priority other) {
+            return compareTo(other) >= 0;
+        }
     }
 
     private record Pending(Command command, int sizeBytes, Priority priority, CompletableFuture<Object> result) {
@@ -110,14 +116,14 @@ final class Proposer {
         Pending pending = new Pending(command, command.getSerializedSize(), priority, new CompletableFuture<>());
         synchronized (this) {
             // Essential commands get twice the bound, so that a flood of writes cannot starve reads or an undo.
-            boolean overloaded = priority == Priority.ESSENTIAL
+            boolean overloaded = priority.isAtLeast(Priority.ESSENTIAL)
                     ? pendingBytes > 2 * MAX_PENDING_BYTES
                     : pendingBytes > MAX_PENDING_BYTES || nodeAvailableBytes.get() < 0;
             if (overloaded) {
                 return CompletableFuture.failedFuture(new RaftException(
                         RaftException.Reason.OVERLOADED, "the shard has " + pendingBytes + " bytes of pending writes"));
             }
-            if (priority != Priority.ESSENTIAL && refusedMailboxes.contains(mailbox)) {
+            if (!priority.isAtLeast(Priority.ESSENTIAL) && refusedMailboxes.contains(mailbox)) {
                 return CompletableFuture.failedFuture(
                         new RaftException(RaftException.Reason.OVERLOADED, "an undo is repairing the mailbox"));
             }
@@ -192,7 +198,7 @@ final class Proposer {
     /** One thread at a time proposes, outside the lock, so entries keep the order of their commands. */
     private void drain() {
         for (List<Pending> batch = takeBatch(false); batch != null; batch = takeBatch(true)) {
-            propose(batch, false);
+            propose(batch, Priority.WRITE);
         }
     }
 
@@ -222,7 +228,8 @@ final class Proposer {
         return batch;
     }
 
-    private void propose(List<Pending> batch, boolean useReserve) {
+    /** @param minPriority a lower bound of the commands' priorities, which decides how much disk reserve they may use */
+    private void propose(List<Pending> batch, Priority minPriority) {
         Entry.Builder builder = Entry.newBuilder()
                 .setTimeMs(clock.millis())
                 .setFeatureLevel(featureLevel.get().getFieldValue());
@@ -230,9 +237,11 @@ final class Proposer {
         Entry entry = builder.build();
         CompletableFuture<List<Object>> results;
         try {
-            results = useReserve
-                    ? group.get().proposeEssential(entry.toByteString(), entry)
-                    : group.get().propose(entry.toByteString(), entry);
+            results = switch (minPriority) {
+                case WRITE -> group.get().propose(entry.toByteString(), entry);
+                case REMOVAL, ESSENTIAL -> group.get().proposeEssential(entry.toByteString(), entry);
+                case READ -> group.get().proposeCritical(entry.toByteString(), entry);
+            };
         } catch (RuntimeException e) {
             results = CompletableFuture.failedFuture(e);
         }
@@ -240,7 +249,7 @@ final class Proposer {
             if (failure == null) {
                 finishEntry(batch, values);
             } else {
-                failEntry(batch, failure, useReserve);
+                failEntry(batch, failure, minPriority);
             }
         });
     }
@@ -257,18 +266,19 @@ final class Proposer {
         }
     }
 
-    private void failEntry(List<Pending> batch, Throwable failure, boolean usedReserve) {
-        boolean mayUseReserve = !usedReserve
+    private void failEntry(List<Pending> batch, Throwable failure, Priority minPriority) {
+        Priority retryPriority = minPriority == Priority.WRITE ? Priority.REMOVAL : Priority.READ;
+        boolean mayUseReserve = minPriority != Priority.READ
                 && RaftException.findIn(failure)
                         .filter(cause -> cause.getReason() == RaftException.Reason.DISK_FULL)
                         .isPresent();
         List<Pending> retried = new ArrayList<>();
         List<Pending> failed = new ArrayList<>();
-        batch.forEach(
-                pending -> (mayUseReserve && pending.priority() != Priority.WRITE ? retried : failed).add(pending));
+        batch.forEach(pending ->
+                (mayUseReserve && pending.priority().isAtLeast(retryPriority) ? retried : failed).add(pending));
         releaseBudget(failed, retried.isEmpty());
         if (!retried.isEmpty()) {
-            propose(retried, true);
+            propose(retried, retryPriority);
         }
         drain();
         failed.forEach(pending -> pending.result().completeExceptionally(failure));

@@ -78,6 +78,8 @@ public final class ShardHost implements AutoCloseable {
         requestTimer = getRequestTimer(registry);
         this.undoFactory = undoFactory;
         resources = new NodeResources(options, rpcServer, rpcClient, registry);
+        raftNode.setUnflushedBytesProbe(resources.engine::getUnflushedBytes);
+        resources.engine.setMinFreeBytes(raftNode.getMinFreeBytes());
         rpcServer.register(ShardMethods.MAILBOX, this::handle);
         rpcServer.register(ShardMethods.CONTROL, this::handle);
         rpcServer.register(ReplicaContext.CALL_FOLLOWER, this::handle);

@@ -215,11 +215,6 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         });
     }
 
-    /** See {@link RaftNode#getMinFreeBytes}. */
-    long getMinFreeBytes() {
-        return raftNode.getMinFreeBytes();
-    }
-
     long getTimeMs() {
         return resources.options.clock().millis();
     }

@@ -37,6 +37,7 @@ class ProposerTest {
     private FeatureLevel level = FeatureLevel.LATEST;
     private final Proposer proposer = new Proposer(this::createGroup, () -> now, () -> level, availableBytes);
     private boolean diskFull;
+    private boolean diskExhausted;
 
     @Test
     void proposesOneEntryPerMillisecondDuringALongRoundTrip() {
@@ -122,6 +123,21 @@ class ProposerTest {
     }
 
     @Test
+    void exhaustedDiskAcceptsOnlyTheCommandsOfReads() {
+        submit(10, Priority.WRITE);
+        submit(10, Priority.WRITE);
+        diskFull = true;
+        diskExhausted = true;
+        CompletableFuture<Object> removal = submit(10, Priority.REMOVAL);
+        CompletableFuture<Object> fetch = submit(10, Priority.READ);
+        commitAll();
+
+        assertThat(removal).isCompletedExceptionally();
+        assertThat(fetch).isCompleted();
+        assertThat(availableBytes).hasValue(NODE_BUDGET_BYTES);
+    }
+
+    @Test
     void holdDelaysOnlyTheCommandsOfItsMailbox() {
         CompletableFuture<Object> barrier = proposer.holdWrites(MAILBOX, Duration.ofHours(1));
         CompletableFuture<Object> write = submit(10, Priority.WRITE);
@@ -175,12 +191,13 @@ class ProposerTest {
         return entries;
     }
 
-    /** Returns a group whose only methods, the two that propose, leave the outcome to the test. */
+    /** Returns a group whose only methods, those that propose, leave the outcome to the test. */
     @SuppressWarnings("unchecked")
     private RaftGroup<Entry, List<Object>> createGroup() {
         return (RaftGroup<Entry, List<Object>>) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {RaftGroup.class}, (_, method, arguments) -> {
-                    if (diskFull && method.getName().equals("propose")) {
+                    if ((diskFull && method.getName().equals("propose"))
+                            || (diskExhausted && method.getName().equals("proposeEssential"))) {
                         return CompletableFuture.failedFuture(
                                 new RaftException(RaftException.Reason.DISK_FULL, "full"));
                     }

@@ -128,7 +128,7 @@ final class Leadership {
             return CompletableFuture.failedFuture(e);
         }
         // The commands are small, and those that add a node or purge mail are the remedy for a full disk.
-        return group.proposeEssential(built.toByteString(), built);
+        return group.proposeCritical(built.toByteString(), built);
     }
 
     /** Call it after a read barrier. */

@@ -162,7 +162,8 @@ final class NodeMonitor {
             long silentMs = nowMs - (heartbeat == null ? startedMs : heartbeat.receivedMs());
             if (heartbeat != null && silentMs < DOWN_TIMEOUT_MS) {
                 upNodes.add(node.getId());
-                if (!heartbeat.report().getDiskShortage().isEmpty()) {
+                if (!heartbeat.report().getDiskShortage().isEmpty()
+                        || heartbeat.report().getLacksDownloadSpace()) {
                     fullNodes.add(node.getId());
                 }
                 collectLeaders(heartbeat.report(), leaders);

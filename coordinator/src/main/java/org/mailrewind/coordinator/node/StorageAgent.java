@@ -353,6 +353,7 @@ public final class StorageAgent implements AutoCloseable {
         return NodeReports.startReport(description, topology, slowNodes, heartbeatThread.getTimeMs())
                 .addAllReplicas(replicas)
                 .setDiskShortage(raft.findDiskShortage().orElse(""))
+                .setLacksDownloadSpace(raft.lacksDownloadSpace())
                 .setClockOffsetMs(clockOffsetMs);
     }
 

@@ -52,7 +52,7 @@ public final class PlacementPlanner {
      *
      * @param upNodes the ids of the nodes with a recent heartbeat
      * @param deadNodes the ids of the nodes that have been silent for the rebuild delay
-     * @param fullNodes the ids of the nodes below their disk reserve, which cannot download a replica
+     * @param fullNodes the ids of the nodes that lack the disk space to download a replica
      */
     public record Observations(
             Set<Integer> upNodes,
@@ -225,8 +225,9 @@ public final class PlacementPlanner {
         if (group.condition == GroupCondition.LEADERLESS) {
             return;
         }
+        Host incoming = group.moving ? group.replicas.getLast() : null;
         for (Host replica : List.copyOf(group.replicas)) {
-            if (replica.leaving) {
+            if (replica.leaving || (replica == incoming && replica.full)) {
                 findDestination(group, replica).ifPresent(destination -> moveReplica(group, replica, destination));
             }
         }

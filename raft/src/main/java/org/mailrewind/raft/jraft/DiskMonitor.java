@@ -6,58 +6,83 @@ import java.util.function.LongSupplier;
 
 /** The free space of the log's file system, sampled periodically, relative to the reserve. */
 final class DiskMonitor {
-    /** Bounds what an exhausted disk accepts so that new leaders can commit. */
+    /** Bounds the entries that an exhausted disk accepts unless a leader requires it. */
     private static final long MAX_TAIL_BYTES = 32 << 20;
+
+    private static final long MAX_CRITICAL_BYTES = 128 << 20;
 
     private final AtomicLong acceptedTailBytes = new AtomicLong();
     private final LongSupplier freeSpaceProbe;
     private final long reserveBytes;
-    private volatile long freeBytes;
+    private volatile LongSupplier unflushedBytesProbe = () -> 0;
+    private volatile long unclaimedBytes;
+    private volatile DiskState state = DiskState.UNKNOWN;
 
     DiskMonitor(LongSupplier freeSpaceProbe, long reserveBytes) {
         this.freeSpaceProbe = freeSpaceProbe;
         this.reserveBytes = reserveBytes;
-        this.freeBytes = freeSpaceProbe.getAsLong();
+        refresh();
     }
 
+    void setUnflushedBytesProbe(LongSupplier probe) {
+        unflushedBytesProbe = probe;
+    }
+
+    /** Unflushed bytes count only against the whole reserve, because a running flush counts twice. */
     void refresh() {
-        freeBytes = freeSpaceProbe.getAsLong();
-        if (!isExhausted()) {
+        long freeBytes = freeSpaceProbe.getAsLong();
+        unclaimedBytes = Math.max(0, freeBytes - unflushedBytesProbe.getAsLong());
+        state = DiskState.of(
+                freeBytes - getMinFreeBytes(),
+                unclaimedBytes < reserveBytes,
+                freeBytes < Math.min(reserveBytes / 4, MAX_CRITICAL_BYTES));
+        if (!state.pressure().exceeds(DiskPressure.LOW)) {
             acceptedTailBytes.set(0);
         }
     }
 
-    /** Returns the current free space above the reserve, which is negative on a low disk. */
+    /** Returns the current free space above the reserve and the unflushed bytes, which is negative on a low disk. */
     long measureAvailableBytes() {
-        return freeSpaceProbe.getAsLong() - reserveBytes;
+        return freeSpaceProbe.getAsLong() - unflushedBytesProbe.getAsLong() - reserveBytes;
     }
 
-    /** Ordinary proposals are refused. */
+    DiskState getState() {
+        return state;
+    }
+
     boolean isLow() {
-        return freeBytes < reserveBytes;
-    }
-
-    /** All commands are refused, also those from a leader; the rest is kept for flushes, votes and checkpoints. */
-    boolean isExhausted() {
-        return freeBytes < getMinFreeBytes();
+        return state.isLow();
     }
 
     long getMinFreeBytes() {
         return reserveBytes / 2;
     }
 
-    /** Returns whether an exhausted disk takes {@code sizeBytes} of an earlier term's entries, and counts them if so. */
-    boolean tryAcceptTail(long sizeBytes) {
-        return freeBytes > Math.min(reserveBytes / 4, 4 * MAX_TAIL_BYTES)
-                && acceptedTailBytes.getAndUpdate(bytes -> bytes < MAX_TAIL_BYTES ? bytes + sizeBytes : bytes)
-                        < MAX_TAIL_BYTES;
+    /**
+     * Returns whether a follower accepts entries of {@code sizeBytes}, and counts them if it does so as an exception.
+     *
+     * @param required the leader cannot commit without this node, and logs only what reads and membership changes need
+     * @param unblocking the entries let a new leader or the next checkpoint start
+     */
+    boolean tryAcceptEntries(long sizeBytes, boolean required, boolean unblocking) {
+        return switch (state.pressure()) {
+            case NONE, LOW -> true;
+            case EXHAUSTED -> required || (unblocking && tryCountTail(sizeBytes, MAX_TAIL_BYTES));
+            case CRITICAL -> required && tryCountTail(sizeBytes, 2 * MAX_TAIL_BYTES);
+        };
+    }
+
+    private boolean tryCountTail(long sizeBytes, long limitBytes) {
+        return acceptedTailBytes.getAndUpdate(bytes -> bytes < limitBytes ? bytes + sizeBytes : bytes) < limitBytes;
     }
 
     Optional<String> findShortage() {
-        if (!isLow()) {
+        DiskPressure pressure = state.pressure();
+        if (pressure == DiskPressure.NONE) {
             return Optional.empty();
         }
-        return Optional.of((freeBytes >> 20) + " MiB of free disk space, less than the reserve of "
-                + (reserveBytes >> 20) + " MiB, so it accepts no " + (isExhausted() ? "change" : "new mail"));
+        return Optional.of((unclaimedBytes >> 20) + " MiB of free disk space, less than the reserve of "
+                + (reserveBytes >> 20) + " MiB, so it accepts no "
+                + (pressure == DiskPressure.LOW ? "new mail" : "change"));
     }
 }

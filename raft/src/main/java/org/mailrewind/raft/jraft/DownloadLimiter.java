@@ -1,5 +1,6 @@
 package org.mailrewind.raft.jraft;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +9,14 @@ import org.jspecify.annotations.Nullable;
 final class DownloadLimiter {
     static final int MAX_DOWNLOAD_COUNT = 3;
 
+    /** A refused download is withdrawn, so without this memory the node would at once be offered the next one. */
+    private static final Duration REFUSAL_LIFETIME = Duration.ofHours(1);
+
+    private record Refusal(long requiredBytes, long expiryNanos) {}
+
     private final DiskMonitor disk;
     private final Set<Permit> permits = new HashSet<>();
+    private volatile @Nullable Refusal lastRefusal;
 
     DownloadLimiter(DiskMonitor disk) {
         this.disk = disk;
@@ -23,6 +30,20 @@ final class DownloadLimiter {
         Permit permit = new Permit();
         permits.add(permit);
         return permit;
+    }
+
+    /** Notes that a download needs {@code shortageBytes} more than is available now. */
+    void recordShortage(long shortageBytes) {
+        lastRefusal = new Refusal(
+                disk.measureAvailableBytes() + shortageBytes, System.nanoTime() + REFUSAL_LIFETIME.toNanos());
+    }
+
+    /** See {@link org.mailrewind.raft.RaftNode#lacksDownloadSpace}. */
+    boolean lacksSpace() {
+        Refusal refusal = lastRefusal;
+        return refusal != null
+                && System.nanoTime() - refusal.expiryNanos() < 0
+                && disk.measureAvailableBytes() < refusal.requiredBytes();
     }
 
     /** The right to run one download. */

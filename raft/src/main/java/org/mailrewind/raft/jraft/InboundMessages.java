@@ -113,10 +113,12 @@ final class InboundMessages {
     }
 
     /** A new leader serves no read before it has committed the entries of earlier terms. */
-    private boolean tryAcceptTail(AppendEntriesRequest request) {
-        return request.getEntriesCount() > 0
-                && request.getEntries(0).getTerm() < request.getTerm()
-                && context.disk().tryAcceptTail(request.getData().size());
+    private boolean tryReserveSpace(Incarnation<?, ?> replica, AppendEntriesRequest request) {
+        if (!context.disk().isLow() || request.getData().isEmpty()) {
+            return true;
+        }
+        boolean unblocking = request.getEntries(0).getTerm() < request.getTerm() || replica.needsEntryForCheckpoint();
+        return context.disk().tryAcceptEntries(request.getData().size(), replica.isRequiredForQuorum(), unblocking);
     }
 
     private CompletableFuture<AppendEntriesResponse> handleAppendEntries(AppendEntriesRequest request) {
@@ -130,7 +132,7 @@ final class InboundMessages {
                     || !replica.historyGuard.admitEntries(request, () -> request.getTerm() >= replica.node.getTerm())) {
                 return FENCED;
             }
-            if (context.disk().isExhausted() && !request.getData().isEmpty() && !tryAcceptTail(request)) {
+            if (!tryReserveSpace(replica, request)) {
                 return DISK_FULL;
             }
             return replica.node.handleAppendEntriesRequest(
@@ -210,8 +212,9 @@ final class InboundMessages {
 
     private CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request) {
         NodeAddress leader = NodeAddress.parse(request.getLeader());
-        HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
-                .setDiskLow(context.disk().isLow())
+        HeartbeatResponse.Builder response = context.disk()
+                .getState()
+                .writeTo(HeartbeatResponse.newBuilder())
                 .setApplyBacklog(context.applyMonitor().hasBacklog());
         for (HeartbeatRequest.Group group : request.getGroupsList()) {
             HeartbeatResponse.Group.Builder answer = HeartbeatResponse.Group.newBuilder();
@@ -219,6 +222,7 @@ final class InboundMessages {
             if (replica != null && replica.elector.admitTerm(group.getTerm(), true)) {
                 if (group.getTerm() >= replica.node.getTerm()) {
                     replica.setCatchingUp(group.getCatchingUp());
+                    replica.setRequiredForQuorum(group.getRequiresEntries());
                 }
                 answer.setAcknowledged(replica.elector.onHeartbeat(leader, group.getTerm()))
                         .setFenced(replica.isFenced() || context.syncMonitor().isLate())

@@ -43,6 +43,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     private final GroupDirectory directory;
     private final RecoveryAction.Trigger supervisor;
     private final StateMachineDriver<A, R> driver;
+    private final DiskFullRetrier diskFullRetrier;
 
     private final WalVoteStorage voteStorage;
     private final ReplicationPacer replicationPacer;
@@ -56,8 +57,11 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     private final AtomicBoolean clearingMarkers = new AtomicBoolean();
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
+    private long criticalDiskTicks;
+
     private volatile boolean inService = true;
     private volatile boolean catchingUp;
+    private volatile boolean requiredForQuorum;
     private volatile boolean rolledBack;
     /** Set from a loss of data, or a start without any, until the replica has caught up. */
     private volatile boolean incomplete;
@@ -88,6 +92,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         this.incomplete = rolledBack || directory.hasStartedEmpty();
         this.discardedEntry = directory.readDiscardedEntry();
         this.driver = new StateMachineDriver<>(stateMachine, log, directory, this);
+        this.diskFullRetrier = new DiskFullRetrier(groupId, context.disk(), this::isInService);
+        stateMachine.setWriteRetrier(diskFullRetrier::runWrite);
         this.node = new PatchedNodeImpl(groupId, context.address());
         this.historyGuard = new HistoryGuard(directory.getCommitHistory(), () -> getDataTerm() >= 0, this);
         this.elector = new Elector(
@@ -203,6 +209,9 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         if (context.syncMonitor().isHung()) {
             return Optional.of(SyncMonitor.HUNG_DESCRIPTION);
         }
+        if (diskFullRetrier.isWaiting()) {
+            return Optional.of("it needs free disk space to apply its log");
+        }
         SpaceShortage shortage = spaceShortage;
         if (shortage != null && System.nanoTime() - shortage.expiryNanos() < 0) {
             return Optional.of("it needs " + Math.ceilDiv(shortage.bytes(), 1 << 20)
@@ -251,6 +260,20 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         catchingUp = newCatchingUp;
     }
 
+    void setRequiredForQuorum(boolean required) {
+        requiredForQuorum = required;
+    }
+
+    /** Returns whether the leader has asked this replica to accept entries on an exhausted disk. */
+    boolean isRequiredForQuorum() {
+        return requiredForQuorum;
+    }
+
+    /** A checkpoint keeps replaced files on disk until the next one, which the library writes only after a new entry. */
+    boolean needsEntryForCheckpoint() {
+        return node.getLastIndex() <= node.getCheckpointIndex();
+    }
+
     boolean isCatchingUp() {
         return catchingUp && node.getLeaderTerm() == 0;
     }
@@ -269,6 +292,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     Leadership onTick() {
         Leadership current = refreshLeadership();
         elector.onTick();
+        criticalDiskTicks = context.disk().getState().pressure() == DiskPressure.CRITICAL ? criticalDiskTicks + 1 : 0;
         applyProbe.onTick(node.getCommitIndex(), node.getFsmCaller().getLastAppliedIndex());
         if (current != null) {
             current.onTick();
@@ -276,7 +300,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         Leadership servingNow = getServingLeadership();
         if (servingNow != null) {
             membershipChanges.onTick(servingNow);
-            handOverIfDiskIsLow();
+            handOverIfDiskIsLow(servingNow);
             // A hand-over would need this disk, to store the next term. The followers elect a successor instead.
             if (context.syncMonitor().isHung() && servingNow.isReplaceable()) {
                 fail(RecoveryAction.RESTART, new IOException(SyncMonitor.HUNG_DESCRIPTION));
@@ -284,6 +308,9 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
             }
         } else if (current == null) {
             membershipChanges.onTickWithoutLeadership();
+        } else if (diskFullRetrier.isWaiting()) {
+            // This leader cannot start to serve before its state machine has applied the earlier entries.
+            handOverIfDiskIsLow(current);
         }
         checkpoints.onTick(current, outbound.isTransferringCheckpoint());
         if (incomplete && !isFenced() && clearingMarkers.compareAndSet(false, true)) {
@@ -292,12 +319,16 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         return current;
     }
 
-    /** A leader without space refuses writes that the other replicas could take. */
-    private void handOverIfDiskIsLow() {
-        if (context.disk().isLow() && handingOver.compareAndSet(false, true)) {
+    /**
+     * A leader without space refuses writes that the other replicas could take. After a sudden loss of space it waits for
+     * new heartbeats, because a successor that has just run out too could not start to serve reads.
+     */
+    private void handOverIfDiskIsLow(Leadership current) {
+        boolean awaitsHeartbeats = criticalDiskTicks > 0 && criticalDiskTicks <= context.getElectionTicks();
+        if (context.disk().isLow() && !awaitsHeartbeats && handingOver.compareAndSet(false, true)) {
             Workers.runBlocking(() -> {
                 try {
-                    LeaderHandOver.handOverToAnyVoter(this);
+                    LeaderHandOver.handOverToAnyVoter(this, current);
                 } finally {
                     handingOver.set(false);
                 }
@@ -361,6 +392,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
             fail(
                     RecoveryAction.REBUILD_FROM_PEERS,
                     new IOException("the leader's checkpoint does not fit beside the outdated local copy"));
+        } else {
+            context.downloadLimiter().recordShortage(shortageBytes);
         }
     }
 
@@ -401,10 +434,13 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                 new RaftException(Reason.NOT_LEADER, message, next != null ? next : elector.getRemoteLeader()));
     }
 
-    CompletableFuture<R> propose(ByteString command, @Nullable A attachment, boolean essential) {
+    /** Refuses the command if the disk of the leader, or of every quorum, exceeds {@code maxPressure}. */
+    CompletableFuture<R> propose(ByteString command, @Nullable A attachment, DiskPressure maxPressure) {
         return runAsLeader(current -> {
-            DiskMonitor disk = context.disk();
-            if (essential ? disk.isExhausted() : (disk.isLow() || !current.hasSpaceOnQuorum())) {
+            DiskPressure limit =
+                    maxPressure == DiskPressure.LOW && needsEntryForCheckpoint() ? DiskPressure.EXHAUSTED : maxPressure;
+            if (context.disk().getState().pressure().exceeds(limit)
+                    || current.getQuorumPressure().exceeds(limit)) {
                 String message = "the leader or a quorum of group " + node.getGroupId() + " has less than "
                         + context.settings().diskReserveBytes() + " bytes of free disk space";
                 return CompletableFuture.failedFuture(new RaftException(Reason.DISK_FULL, message));

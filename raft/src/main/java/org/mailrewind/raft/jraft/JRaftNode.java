@@ -275,6 +275,16 @@ public final class JRaftNode implements RaftNode {
     }
 
     @Override
+    public boolean lacksDownloadSpace() {
+        return context.downloadLimiter().lacksSpace();
+    }
+
+    @Override
+    public void setUnflushedBytesProbe(LongSupplier probe) {
+        context.disk().setUnflushedBytesProbe(probe);
+    }
+
+    @Override
     public long getMinFreeBytes() {
         return context.disk().getMinFreeBytes();
     }

@@ -20,12 +20,17 @@ final class LeaderHandOver {
     static void handOverToAnyVoter(Incarnation<?, ?> replica) {
         Leadership leadership = replica.getServingLeadership();
         if (leadership != null) {
-            leadership.listFollowerAddresses().stream()
-                    .filter(peer -> isReady(replica, leadership, peer))
-                    .min(Comparator.comparingLong(
-                            peer -> leadership.getFollower(peer).getBacklogEntries()))
-                    .ifPresent(target -> transfer(replica, target));
+            handOverToAnyVoter(replica, leadership);
         }
+    }
+
+    /** Hands over {@code leadership}, which need not have started to serve. */
+    static void handOverToAnyVoter(Incarnation<?, ?> replica, Leadership leadership) {
+        leadership.listFollowerAddresses().stream()
+                .filter(peer -> isReady(replica, leadership, peer))
+                .min(Comparator.comparingLong(
+                        peer -> leadership.getFollower(peer).getBacklogEntries()))
+                .ifPresent(target -> transfer(replica, target));
     }
 
     /** Throws {@link RaftException} unless {@code target} becomes the leader. */

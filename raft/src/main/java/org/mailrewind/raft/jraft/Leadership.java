@@ -3,12 +3,13 @@ package org.mailrewind.raft.jraft;
 import com.alipay.sofa.jraft.core.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.proto.HeartbeatRequest;
@@ -32,9 +33,14 @@ final class Leadership {
             long lagEntries,
             long unappliedEntries,
             boolean fenced,
-            boolean diskLow,
+            DiskState disk,
             boolean applyBacklog) {
-        static final FollowerState UNKNOWN = new FollowerState(0, 0, 0, Long.MAX_VALUE, 0, true, false, false);
+        static final FollowerState UNKNOWN =
+                new FollowerState(0, 0, 0, Long.MAX_VALUE, 0, true, DiskState.UNKNOWN, false);
+
+        boolean diskLow() {
+            return disk.isLow();
+        }
 
         /** Returns how many entries the follower would have to receive or apply before it could serve as the leader. */
         long getBacklogEntries() {
@@ -49,6 +55,11 @@ final class Leadership {
         long number;
         long commitIndex;
         boolean hedged;
+        boolean hasBarrier;
+
+        CompletableFuture<Void> copyFuture(boolean isBarrier) {
+            return (isBarrier ? barrier : confirmation).copy();
+        }
     }
 
     private final NodeContext context;
@@ -66,7 +77,7 @@ final class Leadership {
     private long lastRoundNumber;
     private List<NodeAddress> fastestVoters = List.of();
     private boolean ended;
-    private volatile boolean quorumHasSpace = true;
+    private volatile DiskPressure quorumPressure = DiskPressure.NONE;
     private int transferTicks;
 
     Leadership(NodeContext context, PatchedNodeImpl node, long term) {
@@ -88,9 +99,26 @@ final class Leadership {
         boolean behind = follower.lagEntries() != FollowerState.UNKNOWN.lagEntries()
                 && (follower.lagEntries() > MembershipPlanner.MAX_PROMOTION_LAG_ENTRIES
                         || follower.lastLogIndex() + 1 < node.getLogManager().getFirstLogIndex());
-        return behind || !node.getMembership().listAllVoters().contains(peer)
-                ? heartbeat.toBuilder().setCatchingUp(true).build()
+        boolean catchingUp = behind || !node.getMembership().listAllVoters().contains(peer);
+        boolean requiresEntries = requiresEntriesOn(peer);
+        return catchingUp || requiresEntries
+                ? heartbeat.toBuilder()
+                        .setCatchingUp(catchingUp)
+                        .setRequiresEntries(requiresEntries)
+                        .build()
                 : heartbeat;
+    }
+
+    /** A critical disk is asked only for what lets this leader start to serve, or gain a voter with space. */
+    private boolean requiresEntriesOn(NodeAddress peer) {
+        if (!quorumPressure.exceeds(DiskPressure.LOW)) {
+            return false;
+        }
+        Membership membership = node.getMembership();
+        return membership.listAllVoters().contains(peer)
+                && (getFollower(peer).disk().pressure() != DiskPressure.CRITICAL
+                        || node.getLogManager().getTerm(node.getCommitIndex()) != term
+                        || !membership.equals(node.getCommittedMembership()));
     }
 
     List<NodeAddress> listFollowerAddresses() {
@@ -120,8 +148,26 @@ final class Leadership {
                         !getFollower(peer).fenced() && getFollower(peer).silentTicks() <= context.getElectionTicks());
     }
 
-    boolean hasSpaceOnQuorum() {
-        return quorumHasSpace;
+    /** Returns the lowest pressure that enough responsive followers for a quorum stay within. */
+    DiskPressure getQuorumPressure() {
+        return quorumPressure;
+    }
+
+    /** Returns the largest {@link DiskState#spareBytes} that the leader and a quorum have. */
+    long computeQuorumSpareBytes() {
+        Membership membership = node.getMembership();
+        long followerBytes = membership.listAllVoters().stream()
+                .mapToLong(voter -> getFollower(voter).disk().spareBytes())
+                .filter(bytes -> hasResponsiveQuorum(membership, disk -> disk.spareBytes() >= bytes))
+                .max()
+                .orElse(0);
+        return Math.min(followerBytes, context.disk().getState().spareBytes());
+    }
+
+    /** The leader counts as responsive, with {@link DiskState#UNKNOWN}. */
+    private boolean hasResponsiveQuorum(Membership membership, Predicate<DiskState> condition) {
+        return membership.hasQuorum(peer -> getFollower(peer).silentTicks() <= 2L * context.getElectionTicks()
+                && condition.test(getFollower(peer).disk()));
     }
 
     /** Steps down when a quorum has been silent for two election timeouts, or a hand-over has lasted for one. */
@@ -138,16 +184,18 @@ final class Leadership {
                         old.lagEntries(),
                         old.unappliedEntries(),
                         old.fenced(),
-                        old.diskLow(),
+                        old.disk(),
                         old.applyBacklog());
             });
         }
         int timeoutTicks = context.getElectionTicks();
         Membership membership = node.getMembership();
-        boolean connected = membership.hasQuorum(peer -> getFollower(peer).silentTicks() <= 2L * timeoutTicks);
-        quorumHasSpace = !connected
-                || membership.hasQuorum(peer ->
-                        !getFollower(peer).diskLow() && getFollower(peer).silentTicks() <= 2L * timeoutTicks);
+        boolean connected = hasResponsiveQuorum(membership, _ -> true);
+        quorumPressure = Arrays.stream(DiskPressure.values())
+                .filter(limit ->
+                        hasResponsiveQuorum(membership, disk -> !disk.pressure().exceeds(limit)))
+                .findFirst()
+                .orElse(DiskPressure.NONE);
         transferTicks = node.getNodeState() == State.STATE_TRANSFERRING ? transferTicks + 1 : 0;
         if (!connected || transferTicks > timeoutTicks) {
             String reason = connected ? "the hand-over timed out" : "a quorum is silent";
@@ -156,15 +204,15 @@ final class Leadership {
     }
 
     CompletableFuture<Void> requestBarrier() {
-        return joinRound(round -> round.barrier);
+        return joinRound(true);
     }
 
     /** Completes once a quorum has acknowledged the round, whatever has been applied. */
     CompletableFuture<Void> requestConfirmation() {
-        return joinRound(round -> round.confirmation);
+        return joinRound(false);
     }
 
-    private CompletableFuture<Void> joinRound(Function<Round, CompletableFuture<Void>> getFuture) {
+    private CompletableFuture<Void> joinRound(boolean isBarrier) {
         Round round;
         List<NodeAddress> targets;
         synchronized (this) {
@@ -174,11 +222,13 @@ final class Leadership {
             Round oldest = unconfirmedRounds.isEmpty() ? nextRound : unconfirmedRounds.getFirst();
             boolean slow = oldest != null && System.nanoTime() - oldest.requestNanos > latency.getHedgeDelayNanos();
             if (nextRound != null && (nextRound.hedged || !slow)) {
-                return getFuture.apply(nextRound).copy();
+                nextRound.hasBarrier |= isBarrier;
+                return nextRound.copyFuture(isBarrier);
             }
             round = nextRound != null ? nextRound : new Round();
             round.hedged =
                     slow || fastestVoters.isEmpty() || !context.heartbeats().isNearby(fastestVoters.getFirst());
+            round.hasBarrier |= isBarrier;
             nextRound = round;
             targets = round.hedged ? excludeSelf(node.getMembership().listAllVoters()) : fastestVoters;
         }
@@ -189,7 +239,7 @@ final class Leadership {
         for (NodeAddress peer : targets) {
             context.heartbeats().requestConfirmation(peer, this);
         }
-        return getFuture.apply(round).copy();
+        return round.copyFuture(isBarrier);
     }
 
     /** Returns the round number of a heartbeat that is about to be sent. */
@@ -217,7 +267,7 @@ final class Leadership {
                         lagEntries,
                         response.getUnappliedEntries(),
                         response.getFenced(),
-                        nodeState.getDiskLow(),
+                        DiskState.readFrom(nodeState),
                         nodeState.getApplyBacklog());
             });
             confirmRounds();
@@ -238,7 +288,11 @@ final class Leadership {
                     break;
                 }
                 latency.record(System.nanoTime() - round.requestNanos);
-                unappliedRounds.add(unconfirmedRounds.removeFirst());
+                unconfirmedRounds.removeFirst();
+                // The others would accumulate while the state machine waits for disk space.
+                if (round.hasBarrier) {
+                    unappliedRounds.add(round);
+                }
                 confirmed.add(round);
                 // If a periodic heartbeat confirmed the round, the voters that it asked may be unreachable.
                 if (round.hedged || !fastestVoters.stream().allMatch(peer -> hasAcknowledged(peer, number))) {

@@ -58,20 +58,33 @@ final class Replica<A, R> implements RaftGroup<A, R> {
 
     @Override
     public CompletableFuture<R> propose(ByteString command, @Nullable A attachment) {
-        return propose(command, attachment, false);
+        return propose(command, attachment, DiskPressure.NONE);
     }
 
-    private CompletableFuture<R> propose(ByteString command, @Nullable A attachment, boolean essential) {
+    private CompletableFuture<R> propose(ByteString command, @Nullable A attachment, DiskPressure maxPressure) {
         if (command.isEmpty() || command.size() > MAX_COMMAND_BYTES) {
             throw new IllegalArgumentException(
                     "a command must have 1 to " + MAX_COMMAND_BYTES + " bytes, not " + command.size());
         }
-        return runIfInService(running -> running.propose(command, attachment, essential));
+        return runIfInService(running -> running.propose(command, attachment, maxPressure));
     }
 
     @Override
     public CompletableFuture<R> proposeEssential(ByteString command, @Nullable A attachment) {
-        return propose(command, attachment, true);
+        return propose(command, attachment, DiskPressure.LOW);
+    }
+
+    @Override
+    public CompletableFuture<R> proposeCritical(ByteString command, @Nullable A attachment) {
+        return propose(command, attachment, DiskPressure.EXHAUSTED);
+    }
+
+    @Override
+    public long getSpareDiskBytes() {
+        return Optional.ofNullable(supervisor.getRunning())
+                .map(Incarnation::getServingLeadership)
+                .map(Leadership::computeQuorumSpareBytes)
+                .orElse(0L);
     }
 
     @Override

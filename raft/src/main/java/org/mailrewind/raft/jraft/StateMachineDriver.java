@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.CorruptCheckpointException;
+import org.mailrewind.raft.DiskFullException;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.proto.CheckpointManifest;
 import org.mailrewind.raft.wal.GroupLog;
@@ -67,6 +68,8 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
             while (entries.hasNext() && listener.isInService()) {
                 applyBatch(entries);
             }
+        } catch (DiskFullException e) {
+            listener.fail(RecoveryAction.RESTART, e);
         } catch (IOException | RuntimeException | Error e) {
             listener.fail(RecoveryAction.RESET_STATE, e);
         }

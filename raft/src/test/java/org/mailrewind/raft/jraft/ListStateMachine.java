@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.mailrewind.raft.DiskFullException;
 import org.mailrewind.raft.StateMachine;
 
 /** Appends each command to a list. The object outlives a restart of its node only if a test keeps it. */
@@ -23,7 +25,16 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     /** The size of a sparse file in each checkpoint. */
     volatile long checkpointPaddingBytes;
 
+    /** While set, {@link #endBatch} finds no disk space. */
+    volatile boolean diskFull;
+
     private volatile long appliedIndex;
+    private volatile Executor writeRetrier = Runnable::run;
+
+    @Override
+    public void setWriteRetrier(Executor retrier) {
+        writeRetrier = retrier;
+    }
 
     List<String> copyValues() {
         return new ArrayList<>(values);
@@ -47,6 +58,11 @@ final class ListStateMachine implements StateMachine<String, Integer> {
 
     @Override
     public void endBatch(long lastIndex) {
+        writeRetrier.execute(() -> {
+            if (diskFull) {
+                throw new DiskFullException(new IllegalStateException("injected failure"));
+            }
+        });
         appliedIndex = lastIndex;
     }
 

@@ -16,6 +16,7 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.CorruptCheckpointException;
+import org.mailrewind.raft.DiskFullException;
 import org.mailrewind.raft.GrowingFiles;
 import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.StateMachine;
@@ -90,6 +91,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     private final Executor checkpointExecutor;
     private volatile ShardWriter shard;
     private CommandApplier applier;
+    private volatile Executor writeRetrier = Runnable::run;
     private long batchResponseBytes;
 
     /** Whether the running checkpoint may hold part of an entry, although a peer may be too old to resume it. */
@@ -132,7 +134,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
             }
             if (isResumable && shard.getUncommittedBytes() - startBytes > MAX_UNCOMMITTED_BYTES) {
                 isCheckpointIncompatible |= !shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
-                shard.commit(index - 1, results.size());
+                commitWrites(index - 1, results.size());
                 startBytes = 0;
             }
             // The later commands use the time before the correction for segments, and the rows do not hold that time.
@@ -145,12 +147,33 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
                             : result);
         }
         if (digestRange != null) {
-            shard.commit(index);
+            commitWrites(index, 0);
             listener.onDigestRange(digestRange);
         } else if (shard.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
-            shard.commit(index);
+            commitWrites(index, 0);
         }
         return results;
+    }
+
+    @Override
+    public void setWriteRetrier(Executor retrier) {
+        writeRetrier = retrier;
+    }
+
+    private void commitWrites(long appliedIndex, int partialCommandCount) {
+        try {
+            writeRetrier.execute(() -> {
+                try {
+                    shard.commit(appliedIndex, partialCommandCount);
+                } catch (StorageException e) {
+                    throw e.isDiskFull() ? new DiskFullException(e) : e;
+                }
+            });
+        } catch (DiskFullException e) {
+            shard.close();
+            reopen();
+            throw e;
+        }
     }
 
     private MailboxResponse limitResponse(MailboxResponse response) {
@@ -187,7 +210,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     @Override
     public void endBatch(long lastIndex) {
         batchResponseBytes = 0;
-        shard.commit(lastIndex);
+        commitWrites(lastIndex, 0);
         listener.onCommit(shard);
     }
 

@@ -23,6 +23,8 @@ final class FlushScheduler implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("store-flush").daemon().factory());
 
+    private volatile long unflushedBytes;
+
     FlushScheduler(long limitBytes) {
         this.limitBytes = limitBytes;
         timer.scheduleWithFixedDelay(this::flushIfOverLimit, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -40,6 +42,11 @@ final class FlushScheduler implements AutoCloseable {
         return List.copyOf(generations);
     }
 
+    /** Returns the size of all databases' memtables at the last check. */
+    long getUnflushedBytes() {
+        return unflushedBytes;
+    }
+
     void flushIfOverLimit() {
         try {
             Generation largest = null;
@@ -53,6 +60,9 @@ final class FlushScheduler implements AutoCloseable {
                     largestBytes = bytes;
                 }
             }
+            unflushedBytes = generations.stream()
+                    .mapToLong(Generation::getUnflushedBytes)
+                    .sum();
             if (largest != null && totalBytes > limitBytes) {
                 largest.startFlush();
             }

@@ -99,7 +99,7 @@ final class Generation {
             flushListener.close();
             throw StorageException.of(e);
         }
-        spaceReclaimer = new SpaceReclaimer(this, directory.toFile());
+        spaceReclaimer = new SpaceReclaimer(this, directory.toFile(), engine::getMinFreeBytes);
     }
 
     @SuppressWarnings("EnumOrdinal") // The handles are in declaration order; the ordinal is never stored.
@@ -221,6 +221,11 @@ final class Generation {
     /** Returns the size of the memtables that no flush has taken yet. */
     long getActiveMemtableBytes() {
         return callWithReference(() -> rocks.getAggregatedLongProperty("rocksdb.cur-size-active-mem-table"));
+    }
+
+    /** Returns the size of all memtables that are not yet in table files. */
+    long getUnflushedBytes() {
+        return callWithReference(() -> rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables"));
     }
 
     /** Schedules a flush of all families together. */

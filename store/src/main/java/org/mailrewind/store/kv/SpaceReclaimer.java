@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
@@ -42,12 +43,14 @@ final class SpaceReclaimer {
     private final Generation generation;
     private final RocksDB rocks;
     private final File directory;
+    private final LongSupplier minFreeBytes;
     private final Map<Family, Double> blobAgeCutoffs = new EnumMap<>(Family.class);
 
     private @Nullable CompactRangeOptions runningRewrite;
     private boolean cancelled;
 
-    SpaceReclaimer(Generation generation, File directory) {
+    SpaceReclaimer(Generation generation, File directory, LongSupplier minFreeBytes) {
+        this.minFreeBytes = minFreeBytes;
         this.generation = generation;
         this.rocks = generation.rocks;
         this.directory = directory;
@@ -79,7 +82,10 @@ final class SpaceReclaimer {
                 if (hasDeletedRows(generation.getHandle(family))) {
                     long sizeBytes = generation.getFileSizeBytes(family);
                     if (!hasSpaceToRewrite(sizeBytes)) {
-                        LOG.warn("Deleted mail stays in {} until {} bytes are free", directory, 2 * sizeBytes);
+                        LOG.warn(
+                                "Deleted mail stays in {} until {} bytes are free",
+                                directory,
+                                computeRequiredBytes(sizeBytes));
                         return rewrittenBytes;
                     }
                     rewrite(family);
@@ -108,7 +114,11 @@ final class SpaceReclaimer {
     }
 
     private boolean hasSpaceToRewrite(long sizeBytes) {
-        return 2 * sizeBytes < directory.getUsableSpace();
+        return computeRequiredBytes(sizeBytes) < directory.getUsableSpace();
+    }
+
+    private long computeRequiredBytes(long sizeBytes) {
+        return 2 * sizeBytes + minFreeBytes.getAsLong();
     }
 
     /** Follows a deletion in the order in which it moves: memtables, table files, then garbage in blob files. */

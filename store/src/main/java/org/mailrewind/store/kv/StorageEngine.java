@@ -56,6 +56,7 @@ public final class StorageEngine implements AutoCloseable {
     private final DBOptions databaseOptions;
     private final BloomFilter tableReaderFilter;
     private int deferredThreadCount;
+    private volatile long minFreeBytes;
 
     /**
      * @param memoryBytes the native memory for cached blocks, indexes, filters and write buffers together
@@ -215,6 +216,20 @@ public final class StorageEngine implements AutoCloseable {
                 .map(entry -> new ColumnFamilyDescriptor(
                         entry.getKey().getRocksName().getBytes(StandardCharsets.UTF_8), entry.getValue()))
                 .toList();
+    }
+
+    /** Returns an upper bound of the disk space that flushing all databases takes, as of the last 100 ms. */
+    public long getUnflushedBytes() {
+        return flushScheduler.getUnflushedBytes();
+    }
+
+    /** Sets the free disk space that a rewrite of a family must leave. */
+    public void setMinFreeBytes(long bytes) {
+        minFreeBytes = bytes;
+    }
+
+    long getMinFreeBytes() {
+        return minFreeBytes;
     }
 
     /** Returns the native memory in use for cached blocks and write buffers, or 0 once closed. */

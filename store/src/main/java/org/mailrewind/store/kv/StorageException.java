@@ -22,6 +22,9 @@ public final class StorageException extends RuntimeException {
             "Structure needs cleaning",
             "Bad message");
 
+    /** ENOSPC and EDQUOT. */
+    private static final List<String> DISK_FULL_MESSAGES = List.of("No space left on device", "Disk quota exceeded");
+
     /** What failed. */
     public enum Kind {
         /** A checksum does not match, or a file is truncated, missing or unreadable. The replica must not serve. */
@@ -64,6 +67,11 @@ public final class StorageException extends RuntimeException {
     /** Returns the value whose checksum does not match, if that is the failure. A peer's copy can repair it. */
     public @Nullable ValuePointer getDamagedValue() {
         return damagedValue;
+    }
+
+    /** Returns whether a write failed for lack of space, which leaves the stored data intact. */
+    public boolean isDiskFull() {
+        return kind == Kind.IO && DISK_FULL_MESSAGES.stream().anyMatch(String.valueOf(getMessage())::contains);
     }
 
     public Kind getKind() {

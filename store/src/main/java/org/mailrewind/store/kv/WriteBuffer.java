@@ -177,7 +177,10 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         return sizeBytes + segments.getUncommittedBytes();
     }
 
-    /** Makes the writes visible to new snapshots, atomically. They are durable after the next flush or checkpoint. */
+    /**
+     * Makes the writes visible to new snapshots, atomically. They are durable after the next flush or checkpoint. After a
+     * failure with {@link StorageException#isDiskFull}, the writes are kept and the call may be repeated.
+     */
     public void commit() {
         generation.checkInService();
         segments.commit();

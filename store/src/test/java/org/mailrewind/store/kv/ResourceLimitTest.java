@@ -72,6 +72,22 @@ class ResourceLimitTest {
         }
     }
 
+    @Test
+    void erasureLeavesTheMinimumFreeSpace() throws IOException {
+        try (Database database = new Database(engine, directory.resolve("database"));
+                WriteBuffer buffer = database.openWriteBuffer()) {
+            putRows(buffer, Family.HEADERS, 100);
+            database.writeCheckpoint(directory.resolve("written"));
+            buffer.delete(Family.HEADERS, getKey(50));
+            buffer.commit();
+
+            engine.setMinFreeBytes(directory.toFile().getTotalSpace());
+            assertThat(database.eraseDeletedRows(Duration.ZERO)).isZero();
+            engine.setMinFreeBytes(0);
+            assertThat(database.eraseDeletedRows(Duration.ZERO)).isPositive();
+        }
+    }
+
     /** Random values are not compressed. */
     private boolean containsValue(String checkpoint, int index) throws IOException {
         for (File file : directory.resolve(checkpoint).toFile().listFiles()) {
