@@ -4,8 +4,6 @@
 
 | Id | Why it is open | Script |
 | --- | --- | --- |
-| L6 | A forced recovery loses what its survivor lacks. No fix exists: no reachable replica has those entries or bytes. The other half is fixed: a returning replica [keeps its data](bug-replication-11-recovery-6-L4-conflicting-histories.md). | None; the loss is what `--accept-data-loss` accepts |
-| W9 | A forced recovery reuses UIDs and `EMAILID`s. A fix must skip shard positions and renew each folder's UIDVALIDITY at a new epoch. Replay segments and retention assume dense positions. It was not attempted, for lack of time. | `forced_recovery_reuses_identifiers.py` |
 | W4 | Two clocks that disagree have no majority, and mail is stamped by its leader's. The only alternative is to refuse mail until a third node runs. Not attempted. | `wrong_clocks_stamp_mail.py` |
 | W10 | If most clocks are wrong alike, nothing in the cluster has the right time. Stamps that clients have seen cannot change later. | The same, with `--scenario majority` |
 | H10 | A disk that was restored has exactly the files of one that stopped earlier. So a restarted replica must hear from each voter that may hold what it forgot, or risk the loss that L4 shows. | `fence_stops_live_majority.py` |

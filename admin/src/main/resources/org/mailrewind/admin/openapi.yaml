@@ -87,7 +87,7 @@ paths:
                   risk: {type: string}
                   groups:
                     type: array
-                    items: {properties: {group: {type: string}, survivor: {type: string}, damaged: {type: boolean}, unreachable: {type: array, items: {type: string}}, discarded: {type: array, items: {type: string}}}}
+                    items: {properties: {group: {type: string}, survivor: {type: string}, damaged: {type: boolean}, lossy: {type: boolean}, unreachable: {type: array, items: {type: string}}, discarded: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/mailboxes:

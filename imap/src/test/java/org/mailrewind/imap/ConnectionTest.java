@@ -33,7 +33,7 @@ class ConnectionTest {
 
     private static final ListenerOptions LOOPBACK = ListenerOptions.onLoopback("imap", 0);
     private static final String REVOKED_RESPONSE =
-            "* BYE The password has changed or the mailbox has been deleted; log in again";
+            "* BYE The password has changed, or the mailbox has been deleted or recovered; log in again";
 
     private final String address = SERVER.createMailbox();
 

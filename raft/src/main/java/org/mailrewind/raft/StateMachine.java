@@ -107,6 +107,12 @@ public interface StateMachine<A, R> {
     void reset() throws IOException;
 
     /**
+     * Saves what an operator may need of the state, which is about to be {@linkplain #reset() reset} although the group
+     * may lack some of its entries. After an exception, the replica keeps its data and the call is repeated.
+     */
+    default void keepDiscardedState() throws IOException {}
+
+    /**
      * Durably replaces the state by the part of it that is readable, for a forced recovery from a damaged replica.
      *
      * @param checkpoint if not null, the unverified files to read instead of the state, which is older than they are

@@ -15,6 +15,8 @@ import org.mailrewind.coordinator.node.SlowNodes;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.node.StorageAgentOptions;
 import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
+import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
@@ -136,6 +138,16 @@ final class StorageNode {
         @Override
         public void setHosts(int shard, List<NodeAddress> hosts) {
             host.setHosts(shard, hosts);
+        }
+
+        @Override
+        public void prepareRecovery(ForceRecoverRequest request) {
+            host.setRecoveryComplete(request.getGroup(), request.getIsComplete());
+        }
+
+        @Override
+        public void prepareDiscard(DiscardHistoryRequest request) {
+            host.setLeaderHistory(request.getGroup(), request.getIsComplete(), request.getLeaderGapsList());
         }
 
         @Override

@@ -43,7 +43,15 @@ final class ControlService {
             // Reads need no more than this, so clients also find a leader whose state machine waits for disk space.
             case CONFIRM_LEADER ->
                 replica.getGroup().confirmLeadership().thenApply(_ -> ControlResponse.getDefaultInstance());
-            case DIRECT_UNDO, INSPECT_UNDO -> undo.handle(request);
+            case DIRECT_UNDO -> {
+                if (!request.getIsCatchUp()) {
+                    replica.getGapService().checkUndosCurrent();
+                }
+                yield undo.handle(request);
+            }
+            case INSPECT_UNDO -> undo.handle(request);
+            case CATCH_UP -> replica.getGapService().catchUp(request.getCatchUp());
+            case DISCARDED_HISTORY -> replica.getGapService().renewIfLost(request.getDiscardedHistory());
             // A script that does not compile would fail every delivery.
             case ACTIVATE_FILTER ->
                 CompletableFuture.runAsync(

@@ -54,7 +54,11 @@ final class MailboxService {
                     MEASURE_MESSAGES -> read(id, request);
             case WATCH -> watch(id, request);
             case FETCH_MESSAGES -> fetch(id, request);
-            case DELIVER, APPEND, UPLOAD_CHUNK -> addChanges(id, request, emailIntake.submit(id, request));
+            case DELIVER -> {
+                replica.getGapService().checkFilterCurrent();
+                yield addChanges(id, request, emailIntake.submit(id, request));
+            }
+            case APPEND, UPLOAD_CHUNK -> addChanges(id, request, emailIntake.submit(id, request));
             case STORE_FLAGS -> storeFlags(id, request);
             case EXPUNGE, DELETE_FOLDER, CONFIRM_SEEN -> write(id, request, Priority.REMOVAL);
             // SELECT claims \Recent, and must work while the disk is full or the mailbox is held.

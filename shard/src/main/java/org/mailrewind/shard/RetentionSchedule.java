@@ -91,8 +91,8 @@ final class RetentionSchedule {
     /** Assumes that the bytes are spread evenly over the retained verbs, and aims a tenth below the budget. */
     private long findAffordableHorizonMs(ShardReader shard) {
         double affordableFraction = 0.9 * (double) budgetBytes / (double) shard.getRetainedBytes();
-        long verbCount = shard.getPosition() - shard.getHorizonPosition();
-        long position = shard.getPosition() - (long) (affordableFraction * (double) verbCount);
+        long verbCount = shard.countVerbsAfter(shard.getHorizonPosition());
+        long position = shard.findPositionBeforeLastVerbs((long) (affordableFraction * (double) verbCount));
         long horizonMs = shard.findTimeAfter(position);
         long limitMs = shard.limitToPins(horizonMs);
         long spanEnd = shard.findUnpinnedPosition(position);

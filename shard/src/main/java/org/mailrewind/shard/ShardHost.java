@@ -23,6 +23,7 @@ import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.Failure;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.Gap;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.Address;
@@ -92,8 +93,10 @@ public final class ShardHost implements AutoCloseable {
                 .baseUnit("bytes")
                 .register(registry);
         timer.scheduleWithFixedDelay(
-                () -> replicas.values()
-                        .forEach(replica -> replica.getMaintenance().runDueSteps()),
+                () -> replicas.values().forEach(replica -> {
+                    replica.getGapService().submitGapIfDue();
+                    replica.getMaintenance().runDueSteps();
+                }),
                 TICK_MS,
                 TICK_MS,
                 TimeUnit.MILLISECONDS);
@@ -143,7 +146,7 @@ public final class ShardHost implements AutoCloseable {
         long verbCount = 0;
         for (ShardReplica replica : replicas.values()) {
             try (ShardView view = replica.openBulkView()) {
-                verbCount += view.getPosition() - view.getHorizonPosition();
+                verbCount += view.countVerbsAfter(view.getHorizonPosition());
             }
         }
         return verbCount;
@@ -192,6 +195,26 @@ public final class ShardHost implements AutoCloseable {
         }
     }
 
+    /** Declares whether the forced recovery that is about to start from this node's replica loses nothing. */
+    public void setRecoveryComplete(int shard, boolean isComplete) {
+        ShardReplica replica = replicas.get(shard);
+        if (replica != null) {
+            replica.getGapService().setRecoveryComplete(isComplete);
+        }
+    }
+
+    /**
+     * Describes the history that is about to replace that of this node's replica, which decides what the replica keeps.
+     *
+     * @param isComplete whether it has every acknowledged entry of the replica
+     */
+    public void setLeaderHistory(int shard, boolean isComplete, List<Gap> leaderGaps) {
+        ShardReplica replica = replicas.get(shard);
+        if (replica != null) {
+            replica.setLeaderHistory(new KeptData.LeaderHistory(isComplete, leaderGaps));
+        }
+    }
+
     /** See {@link RaftNode#setHosts}. */
     public void setHosts(int shard, List<NodeAddress> hosts) {
         raftNode.setHosts(ShardReplica.getGroupId(shard), hosts);
@@ -218,9 +241,12 @@ public final class ShardHost implements AutoCloseable {
         }
     }
 
-    /** Describes the recent failed commands and checksum mismatches, for an operator. */
+    /** Describes the recent failed commands and checksum mismatches, and the data kept from recoveries, for an operator. */
     public List<String> listRecentAlerts() {
-        return resources.alerts.listRecentAlerts();
+        return Stream.concat(
+                        resources.alerts.listRecentAlerts().stream(),
+                        new KeptData(resources.options.dataDirectory()).findWarning().stream())
+                .toList();
     }
 
     private Path getDirectory(int shard) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,9 +51,11 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     private final ControlService controlService;
     private final Maintenance maintenance;
     private final ReplicaDigests digests;
+    private final GapService gapService;
     private final Set<ValuePointer> valuesInRepair = ConcurrentHashMap.newKeySet();
     private volatile FeatureLevel knownFeatureLevel = FeatureLevel.RELEASE_0_1;
     private volatile ActiveFilter activeFilter = new ActiveFilter(0, "");
+    private volatile KeptData.LeaderHistory leaderHistory = KeptData.LeaderHistory.UNKNOWN;
     private volatile boolean leading;
 
     /** Set from a replacement of the rows until the next leadership; meanwhile they may lack acknowledged writes. */
@@ -67,6 +70,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         database = new Database(resources.engine, directory);
         proposer = new Proposer(
                 this::getGroup, resources.options.clock(), this::getFeatureLevel, resources.availableWriteBytes);
+        gapService = new GapService(this, resources.scanPool);
         undo = factory.create(new ReplicaContext(this, raftNode.getAddress(), resources.rpcClient));
         stateMachine = openStateMachine();
         mailboxService = new MailboxService(this, resources);
@@ -253,6 +257,14 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         return controlService;
     }
 
+    GapService getGapService() {
+        return gapService;
+    }
+
+    void setLeaderHistory(KeptData.LeaderHistory history) {
+        leaderHistory = history;
+    }
+
     ShardUndo getUndo() {
         return undo;
     }
@@ -304,7 +316,17 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
 
         @Override
         public void onCommit(ShardWriter state) {
+            if (gapService.getTerm() == 0) {
+                return;
+            }
+            if (gapService.onCommit(state) && leading) {
+                // The idling sessions must notice that their logins have ended.
+                watches.close();
+                watches.open();
+                countedPosition = state.getPosition();
+            }
             if (!leading) {
+                startServingUnlessGapIsDue(state);
                 return;
             }
             updateFilter(state);
@@ -318,18 +340,27 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
 
         @Override
         public void onLeaderStart(ShardWriter state, long term) {
+            adoptFeatureLevel(state.getFeatureLevel());
+            gapService.onLeaderStart(state, term);
+            startServingUnlessGapIsDue(state);
+        }
+
+        private void startServingUnlessGapIsDue(ShardWriter state) {
+            if (gapService.isGapDue()) {
+                return;
+            }
             updateFilter(state);
             countedPosition = state.getPosition();
-            adoptFeatureLevel(state.getFeatureLevel());
             watches.open();
             rebuilding = false;
             leading = true;
-            undo.onLeaderStart(term);
+            undo.onLeaderStart(gapService.getTerm());
         }
 
         @Override
         public void onLeaderStop() {
             leading = false;
+            gapService.onLeaderStop();
             changes.clear();
             watches.close();
             undo.onLeaderStop();
@@ -339,6 +370,22 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         public void onStateReplacement() {
             rebuilding = true;
             digests.discardDigest();
+        }
+
+        @Override
+        public void onHistoryDiscard(ShardReader state) throws IOException {
+            KeptData.LeaderHistory leader = leaderHistory;
+            if (!leader.isComplete()) {
+                new KeptData(resources.options.dataDirectory())
+                        .keepMail(shard, state, leader, 2 * raftNode.getMinFreeBytes());
+            }
+            leaderHistory = KeptData.LeaderHistory.UNKNOWN;
+        }
+
+        @Override
+        public Optional<Path> onSalvage(Path source) throws IOException {
+            return Optional.of(
+                    new KeptData(resources.options.dataDirectory()).keepDamagedFiles(shard, source, getTimeMs()));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -10,6 +11,7 @@ public final class Folder {
 
     private static final int HAS_REDIRECTS = 1;
     private static final int KEYWORD_FREE = 2;
+    private static final int FOLLOWS_GAP = 4;
 
     final long id;
     String name;
@@ -37,6 +39,14 @@ public final class Folder {
 
     @Nullable
     StageSummary lastStage;
+
+    /** How many of the shard's gaps this folder includes. */
+    int gapCount;
+
+    /** The MODSEQs strictly between these two were skipped at the last gap. */
+    private long modseqBeforeGap;
+
+    private long modseqAfterGap;
 
     Folder(long id, String name, long uidValidity) {
         this.id = id;
@@ -113,6 +123,34 @@ public final class Folder {
                         + Math.max(0, stage.previousModseq() - modseq);
     }
 
+    /**
+     * Returns {@code modseq}, or zero if lost entries gave it to a client. That client's cache can differ from this folder
+     * in any message.
+     */
+    public long getSharedModseq(long modseq) {
+        return modseq > modseqBeforeGap && modseq < modseqAfterGap ? 0 : modseq;
+    }
+
+    boolean hasSkippedUids() {
+        return modseqAfterGap != 0;
+    }
+
+    /** Applies those of the shard's {@code gaps} that this folder does not include; {@code head} includes them all. */
+    Folder applyGaps(List<HistoryGap> gaps, MailboxHead head) {
+        for (; gapCount < gaps.size(); gapCount++) {
+            HistoryGap gap = gaps.get(gapCount);
+            if (gap.renewsUidValidity()) {
+                uidValidity = head.renewedUidValidity + id - head.firstFolderId;
+            } else {
+                uidNext = gap.advanceUidNext(uidNext);
+                modseqBeforeGap = highestModseq == modseqAfterGap ? modseqBeforeGap : highestModseq;
+                highestModseq += HistoryGap.SKIPPED_MODSEQ_COUNT + gap.endPosition() - gap.startPosition();
+                modseqAfterGap = highestModseq;
+            }
+        }
+        return this;
+    }
+
     static Folder decode(long id, byte[] value) {
         Decoder in = new Decoder(value);
         Folder folder = new Folder(id, in.readString(), in.readVarint());
@@ -128,6 +166,11 @@ public final class Folder {
         int flags = in.readInt();
         folder.hasRedirects = (flags & HAS_REDIRECTS) != 0;
         folder.keywordFree = (flags & KEYWORD_FREE) != 0;
+        if ((flags & FOLLOWS_GAP) != 0) {
+            folder.gapCount = in.readInt();
+            folder.modseqBeforeGap = in.readVarint();
+            folder.modseqAfterGap = in.readVarint();
+        }
         folder.tailChunkIndex = in.readVarint();
         folder.tailChunk = UidChunk.decode(in);
         folder.lastStage = in.hasRemaining() ? StageSummary.decode(in) : null;
@@ -147,9 +190,13 @@ public final class Folder {
                 .putVarint(sizeBytes)
                 .putVarint(firstRecentUid)
                 .putVarint(recentCount)
-                .putVarint((hasRedirects ? HAS_REDIRECTS : 0) | (keywordFree ? KEYWORD_FREE : 0))
-                .putVarint(tailChunkIndex);
-        tailChunk.encode(out);
+                .putVarint((hasRedirects ? HAS_REDIRECTS : 0)
+                        | (keywordFree ? KEYWORD_FREE : 0)
+                        | (gapCount != 0 ? FOLLOWS_GAP : 0));
+        if (gapCount != 0) {
+            out.putVarint(gapCount).putVarint(modseqBeforeGap).putVarint(modseqAfterGap);
+        }
+        tailChunk.encode(out.putVarint(tailChunkIndex));
         if (lastStage != null) {
             lastStage.encode(out);
         }

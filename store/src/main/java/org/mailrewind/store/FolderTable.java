@@ -36,14 +36,16 @@ public final class FolderTable {
     private final Rows rows;
     private final MailboxId mailbox;
     private final MailboxHead head;
+    private final List<HistoryGap> gaps;
     private final Map<Long, Folder> foldersById = new HashMap<>();
     private final Map<String, Folder> foldersByName = new HashMap<>();
     private final Set<Folder> dirtyFolders = new LinkedHashSet<>();
 
-    FolderTable(Rows rows, MailboxId mailbox, MailboxHead head) {
+    FolderTable(Rows rows, MailboxId mailbox, MailboxHead head, List<HistoryGap> gaps) {
         this.rows = rows;
         this.mailbox = mailbox;
         this.head = head;
+        this.gaps = gaps;
     }
 
     public @Nullable Folder find(long id) {
@@ -53,7 +55,7 @@ public final class FolderTable {
         }
         byte[] value = rows.get(STATE, Keys.of(mailbox, Keys.FOLDER, id));
         if (value != null) {
-            return cache(Folder.decode(id, value));
+            return cache(Folder.decode(id, value).applyGaps(gaps, head));
         }
         long index = id - head.firstFolderId;
         return index >= 0 && index < FolderNames.PERMANENT.size() ? cache(createPermanent((int) index)) : null;
@@ -102,7 +104,7 @@ public final class FolderTable {
         try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.FOLDER))) {
             while (cursor.next()) {
                 long id = Keys.decode(cursor.getKey()).readOrdered();
-                folders.put(id, Folder.decode(id, cursor.getValue()));
+                folders.put(id, Folder.decode(id, cursor.getValue()).applyGaps(gaps, head));
             }
         }
         folders.putAll(foldersById);
@@ -192,6 +194,7 @@ public final class FolderTable {
 
     Folder create(long id, String name, long timeMs) {
         Folder folder = cache(new Folder(id, name, head.allocateUidValidity(timeMs)));
+        folder.gapCount = gaps.size();
         head.folderCount++;
         putName(folder);
         return folder;
@@ -348,7 +351,10 @@ public final class FolderTable {
     }
 
     private Folder createPermanent(int index) {
-        return new Folder(head.firstFolderId + index, FolderNames.PERMANENT.get(index), head.permanentUidValidity);
+        Folder folder =
+                new Folder(head.firstFolderId + index, FolderNames.PERMANENT.get(index), head.permanentUidValidity);
+        folder.gapCount = head.creationGapCount;
+        return folder.applyGaps(gaps, head);
     }
 
     private Folder cache(Folder folder) {

@@ -1,6 +1,8 @@
 package org.mailrewind.store;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.kv.Cursor;
@@ -28,13 +30,14 @@ public final class LostContent {
     private static final byte[] LAST_ID_KEY = Keys.start(Keys.LOST_CONTENT).build();
 
     private final WriteBuffer rows;
+    private final List<String> lostEmails = new ArrayList<>();
 
     private LostContent(WriteBuffer rows) {
         this.rows = rows;
     }
 
-    /** Needs the database's only write buffer. */
-    public static void insertPlaceholders(Database database) {
+    /** Needs the database's only write buffer. Returns the address and the id of each email that got a placeholder. */
+    public static List<String> insertPlaceholders(Database database) {
         try (Snapshot snapshot = database.openBulkSnapshot();
                 Cursor state = snapshot.scan(
                         Family.STATE,
@@ -51,6 +54,7 @@ public final class LostContent {
                             StoredEmail.decode(state.getValue()));
                 }
             }
+            return content.lostEmails;
         }
     }
 
@@ -86,6 +90,10 @@ public final class LostContent {
         }
         if (replaced) {
             LOG.error("A placeholder replaces the lost part of email {} in mailbox {}", id, mailbox);
+            byte[] account = rows.get(Family.META, Keys.of(Keys.ACCOUNT, mailbox));
+            lostEmails.add((account == null
+                            ? mailbox.toString()
+                            : StoredAccount.decode(mailbox, account).address()) + " " + id);
             rows.put(
                     Family.META,
                     LAST_ID_KEY,

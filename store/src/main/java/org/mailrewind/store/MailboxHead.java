@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import java.util.List;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -44,6 +45,15 @@ final class MailboxHead {
     /** No entry of the layout index has a higher position. */
     long lastLayoutPosition;
 
+    /** How many of the shard's gaps this head includes. This and the next fields are stored only if it is positive. */
+    int gapCount;
+
+    /** How many gaps preceded the mailbox's creation. */
+    int creationGapCount;
+
+    /** The UIDVALIDITY that the last renewal gave to the first folder id, or zero. Each further id got one more. */
+    long renewedUidValidity;
+
     static MailboxHead decode(byte[] value) {
         Decoder in = new Decoder(value);
         MailboxHead head = new MailboxHead();
@@ -69,6 +79,11 @@ final class MailboxHead {
             head.revocationCount = in.readVarint();
             head.lastLayoutPosition = in.readVarint();
         }
+        if (in.hasRemaining()) {
+            head.gapCount = in.readInt();
+            head.creationGapCount = in.readInt();
+            head.renewedUidValidity = in.readVarint();
+        }
         return head;
     }
 
@@ -93,7 +108,23 @@ final class MailboxHead {
         if (writeCount != 0) {
             out.putVarint(writeCount).putVarint(revocationCount).putVarint(lastLayoutPosition);
         }
+        if (gapCount != 0) {
+            out.putVarint(gapCount).putVarint(creationGapCount).putVarint(renewedUidValidity);
+        }
         return out.build();
+    }
+
+    /** Applies those of the shard's {@code gaps} that this head does not include. Each counts as a write. */
+    void applyGaps(List<HistoryGap> gaps) {
+        for (; gapCount < gaps.size(); gapCount++) {
+            HistoryGap gap = gaps.get(gapCount);
+            lastUidValidity = gap.advanceUidValidity(lastUidValidity);
+            if (gap.renewsUidValidity()) {
+                renewedUidValidity = lastUidValidity + 1;
+                lastUidValidity += nextFolderId - firstFolderId;
+            }
+            writeCount++;
+        }
     }
 
     /** Ends the sessions that have logged in so far. Below RELEASE_0_2, front-ends compare the password hash instead. */

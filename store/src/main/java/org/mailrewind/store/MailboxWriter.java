@@ -4,6 +4,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,6 +36,9 @@ import org.mailrewind.store.kv.AdjacentRows;
  * what no undo rewinds: UIDs, MODSEQs, shown levels, forwarding and the history.
  */
 public final class MailboxWriter extends StoredMailbox {
+    /** For this long after a loss of data, an import may be the restore of a mailbox that was lost as a whole. */
+    private static final Duration RESTORE_PERIOD = Duration.ofDays(30);
+
     private final ShardWriter shard;
     /** Holds null for a message that this command removed. */
     private final Map<MessageId, @Nullable StoredMessage> cachedMessages = new HashMap<>();
@@ -261,8 +265,8 @@ public final class MailboxWriter extends StoredMailbox {
     /** Takes over an imported folder's counters: UIDNEXT only rises, and a used folder keeps its UIDVALIDITY. */
     public void importCounters(Folder folder, long uidValidity, long uidNext) {
         // An earlier folder may have used the same UIDVALIDITY for more UIDs than the source knows of.
-        boolean mayReuseUids =
-                shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3) && folders.mayHaveHadFolder(folder.name);
+        boolean mayReuseUids = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
+                && (folders.mayHaveHadFolder(folder.name) || folder.hasSkippedUids() || mayHaveLostFolders());
         if (uidValidity != 0 && folder.lastChangePosition == 0 && folder.lastStage == null && !mayReuseUids) {
             folder.uidValidity = uidValidity;
             if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
@@ -277,6 +281,14 @@ public final class MailboxWriter extends StoredMailbox {
         folder.uidNext = Math.max(folder.uidNext, uidNext);
         folders.markDirty(folder);
         flush();
+    }
+
+    /** A backup that is restored after a loss lacks the UIDs of the lost mail, also if its mailbox was created anew. */
+    private boolean mayHaveLostFolders() {
+        return head.renewedUidValidity != 0
+                || shard.listGaps().stream()
+                        .anyMatch(gap -> gap.renewsUidValidity()
+                                && shard.getTimeMs() - gap.timeMs() < RESTORE_PERIOD.toMillis());
     }
 
     void flush() {

@@ -52,7 +52,9 @@ public final class SegmentBuilder {
         SegmentPlanner.Bounds bounds = new SegmentPlanner.Bounds(
                 view.getHorizonPosition(),
                 view.getPositionBefore(oldestMs),
-                Math.max(view.getHorizonPosition(), view.getPositionBefore(startMs)),
+                Math.max(
+                        Math.max(view.getHorizonPosition(), view.getLastGapEndPosition()),
+                        view.getPositionBefore(startMs)),
                 view.getPosition(),
                 minVerbCount,
                 maxSizeBytes);

@@ -1,5 +1,7 @@
 package org.mailrewind.store;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.store.kv.Decoder;
@@ -40,6 +42,11 @@ final class ShardCounters {
     /** The shard's position when it reached {@code RELEASE_0_3}. Stored from that level on. */
     long lastPositionBelowLevel3;
 
+    /** Oldest first, and immutable. This and the next field are stored only if there is a gap. */
+    List<HistoryGap> gaps = List.of();
+
+    HistoryGap.CatchUpStage catchUpStage = HistoryGap.CatchUpStage.COMPLETE;
+
     static ShardCounters decode(byte @Nullable [] value) {
         ShardCounters counters = new ShardCounters();
         if (value == null) {
@@ -74,6 +81,12 @@ final class ShardCounters {
         if (counters.featureLevel.isAtLeast(FeatureLevel.RELEASE_0_3)) {
             counters.lastPositionBelowLevel3 = in.readVarint();
         }
+        if (in.hasRemaining()) {
+            counters.catchUpStage = HistoryGap.CatchUpStage.valueOf(in.readString());
+            counters.gaps = Stream.generate(() -> HistoryGap.decode(in))
+                    .limit(in.readInt())
+                    .toList();
+        }
         return counters;
     }
 
@@ -99,6 +112,10 @@ final class ShardCounters {
         }
         if (featureLevel.isAtLeast(FeatureLevel.RELEASE_0_3)) {
             out.putVarint(lastPositionBelowLevel3);
+        }
+        if (!gaps.isEmpty()) {
+            out.putString(catchUpStage.name()).putVarint(gaps.size());
+            gaps.forEach(gap -> gap.encode(out));
         }
         return out.build();
     }

@@ -54,6 +54,37 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return getCounters().position;
     }
 
+    /** Returns the points at which the shard may have lost entries, oldest first. */
+    public List<HistoryGap> listGaps() {
+        return getCounters().gaps;
+    }
+
+    /** Returns the position from which no position has been skipped. */
+    public long getLastGapEndPosition() {
+        return listGaps().isEmpty() ? 0 : listGaps().getLast().endPosition();
+    }
+
+    public HistoryGap.CatchUpStage getCatchUpStage() {
+        return getCounters().catchUpStage;
+    }
+
+    public long countVerbsAfter(long position) {
+        long verbCount = getPosition() - position;
+        for (HistoryGap gap : listGaps()) {
+            verbCount -= Math.max(0, gap.endPosition() - Math.max(gap.startPosition(), position));
+        }
+        return verbCount;
+    }
+
+    /** Returns the position that exactly {@code verbCount} verbs follow. */
+    public long findPositionBeforeLastVerbs(long verbCount) {
+        long position = getPosition() - verbCount;
+        for (HistoryGap gap : listGaps().reversed()) {
+            position -= position < gap.endPosition() ? gap.endPosition() - gap.startPosition() : 0;
+        }
+        return position;
+    }
+
     /** Returns the time of the latest entry. Only {@link ShardWriter#correctTime} decreases it. */
     public long getTimeMs() {
         return getCounters().timeMs;
@@ -200,7 +231,12 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     @Nullable
     MailboxHead findHead(MailboxId id) {
         byte[] value = rows.get(STATE, Keys.of(id, Keys.HEAD));
-        return value == null ? null : MailboxHead.decode(value);
+        if (value == null) {
+            return null;
+        }
+        MailboxHead head = MailboxHead.decode(value);
+        head.applyGaps(listGaps());
+        return head;
     }
 
     /** Visits the delivery counts of the buckets that overlap the time from {@code sinceMs} to {@code untilMs}. */

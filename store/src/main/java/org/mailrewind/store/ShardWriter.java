@@ -5,6 +5,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
@@ -115,6 +116,18 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         return true;
     }
 
+    /** Records a {@link HistoryGap}, whose skips {@code seed} decides. */
+    public void addGap(long term, long lastIndex, long lastTimeMs, boolean renewsUidValidity, long seed) {
+        HistoryGap gap = HistoryGap.create(counters, term, lastIndex, lastTimeMs, renewsUidValidity, seed);
+        counters.gaps = Stream.concat(counters.gaps.stream(), Stream.of(gap)).toList();
+        counters.position = gap.endPosition();
+        Arrays.fill(lastWritePositions, counters.position);
+    }
+
+    public void setCatchUpStage(HistoryGap.CatchUpStage stage) {
+        counters.catchUpStage = stage;
+    }
+
     /** Stores a chunk of an upload that the emails of several mailboxes may share. */
     public void putSharedChunk(long uploadId, int index, PackedBody chunk) {
         new UploadTable(buffer, null).putChunk(uploadId, index, chunk, getTimeMs());
@@ -220,6 +233,8 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
             head.revokeLogins(getFeatureLevel());
         }
         head.quotaBytes = quotaBytes;
+        head.gapCount = counters.gaps.size();
+        head.creationGapCount = head.gapCount;
         head.folderCount = FolderNames.PERMANENT.size();
         head.firstFolderId = head.nextFolderId;
         head.nextFolderId += head.folderCount;
@@ -257,8 +272,16 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
 
     /** Names the present position, unless the name exists. */
     public void createSnapshot(String name) {
+        createSnapshot(name, counters.position);
+    }
+
+    /** Names {@code position}, unless the name exists. */
+    public void createSnapshot(String name, long position) {
         if (findSnapshotPosition(name).isEmpty()) {
-            buffer.put(META, getSnapshotKey(name), encodePosition().build());
+            buffer.put(
+                    META,
+                    getSnapshotKey(name),
+                    new Encoder().putVarint(position).build());
         }
     }
 

@@ -30,7 +30,7 @@ public sealed class StoredMailbox permits MailboxWriter {
         this.rows = head.stageState == MailboxHead.STAGE_PUBLISHED ? new OverlayRows(baseRows, true) : baseRows;
         this.id = id;
         this.head = head;
-        folders = new FolderTable(rows, id, head);
+        folders = new FolderTable(rows, id, head, reader.listGaps());
         messages = new MessageTable(rows, id);
         emails = new EmailTable(rows, id);
         history = new HistoryTable(rows, id, head);
@@ -85,9 +85,9 @@ public sealed class StoredMailbox permits MailboxWriter {
         return head.usedBytes;
     }
 
-    /** Returns a positive number that rises when the password changes or the address gets a new mailbox. */
+    /** Returns a positive number that rises when the password changes, the address gets a new mailbox or the shard a gap. */
     public long getLoginEpoch() {
-        return head.revocationCount + 1;
+        return head.revocationCount + 1 + reader.getLastGapEndPosition();
     }
 
     /** Returns zero if there is no limit. */

@@ -8,6 +8,7 @@ import jakarta.mail.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.systemtests.fixture.Emails;
 import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.TestCluster;
+import org.mailrewind.systemtests.fixture.Transcript;
 
 /** Faults that stop shards, and the operator's commands that restart them. */
 class RecoveryIT {
@@ -77,6 +79,11 @@ class RecoveryIT {
         JsonNode recovery = cluster.run("cluster", "force-recover", "--accept-data-loss");
         assertThat(recovery.path("groups").findValuesAsText("survivor")).containsExactly("storage1");
         cluster.waitUntilHealthy();
+        try (Stream<Path> kept = Files.list(damagedDirectory.resolve("shards/kept"))) {
+            assertThat(kept.findFirst().orElseThrow().resolve("lost-emails.txt"))
+                    .content()
+                    .startsWith(mailbox + " M");
+        }
         // The other two must have copied the salvaged state.
         cluster.killNode("storage1");
         try (MailClient client = cluster.login(mailbox)) {
@@ -119,6 +126,81 @@ class RecoveryIT {
         cluster.killNode("storage1");
         try (MailClient client = cluster.login(mailbox)) {
             assertThat(client.listMessages("INBOX")).hasSize(2);
+        }
+    }
+
+    @Test
+    void lossyRecoveryRenewsIdentifiersRepeatsLostUndosAndKeepsTheLostMail() throws Exception {
+        cluster = TestCluster.start("--shards", "1", "--frontends", "1");
+        String mailbox = cluster.createMailbox();
+        String faultyFilter = cluster.setFilter("discard;");
+        cluster.deliver(mailbox, "discarded");
+        cluster.waitUntilHealthy();
+        Path keptDirectory = getDataDirectory("storage1").resolve("shards/kept");
+        waitUntil("storage3 has the email", () -> containsText(getDataDirectory("storage3"), "Subject: discarded"));
+        killTogether("storage3");
+        cluster.runUndo(faultyFilter, "keep;");
+        String snapshot = cluster.createSnapshot();
+        cluster.deliver(mailbox, "lost");
+        long uidValidity;
+        List<String> emailIds;
+        try (MailClient client = cluster.login(mailbox)) {
+            uidValidity = client.openFolder("INBOX").getUIDValidity();
+            emailIds = List.of(client.getMessage("INBOX", "lost").emailId());
+        }
+
+        try (Transcript session = cluster.openImap(mailbox)) {
+            session.runImap("SELECT INBOX");
+            killTogether("storage1", "storage2");
+            cluster.startNode("storage1");
+            cluster.startNode("storage3");
+            for (List<String> source : List.of(List.of("0", "storage3"), List.of("coordinator", "storage1"))) {
+                String[] command = {"cluster", "force-recover", "--group", source.getFirst(), "--from", source.getLast()
+                };
+                waitUntil("both replicas answer", () -> {
+                    String plan = cluster.execute(command).stdout();
+                    return plan.contains("storage1") && plan.contains("storage3");
+                });
+                cluster.run(Stream.concat(Stream.of(command), Stream.of("--accept-data-loss"))
+                        .toArray(String[]::new));
+            }
+            cluster.deliver(mailbox, "new");
+            session.sendLine("a NOOP");
+            assertThat(session.readLine()).startsWith("* BYE");
+        }
+        try (MailClient client = cluster.login(mailbox)) {
+            waitUntil("the undo is repeated", () -> client.listSubjects("INBOX").contains("discarded"));
+            assertThat(client.openFolder("INBOX").getUIDValidity()).isGreaterThan(uidValidity);
+            assertThat(client.listMessages("INBOX"))
+                    .extracting(MailClient.Summary::emailId)
+                    .doesNotContainAnyElementsOf(emailIds);
+            assertThat(client.listSubjects("INBOX")).contains("new").doesNotContain("lost");
+        }
+        cluster.run("undo", "verify");
+        cluster.runUndo(snapshot, "keep;");
+
+        waitForProblem(keptDirectory.toString());
+        waitUntil("the lost email is kept", () -> containsText(keptDirectory, "Subject: lost"));
+        try (Stream<Path> dumps = Files.list(keptDirectory)) {
+            Path maildir = dumps.findFirst().orElseThrow().resolve(mailbox);
+            cluster.run("mailbox", "import", mailbox, "--maildir", maildir.toString());
+        }
+        try (MailClient client = cluster.login(mailbox)) {
+            assertThat(client.listSubjects("INBOX")).containsOnlyOnce("lost", "discarded");
+        }
+    }
+
+    private static boolean containsText(Path directory, String text) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.filter(path -> path.toString().matches(".*(\\.wal|/cur/.*)"))
+                    .toList()) {
+                if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (UncheckedIOException _) {
+            return false; // A file was replaced meanwhile.
         }
     }
 

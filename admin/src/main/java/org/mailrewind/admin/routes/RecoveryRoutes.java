@@ -20,14 +20,19 @@ import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
 import org.mailrewind.admin.http.Router;
 import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.DiscardedHistory;
 import org.mailrewind.coordinator.node.NodeMethods;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverResponse;
+import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.ResumeRequest;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.fence.Epochs;
+import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.rpc.RpcClient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,13 +46,18 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final String RISK =
             "Each group continues from the one replica named here. Every acknowledged write that only"
-                    + " the unreachable and the discarded replicas hold is lost for good, and an undo in progress may be affected. Empty the data"
-                    + " directories of the unreachable nodes before you start them again. A damaged replica also loses"
-                    + " its unreadable data. Run `cluster resume` first: it restarts the groups that still have an intact majority.";
+                    + " the unreachable and the discarded replicas hold is lost, and a damaged replica loses its unreadable data. Where"
+                    + " that is possible (`lossy`), mail clients download the shard's mail again. A discarded replica first writes the mail"
+                    + " that the group may lack to files, which `cluster status` names; if an unreachable node returns, repeat this"
+                    + " command to get its mail that way. Run `cluster resume` first: it restarts the groups that still have an intact majority.";
 
-    /** A group continues from {@code survivor}, and the replicas in {@code discarded} copy it anew. */
+    /** A group continues from {@code survivor}, and the replicas in {@code discarded} copy it anew. It is {@code lossy} unless the survivor provably has every acknowledged entry. */
     private record Recovery(
-            int group, ClusterSurvey.Replica survivor, boolean leaderless, List<ClusterSurvey.Replica> discarded) {}
+            int group,
+            ClusterSurvey.Replica survivor,
+            boolean leaderless,
+            boolean lossy,
+            List<ClusterSurvey.Replica> discarded) {}
 
     public void register(Router router) {
         router.addAction("POST", "/cluster/resume", this::resumeGroups);
@@ -161,7 +171,8 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
         ObjectNode result = Json.createObject()
                 .put("group", formatGroup(recovery.group()))
                 .put("survivor", recovery.survivor().getNodeName())
-                .put("damaged", recovery.survivor().isDamaged());
+                .put("damaged", recovery.survivor().isDamaged())
+                .put("lossy", recovery.lossy());
         result.set("unreachable", Json.toArray(survey.listMissingNodes(recovery.group())));
         return result.set(
                 "discarded",
@@ -184,6 +195,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                     group,
                     survivor,
                     true,
+                    !isMostCurrentOfIntactMajority(survey, group, survivor),
                     survey.listReplicas(group).stream()
                             .filter(replica -> !replica.equals(survivor))
                             .toList());
@@ -199,7 +211,31 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                     name + " has a leader with another history than " + nodeName.orElseThrow()
                             + "; stop the nodes that serve it first");
         }
-        return new Recovery(group, leader.get(), false, conflicting);
+        return new Recovery(group, leader.get(), false, true, conflicting);
+    }
+
+    private static boolean isMostCurrentOfIntactMajority(
+            ClusterSurvey survey, int group, ClusterSurvey.Replica survivor) {
+        List<ClusterSurvey.Replica> replicas = survey.listReplicas(group);
+        long intactCount = replicas.stream()
+                .filter(replica -> !replica.isDamaged() && replica.report().getLastLogIndex() > 0)
+                .count();
+        return 2 * intactCount
+                        > replicas.size() + survey.listMissingNodes(group).size()
+                && replicas.stream().allMatch(replica -> includesLog(survivor, replica));
+    }
+
+    /** Returns whether {@code survivor} has every entry of {@code other} that can have been acknowledged. */
+    private static boolean includesLog(ClusterSurvey.Replica survivor, ClusterSurvey.Replica other) {
+        ReplicaReport own = survivor.report();
+        ReplicaReport report = other.report();
+        return !survivor.isDamaged()
+                && (report.getLastLogIndex() == 0
+                        || (!Epochs.isGapBetween(report.getLastLogTerm(), own.getLastLogTerm())
+                                && own.getLastLogIndex() >= report.getStateIndex()
+                                && new LogPosition(own.getLastLogTerm(), own.getLastLogIndex())
+                                        .isAtLeast(
+                                                new LogPosition(report.getLastLogTerm(), report.getLastLogIndex()))));
     }
 
     private void recover(Request request, List<Recovery> recoveries) throws InterruptedException {
@@ -227,6 +263,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                         NodeMethods.FORCE_RECOVER,
                         ForceRecoverRequest.newBuilder()
                                 .setGroup(recovery.group())
+                                .setIsComplete(!recovery.lossy())
                                 .build(),
                         RECOVERY_TIMEOUT)
                 .thenApply(ForceRecoverResponse::getTerm);
@@ -234,17 +271,16 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
 
     /** A replica that misses the request keeps its data, and {@code cluster status} then names its conflict. */
     private CompletableFuture<Void> discardHistories(Recovery recovery, long leaderTerm) {
-        DiscardHistoryRequest request = DiscardHistoryRequest.newBuilder()
-                .setGroup(recovery.group())
-                .setLeaderTerm(leaderTerm)
-                .build();
         return CompletableFuture.allOf(recovery.discarded().stream()
                 .filter(_ -> leaderTerm > 0)
-                .map(replica -> rpc.call(
+                .map(replica -> prepareDiscard(recovery, replica)
+                        .thenCompose(request -> rpc.call(
                                 Topologies.getAddress(replica.node()),
                                 NodeMethods.DISCARD_HISTORY,
-                                request,
-                                Backend.SHARD_TIMEOUT)
+                                request.setGroup(recovery.group())
+                                        .setLeaderTerm(leaderTerm)
+                                        .build(),
+                                Backend.SHARD_TIMEOUT))
                         .exceptionally(failure -> {
                             LOG.warn(
                                     "{} did not discard its replica of {}: {}",
@@ -254,6 +290,30 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                             return DiscardHistoryResponse.getDefaultInstance();
                         }))
                 .toArray(CompletableFuture[]::new));
+    }
+
+    /** Tells the shard what it loses with {@code replica}, and learns what that replica must keep. */
+    private CompletableFuture<DiscardHistoryRequest.Builder> prepareDiscard(
+            Recovery recovery, ClusterSurvey.Replica replica) {
+        DiscardHistoryRequest.Builder request = DiscardHistoryRequest.newBuilder()
+                .setIsComplete(recovery.leaderless() && includesLog(recovery.survivor(), replica));
+        if (request.getIsComplete()
+                || recovery.group() == Topologies.COORDINATOR_GROUP
+                || !Topologies.getFeatureLevel(backend.getTopology()).isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            return CompletableFuture.completedFuture(request);
+        }
+        DiscardedHistory.Builder history = DiscardedHistory.newBuilder()
+                .setLastLogTerm(replica.report().getLastLogTerm())
+                .setLastLogIndex(replica.report().getLastLogIndex());
+        // A salvage can lose mail of any age.
+        return backend.startCall(
+                        recovery.group(),
+                        ControlRequest.newBuilder().setDiscardedHistory(history),
+                        Backend.SHARD_TIMEOUT)
+                .thenApply(
+                        response -> recovery.leaderless() && recovery.survivor().isDamaged()
+                                ? request
+                                : request.addAllLeaderGaps(response.getGapsList()));
     }
 
     /**

@@ -237,7 +237,14 @@ final class ClusterCommands extends BaseCommand {
         printResult(
                 plan,
                 _ -> formatFields(plan, "applied", "risk")
-                        + formatTable(plan.path("groups"), "group", "survivor", "damaged", "unreachable", "discarded"));
+                        + formatTable(
+                                plan.path("groups"),
+                                "group",
+                                "survivor",
+                                "damaged",
+                                "lossy",
+                                "unreachable",
+                                "discarded"));
         if (!accepted && !plan.path("groups").isEmpty()) {
             getErrorOutput()
                     .println(

@@ -46,6 +46,7 @@ final class Leadership {
     private final Environment environment;
     private final TaskSet tasks;
     private final NodeMonitor monitor;
+    private final CatchUpScheduler catchUps;
     private final Set<WaitingQuery> waitingQueries = new LinkedHashSet<>();
     private long encodedEpoch;
     private ByteString encodedTopology = ByteString.EMPTY;
@@ -67,6 +68,7 @@ final class Leadership {
         this.environment = new Environment(options.scheduler(), shards, state, this::logCommand);
         this.tasks = new TaskSet(environment);
         this.monitor = new NodeMonitor(environment, options.rebuildDelay());
+        this.catchUps = new CatchUpScheduler(environment, group.getTerm());
     }
 
     void start() {
@@ -77,6 +79,7 @@ final class Leadership {
     void stop() {
         stopped = true;
         tasks.cancelAll();
+        catchUps.cancelAll();
         waitingQueries.forEach(waiting -> waiting.response.completeExceptionally(createLeaderChangeError()));
     }
 
@@ -150,6 +153,7 @@ final class Leadership {
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
         if (state.hasTopology()) {
             monitor.onHeartbeat(report);
+            catchUps.onHeartbeat(report);
             monitor.addVerdicts(report.getDescription(), response);
             response.setFromLeader(true)
                     .setClockMs(environment.scheduler().getTimeMs())

@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.driver;
 
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -28,6 +29,6 @@ interface ShardTask {
     /** The shard gave no usable answer. The request is repeated. */
     default void onUnavailable(int shard) {}
 
-    /** Returns the command that records the outcome, once every shard needs {@link Next#NOTHING}. */
-    Command.Builder createResult();
+    /** Returns the command that records the outcome, if any, once every shard needs {@link Next#NOTHING}. */
+    Command.@Nullable Builder createResult();
 }

@@ -8,6 +8,7 @@ import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.coordinator.proto.Command;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,8 +85,9 @@ final class TaskRunner {
     }
 
     private void logResult() {
-        if (!cancelled) {
-            environment.log().apply(task.createResult()).whenComplete((_, error) -> {
+        Command.Builder result = cancelled ? null : task.createResult();
+        if (result != null) {
+            environment.log().apply(result).whenComplete((_, error) -> {
                 if (error != null) {
                     scheduler.schedule(RETRY_DELAY_MS, this::logResult);
                 }

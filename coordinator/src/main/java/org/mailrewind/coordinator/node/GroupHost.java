@@ -10,6 +10,8 @@ import org.mailrewind.coordinator.driver.Coordinator;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
+import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
+import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
@@ -53,6 +55,16 @@ final class GroupHost implements ShardReplicas {
         } else {
             shards.setHosts(group, hosts);
         }
+    }
+
+    @Override
+    public void prepareRecovery(ForceRecoverRequest request) {
+        shards.prepareRecovery(request);
+    }
+
+    @Override
+    public void prepareDiscard(DiscardHistoryRequest request) {
+        shards.prepareDiscard(request);
     }
 
     @Override

@@ -3,6 +3,8 @@ package org.mailrewind.coordinator.node;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
+import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
@@ -14,6 +16,12 @@ public interface ShardReplicas {
 
     /** See {@link RaftNode#setHosts}. */
     default void setHosts(int shard, List<NodeAddress> hosts) {}
+
+    /** Precedes the forced recovery that {@code request} asks for. Any thread may call, and it does not block. */
+    default void prepareRecovery(ForceRecoverRequest request) {}
+
+    /** Precedes the discard that {@code request} asks for. Any thread may call, and it does not block. */
+    default void prepareDiscard(DiscardHistoryRequest request) {}
 
     /** Stops a replica if it runs, and deletes its data. */
     void delete(int shard) throws IOException;

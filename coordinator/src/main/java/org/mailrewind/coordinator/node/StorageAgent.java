@@ -233,12 +233,14 @@ public final class StorageAgent implements AutoCloseable {
         server.register(NodeMethods.COORDINATOR, this::answerCoordinatorRequest);
         server.register(NodeMethods.FORCE_RECOVER, request -> {
             RaftGroup<?, ?> group = reconciler.getGroup(request.getGroup());
+            groupHost.prepareRecovery(request);
             return group.forceRecover()
                     .thenApply(_ -> ForceRecoverResponse.newBuilder()
                             .setTerm(group.getTerm())
                             .build());
         });
         server.register(NodeMethods.DISCARD_HISTORY, request -> {
+            groupHost.prepareDiscard(request);
             reconciler.getGroup(request.getGroup()).discardConflictingHistory(request.getLeaderTerm());
             return completedFuture(DiscardHistoryResponse.getDefaultInstance());
         });

@@ -35,10 +35,13 @@ final class Catalog {
     /** Makes {@code source} the active filter and returns its version. The oldest versions are forgotten. */
     long addFilter(String source, long undo) {
         long version = States.getNextNumber(state, States.getActiveFilter(state).getVersion());
-        state.addFilters(Filter.newBuilder()
-                .setScript(FilterScript.newBuilder().setVersion(version).setSource(source))
-                .setOrigin(origin)
-                .setUndo(undo));
+        return addFilter(
+                FilterScript.newBuilder().setVersion(version).setSource(source).build(), undo);
+    }
+
+    /** Like {@link #addFilter(String, long)}, for a script whose version is above the active one. */
+    long addFilter(FilterScript script, long undo) {
+        state.addFilters(Filter.newBuilder().setScript(script).setOrigin(origin).setUndo(undo));
         long totalBytes = state.getFiltersList().stream()
                 .mapToLong(Filter::getSerializedSize)
                 .sum();
@@ -46,7 +49,7 @@ final class Catalog {
             totalBytes -= state.getFilters(0).getSerializedSize();
             state.removeFilters(0);
         }
-        return version;
+        return script.getVersion();
     }
 
     void completeFilters(long version) {

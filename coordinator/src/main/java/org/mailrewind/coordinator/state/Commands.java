@@ -130,6 +130,13 @@ public final class Commands {
             case WITHDRAW_ACTION -> AuditEntries.withdraw(state, command.getWithdrawAction());
 
             case BOOTSTRAP -> nodes.bootstrap(command.getBootstrap());
+            case ADOPT_FILTER -> {
+                if (command.getAdoptFilter().getVersion()
+                        > States.getActiveFilter(state).getVersion()) {
+                    id = catalog.addFilter(command.getAdoptFilter(), 0);
+                    undos.supersedeRepairFilter(id);
+                }
+            }
             case FILTER_ACTIVATED -> catalog.completeFilters(command.getFilterActivated());
             case SNAPSHOT_RECORDED -> catalog.completeSnapshot(command.getSnapshotRecorded());
             case OPERATION_FINISHED -> catalog.completeOperation(command.getOperationFinished());

@@ -51,7 +51,8 @@ public final class Login {
     }
 
     public static ImapException createRevokedError() {
-        return ImapException.bye("The password has changed or the mailbox has been deleted; log in again");
+        return ImapException.bye(
+                "The password has changed, or the mailbox has been deleted or recovered; log in again");
     }
 
     /** Returns null for an unknown address, a deleted mailbox, an alias and a mailbox without a password. */

@@ -8,6 +8,9 @@ import java.util.concurrent.ThreadLocalRandom;
  * recovered. Release 0.2.0 stored the number alone.
  */
 public final class Epochs {
+    /** Keeps a resumed majority from reusing terms that only the missing voter knows, if a disk was restored after all. */
+    public static final int SKIPPED_TERMS_AT_RESUME = 1 << 16;
+
     private static final int EPOCH_SHIFT = 32;
     private static final int RANDOM_BITS = 16;
 
@@ -32,5 +35,19 @@ public final class Epochs {
         long epoch = ((countRecoveries(term) + 1) << RANDOM_BITS)
                 + ThreadLocalRandom.current().nextInt(1 << RANDOM_BITS);
         return epoch << EPOCH_SHIFT;
+    }
+
+    /**
+     * Returns whether a forced recovery lies between the two terms. One of release 0.2.0 does not count: clients have
+     * long adopted the identifiers that followed it.
+     */
+    public static boolean isRecoveryBetween(long earlierTerm, long term) {
+        return !isSameEpoch(earlierTerm, term) && getEpoch(term) >> RANDOM_BITS != 0;
+    }
+
+    /** Returns whether the group may have continued without acknowledged entries between the two terms. */
+    public static boolean isGapBetween(long earlierTerm, long term) {
+        return isRecoveryBetween(earlierTerm, term)
+                || (int) earlierTerm / SKIPPED_TERMS_AT_RESUME != (int) term / SKIPPED_TERMS_AT_RESUME;
     }
 }

@@ -57,9 +57,6 @@ final class Elector {
     /** A replica with more unapplied entries, as after a restart, would take seconds to serve as the leader. */
     private static final long MAX_PREFERRED_UNAPPLIED_ENTRIES = 1000;
 
-    /** Keeps a resumed majority from reusing terms that only the missing voter knows, if a disk was restored after all. */
-    private static final long SKIPPED_TERMS_AT_RESUME = 1 << 16;
-
     private static final int MAX_BACKOFF_FACTOR = 8;
     /** After 5 s without a leader, a replica probes once a second, or when a peer probes it. */
     private static final int EAGER_PROBING_TICKS = 50;
@@ -200,7 +197,7 @@ final class Elector {
         replaceFence(fence.acceptMajority(own));
         if (!termsSkipped) {
             termsSkipped = true;
-            highestTerm = getHighestTerm() + SKIPPED_TERMS_AT_RESUME;
+            highestTerm = getHighestTerm() + Epochs.SKIPPED_TERMS_AT_RESUME;
         }
         lastActivityTick = tick;
         return Optional.empty();

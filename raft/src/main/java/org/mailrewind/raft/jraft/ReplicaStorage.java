@@ -4,21 +4,28 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.DiskFullException;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.GroupLog;
+import org.mailrewind.raft.wal.WalEntry;
 import org.mailrewind.rpc.NodeAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checks and repairs what one replica stores: its state, checkpoint and log. All methods block. Only those whose names
  * begin with {@code verify} may be called while the replica runs.
  */
 record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirectory directory) {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
+
     boolean isEmpty() throws IOException {
         return getLastIndex() == 0;
     }
@@ -117,11 +124,37 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
     /** Keeps nothing, because the term and the positions of one history mean nothing in another. */
     void discardHistory() throws IOException {
         directory.markConflicting();
+        applyReadableEntries();
+        stateMachine.keepDiscardedState();
         directory.clearLossMarkers();
         discardAll(LogPosition.EMPTY);
         directory.getCommitHistory().clearEntries();
         log.storeVote(0, "");
         directory.clearConflictingMarker();
+    }
+
+    /** Brings the state to the end of the log, whose last entries can be acknowledged although no leader has said so. */
+    private void applyReadableEntries() {
+        try {
+            Path checkpoint = stageCheckpointIfNewer();
+            if (checkpoint != null) {
+                stateMachine.installCheckpoint(checkpoint);
+            } else if (stateMachine.getAppliedIndex() == 0) {
+                stateMachine.reset();
+            }
+            long firstIndex = Math.max(stateMachine.getAppliedIndex(), getCheckpointIndex()) + 1;
+            for (long index = firstIndex; index >= log.getFirstIndex() && index <= log.getLastIndex(); index++) {
+                WalEntry entry = log.read(index);
+                if (entry != null && entry.command()) {
+                    stateMachine.apply(index, UnsafeByteOperations.unsafeWrap(entry.payload()), null);
+                    stateMachine.endBatch(index);
+                }
+            }
+        } catch (DiskFullException e) {
+            throw e;
+        } catch (IOException | RuntimeException e) {
+            LOG.error("The end of a discarded history is unreadable", e);
+        }
     }
 
     /**

@@ -45,6 +45,7 @@ final class ControlCommands {
             case UPDATE_ACCOUNT -> updateAccount(request.getUpdateAccount());
             case SET_ALIAS -> setAlias(request.getSetAlias());
             case DELETE_MAILBOX -> deleteMailboxOnce(request.getDeleteMailbox(), response);
+            case CATCH_UP -> new GapCommands(shard).catchUp(request.getCatchUp());
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a logged operation");
         }
         return response.build();

@@ -3,10 +3,12 @@ package org.mailrewind.shard.machine;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -27,6 +29,7 @@ import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.ChangeListener;
 import org.mailrewind.store.LostContent;
 import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.ShardView;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.kv.CheckpointScan;
 import org.mailrewind.store.kv.Database;
@@ -72,6 +75,14 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
         /** The rows are about to be replaced by a checkpoint's or by none. It never happens during a leadership. */
         default void onStateReplacement() {}
+
+        /** See {@link StateMachine#keepDiscardedState}. */
+        default void onHistoryDiscard(ShardReader shard) throws IOException {}
+
+        /** The damaged files in {@code source} are about to be salvaged. Returns the file that lists the lost emails. */
+        default Optional<Path> onSalvage(Path source) throws IOException {
+            return Optional.empty();
+        }
 
         /** See {@link CheckpointScan.Repairer}. Any thread may call this. */
         default boolean repairValue(ValuePointer pointer, Consumer<byte[]> writer) {
@@ -284,12 +295,23 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     }
 
     @Override
+    public void keepDiscardedState() throws IOException {
+        try (ShardView view = new ShardView(database.openBulkSnapshot())) {
+            listener.onHistoryDiscard(view);
+        }
+    }
+
+    @Override
     public void salvage(@Nullable Path checkpoint) throws IOException {
+        Optional<Path> report = listener.onSalvage(checkpoint != null ? checkpoint : database.getFileDirectory());
         listener.onStateReplacement();
         shard.close();
         try {
             database.salvage(checkpoint);
-            LostContent.insertPlaceholders(database);
+            List<String> lostEmails = LostContent.insertPlaceholders(database);
+            if (report.isPresent()) {
+                Files.write(report.get(), lostEmails);
+            }
         } finally {
             reopen();
         }

@@ -30,7 +30,7 @@ public final class ChangeQuery {
             return FolderChanges.getDefaultInstance();
         }
         FolderChanges.Builder changes = FolderChanges.newBuilder().setStatus(Responses.toStatus(folder));
-        long modseq = Math.max(1, sync.getModseq());
+        long modseq = Math.max(1, folder.getSharedModseq(sync.getModseq()));
         if (modseq >= folder.getHighestModseq() && !sync.getListExisting()) {
             return changes.build();
         }

@@ -49,19 +49,19 @@ public final class FetchPage {
         UidSet uids = UidSet.fromProto(request.getUids());
         // Clients often ask for the UIDs after the last, which needs no iterator.
         uids = uids.subtract(UidSet.ALL.startingAt(folder.getUidNext()));
-        UidSet changedUids = request.getChangedSince() > 0 && uids.size() > 1
-                ? ChangeQuery.findChangedUids(mailbox, folder, request.getChangedSince())
-                : null;
+        long changedSince = folder.getSharedModseq(request.getChangedSince());
+        UidSet changedUids =
+                changedSince > 0 && uids.size() > 1 ? ChangeQuery.findChangedUids(mailbox, folder, changedSince) : null;
         FetchPage page = new FetchPage(request);
         page.resumeUid = MessageScan.run(
-                mailbox, folder.getId(), changedUids == null ? uids : uids.intersect(changedUids), page::add);
+                mailbox,
+                folder.getId(),
+                changedUids == null ? uids : uids.intersect(changedUids),
+                message -> message.modseq() <= changedSince || page.add(message));
         return page;
     }
 
     private boolean add(StoredMessage message) {
-        if (message.modseq() <= request.getChangedSince()) {
-            return true;
-        }
         pageBytes += getContentLength(message) + MailboxQueries.estimateInfoBytes(message);
         if (messages.size() == MAX_MESSAGE_COUNT
                 || unshownCount == MAX_UNSHOWN_COUNT

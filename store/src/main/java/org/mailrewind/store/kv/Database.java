@@ -151,6 +151,11 @@ public final class Database implements AutoCloseable {
         return generation.eraseDeletedRows(interval);
     }
 
+    /** Returns the directory that holds the present files. */
+    public Path getFileDirectory() {
+        return generation.directory;
+    }
+
     /** Deletes all rows. Open snapshots start to fail. */
     public void clear() throws IOException {
         replaceWith(List.of());

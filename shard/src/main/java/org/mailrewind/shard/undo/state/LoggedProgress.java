@@ -26,7 +26,7 @@ public final class LoggedProgress {
                                 .isAtLeast(RulesVersion.V3))
                 .setMailboxesTotal(hasResults ? results.getMailboxCount() : reader.getMailboxCount())
                 .setMailboxesDone(results.getMailboxCount())
-                .setVerbsTotal(reader.getPosition() - state.getRepair().getRewindPosition())
+                .setVerbsTotal(reader.countVerbsAfter(state.getRepair().getRewindPosition()))
                 .setTotals(results.getTotals());
         for (String address : state.getSkippedAddressesList()) {
             StoredMailbox mailbox = reader.findMailbox(MailboxId.of(new Address(address)));

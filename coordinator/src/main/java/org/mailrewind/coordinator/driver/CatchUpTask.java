@@ -1,0 +1,130 @@
+package org.mailrewind.coordinator.driver;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.CatchUp;
+import org.mailrewind.client.proto.CatchUpStatus;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.MailboxError;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.Snapshot;
+import org.mailrewind.coordinator.state.LostDirectives;
+import org.mailrewind.coordinator.state.States;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes one shard and the coordinator agree again after either may have lost entries. The shard gets the active filter,
+ * the snapshots and the undo steps that it lacks, and the coordinator adopts a filter that only the shard has.
+ */
+final class CatchUpTask implements ShardTask {
+    private static final Logger LOG = LoggerFactory.getLogger(CatchUpTask.class);
+
+    /** Far more than a replica can plausibly have missed. */
+    private static final int MAX_SNAPSHOT_COUNT = 1_000;
+
+    private static final int WAIT_MS = 1_000;
+
+    private final int shard;
+    private final Environment environment;
+
+    /** Null until the shard has reported its last directive. */
+    private @Nullable Deque<LostDirectives.Step> steps;
+
+    private @Nullable FilterScript laterFilter;
+
+    CatchUpTask(int shard, Environment environment) {
+        this.shard = shard;
+        this.environment = environment;
+    }
+
+    @Override
+    public int[] listShards() {
+        return new int[] {shard};
+    }
+
+    @Override
+    public ControlRequest.Builder createRequest(int shard) {
+        if (steps != null && !steps.isEmpty()) {
+            return ControlRequest.newBuilder()
+                    .setIsCatchUp(true)
+                    .setDirectUndo(steps.getFirst().directive().toBuilder().setWaitMs(WAIT_MS));
+        }
+        CoordinatorState state = environment.state().get();
+        List<String> snapshots = state.getSnapshotsList().reversed().stream()
+                .filter(snapshot -> snapshot.getCompletedMs() != 0)
+                .limit(MAX_SNAPSHOT_COUNT)
+                .map(Snapshot::getName)
+                .toList();
+        return ControlRequest.newBuilder()
+                .setCatchUp(CatchUp.newBuilder()
+                        .setActiveFilter(States.getActiveFilter(state))
+                        .addAllSnapshots(snapshots)
+                        .setIsComplete(steps != null));
+    }
+
+    @Override
+    public Next onResponse(int shard, ControlResponse response) {
+        return steps == null || steps.isEmpty()
+                ? onStatus(response.getCatchUp())
+                : onProgress(steps, response.getUndoProgress());
+    }
+
+    private Next onStatus(CatchUpStatus status) {
+        laterFilter = status.hasLaterFilter() ? status.getLaterFilter() : null;
+        if (!status.getAwaitsUndos()) {
+            return Next.NOTHING;
+        }
+        steps = new ArrayDeque<>(LostDirectives.listSteps(environment.state().get(), status.getUndoSequence()));
+        return Next.CONTINUE;
+    }
+
+    private Next onProgress(Deque<LostDirectives.Step> remaining, UndoProgress progress) {
+        LostDirectives.Step step = remaining.getFirst();
+        boolean isAwaited =
+                step.isAwaited() && progress.getSequence() <= step.directive().getSequence();
+        if (isAwaited && !progress.getDone() && !progress.getBlocked()) {
+            return Next.POLL;
+        }
+        remaining.removeFirst();
+        if (isAwaited && progress.getBlocked() && LostDirectives.isCommit(step)) {
+            skipFailedMailboxes(remaining, step.directive(), progress);
+        }
+        return Next.CONTINUE;
+    }
+
+    /** An unfinished commit would make the shard refuse every later undo, and no command can address this one. */
+    private void skipFailedMailboxes(
+            Deque<LostDirectives.Step> remaining, UndoDirective directive, UndoProgress progress) {
+        List<String> addresses =
+                progress.getErrorsList().stream().map(MailboxError::getAddress).toList();
+        LOG.error("Shard {} cannot repeat the lost commit of undo {} for {}", shard, directive.getUndo(), addresses);
+        if (!directive.getSkippedAddressesList().containsAll(addresses)) {
+            UndoDirective skipping = directive.toBuilder()
+                    .setSequence(progress.getSequence() + 1)
+                    .addAllSkippedAddresses(addresses)
+                    .build();
+            remaining.addFirst(new LostDirectives.Step(skipping, true));
+        }
+    }
+
+    /** A shard refuses the earlier steps of an undo that it has begun to commit, and an undo whose history has expired. */
+    @Override
+    public Next onRefusal(int shard, RefusedException refusal) {
+        LOG.warn("Shard {} refused a request that it may have lost: {}", shard, refusal.getMessage());
+        return steps != null && steps.pollFirst() != null ? Next.CONTINUE : Next.POLL;
+    }
+
+    @Override
+    public Command.@Nullable Builder createResult() {
+        return laterFilter == null ? null : Command.newBuilder().setAdoptFilter(laterFilter);
+    }
+}

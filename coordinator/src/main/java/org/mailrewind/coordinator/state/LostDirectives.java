@@ -1,0 +1,82 @@
+package org.mailrewind.coordinator.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.Filter;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoState;
+
+/** Derives the directives that take a shard which has lost the end of its log to the present state of the undos. */
+public final class LostDirectives {
+    /** @param isAwaited whether the shard must finish the directive before it gets the next one */
+    public record Step(UndoDirective directive, boolean isAwaited) {}
+
+    private LostDirectives() {}
+
+    public static boolean isCommit(Step step) {
+        return step.directive().getStep() == UndoStep.UNDO_STEP_COMMIT;
+    }
+
+    /** @param shardSequence that of the last directive that the shard has */
+    public static List<Step> listSteps(CoordinatorState state, long shardSequence) {
+        List<Step> steps = new ArrayList<>();
+        for (int index = 0; index < state.getUndosCount(); index++) {
+            Undo undo = state.getUndos(index);
+            long sequence = undo.getSequence();
+            if (undo.hasVerification()) {
+                // A verification has replaced the commit's sequence, possibly after later undos.
+                sequence = index + 1 < state.getUndosCount()
+                        ? Math.min(
+                                        sequence,
+                                        state.getUndos(index + 1).getOrigin().getTimeMs())
+                                - 1
+                        : sequence - 1;
+            }
+            if (sequence >= shardSequence) {
+                addSteps(
+                        state,
+                        undo.toBuilder()
+                                .clearVerification()
+                                .setSequence(sequence)
+                                .build(),
+                        steps);
+            }
+        }
+        return steps;
+    }
+
+    private static void addSteps(CoordinatorState state, Undo undo, List<Step> steps) {
+        boolean isCommitted = undo.getState() == UndoState.UNDO_STATE_COMMITTED;
+        if (isCommitted || undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
+            // A commit applies the repair of the shard's last replay.
+            Undo replayed = undo.toBuilder()
+                    .setState(UndoState.UNDO_STATE_REPLAYED)
+                    .setSequence(undo.getSequence() - 1)
+                    .setPaused(false)
+                    .build();
+            UndoDirective replay = UndoDirectives.create(replayed, state).toBuilder()
+                    .setActiveFilter(findFilterBeforeCommit(state, undo))
+                    .build();
+            steps.add(new Step(replay, true));
+        }
+        // The coordinator takes these two states as finished on every shard.
+        boolean isAwaited = isCommitted || undo.getState() == UndoState.UNDO_STATE_REPLAYED;
+        UndoDirective.Builder present = UndoDirectives.create(undo, state).toBuilder();
+        steps.add(new Step(present.setPaused(present.getPaused() && !isAwaited).build(), isAwaited));
+    }
+
+    /** Returns the last filter that a repair's filter replaces. Mail that later ones have filtered keeps its verdict. */
+    private static FilterScript findFilterBeforeCommit(CoordinatorState state, Undo undo) {
+        return States.findFirst(
+                        state.getFiltersList().reversed(),
+                        filter -> undo.getActivatedFilterVersion() != 0
+                                ? filter.getScript().getVersion() < undo.getActivatedFilterVersion()
+                                : filter.getOrigin().getTimeMs() <= undo.getCommitStartedMs())
+                .map(Filter::getScript)
+                .orElse(FilterScript.getDefaultInstance());
+    }
+}

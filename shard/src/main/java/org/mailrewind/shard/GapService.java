@@ -1,0 +1,188 @@
+package org.mailrewind.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.mailrewind.client.proto.CatchUp;
+import org.mailrewind.client.proto.CatchUpStatus;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.DiscardedHistory;
+import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.Gap;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.OverloadedException;
+import org.mailrewind.raft.fence.Epochs;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.RecordGap;
+import org.mailrewind.shard.undo.state.UndoRows;
+import org.mailrewind.store.HistoryGap;
+import org.mailrewind.store.HistoryGap.CatchUpStage;
+import org.mailrewind.store.ShardReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs a {@link HistoryGap} when a leader's term shows a forced recovery or a resume since the last one, and serves the
+ * coordinator's catch-up that follows. Thread-safe.
+ */
+final class GapService {
+    private static final Logger LOG = LoggerFactory.getLogger(GapService.class);
+
+    /** Mail must flow without a coordinator, so deliveries wait only this long for its active filter. */
+    private static final Duration FILTER_TIMEOUT = Duration.ofSeconds(10);
+
+    private final ShardReplica replica;
+    private final WorkerPool pool;
+    private final AtomicBoolean isSubmitting = new AtomicBoolean();
+
+    /** Zero unless Raft has made this replica the leader. */
+    private volatile long term;
+
+    private volatile long startIndex;
+    private volatile long startTimeMs;
+    private volatile long filterDeadlineNanos;
+    private volatile List<HistoryGap> gaps = List.of();
+    private volatile CatchUpStage stage = CatchUpStage.COMPLETE;
+    private volatile boolean isRecoveryComplete;
+
+    GapService(ShardReplica replica, WorkerPool pool) {
+        this.replica = replica;
+        this.pool = pool;
+    }
+
+    /** Declares whether the forced recovery that is about to start from this replica loses nothing. */
+    void setRecoveryComplete(boolean isComplete) {
+        isRecoveryComplete = isComplete;
+    }
+
+    void onLeaderStart(ShardReader state, long leaderTerm) {
+        onCommit(state);
+        startIndex = state.getAppliedIndex();
+        startTimeMs = state.getTimeMs();
+        filterDeadlineNanos = System.nanoTime() + FILTER_TIMEOUT.toNanos();
+        term = leaderTerm;
+    }
+
+    void onLeaderStop() {
+        term = 0;
+        isRecoveryComplete = false;
+    }
+
+    /** Returns whether {@code state} has a gap that the previous commit lacked. */
+    boolean onCommit(ShardReader state) {
+        boolean hasNewGap = state.listGaps().size() != gaps.size();
+        stage = state.getCatchUpStage();
+        gaps = state.listGaps();
+        return hasNewGap;
+    }
+
+    /** Returns the term that this replica leads, or zero. */
+    long getTerm() {
+        return term;
+    }
+
+    /** Returns whether this leader has yet to log a gap. Below feature level 3 it cannot. */
+    boolean isGapDue() {
+        long leaderTerm = term;
+        return leaderTerm > getLastGapTerm()
+                && Epochs.isGapBetween(getLastGapTerm(), leaderTerm)
+                && replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
+    }
+
+    private long getLastGapTerm() {
+        List<HistoryGap> current = gaps;
+        return current.isEmpty() ? 0 : current.getLast().term();
+    }
+
+    /** It does not wait for the result. After a failure, the next call repeats the attempt. */
+    void submitGapIfDue() {
+        boolean renewsUidValidity = Epochs.isRecoveryBetween(getLastGapTerm(), term) && !isRecoveryComplete;
+        if (isGapDue() && isSubmitting.compareAndSet(false, true)) {
+            var _ = submitGap(renewsUidValidity).whenComplete((_, _) -> isSubmitting.set(false));
+        }
+    }
+
+    private CompletableFuture<Void> submitGap(boolean renewsUidValidity) {
+        RecordGap.Builder gap = RecordGap.newBuilder()
+                .setTerm(term)
+                .setLastIndex(startIndex)
+                .setLastTimeMs(startTimeMs)
+                .setRenewsUidValidity(renewsUidValidity)
+                .setSeed(ThreadLocalRandom.current().nextLong());
+        return replica.getProposer()
+                .submit(Command.newBuilder().setRecordGap(gap))
+                .thenAccept(isAdded -> {
+                    if (isAdded.equals(true)) {
+                        LOG.warn(
+                                "Shard {} may have lost entries; its sessions end, and its folders {}",
+                                replica.getShard(),
+                                renewsUidValidity ? "get new UIDVALIDITY values" : "skip UIDs");
+                    }
+                });
+    }
+
+    /** Refuses a delivery as retryable while the shard may have lost the activation of the present filter. */
+    void checkFilterCurrent() {
+        if (stage == CatchUpStage.AWAITS_FILTER && System.nanoTime() - filterDeadlineNanos < 0) {
+            throw new OverloadedException("shard " + replica.getShard() + " awaits the active filter after a recovery");
+        }
+    }
+
+    /** Refuses an undo directive as retryable, because the shard would then ignore the earlier ones that it has lost. */
+    void checkUndosCurrent() {
+        if (stage != CatchUpStage.COMPLETE) {
+            throw new OverloadedException("shard " + replica.getShard() + " awaits its lost undos after a recovery");
+        }
+    }
+
+    CompletableFuture<ControlResponse> catchUp(CatchUp request) {
+        if (isGapDue()) {
+            throw new OverloadedException("shard " + replica.getShard() + " has yet to log its recovery");
+        }
+        boolean hasEffect =
+                stage == CatchUpStage.AWAITS_FILTER || (stage == CatchUpStage.AWAITS_UNDOS && request.getIsComplete());
+        CompletableFuture<?> applied = hasEffect
+                ? replica.getProposer()
+                        .submit(Command.newBuilder()
+                                .setControl(ControlRequest.newBuilder().setCatchUp(request)))
+                : replica.readBarrier();
+        return applied.thenApplyAsync(_ -> replica.read(view -> readStatus(view, request)), pool);
+    }
+
+    private static ControlResponse readStatus(ShardReader state, CatchUp request) {
+        CatchUpStatus.Builder status = CatchUpStatus.newBuilder()
+                .setAwaitsUndos(state.getCatchUpStage() != CatchUpStage.COMPLETE)
+                .setUndoSequence(UndoRows.readState(state).getSequence());
+        long version = state.getFilterVersion();
+        if (version > request.getActiveFilter().getVersion()) {
+            status.setLaterFilter(
+                    FilterScript.newBuilder().setVersion(version).setSource(state.getFilterSource(version)));
+        }
+        return ControlResponse.newBuilder().setCatchUp(status).build();
+    }
+
+    /** Skipped UIDs cannot tell a client that a message which it saw expunged or moved is back. */
+    CompletableFuture<ControlResponse> renewIfLost(DiscardedHistory history) {
+        List<HistoryGap> laterGaps = gaps.stream()
+                .filter(gap -> gap.term() > history.getLastLogTerm())
+                .toList();
+        boolean isCovered = !laterGaps.isEmpty()
+                && (history.getLastLogIndex() <= laterGaps.getFirst().lastIndex()
+                        || laterGaps.stream().anyMatch(HistoryGap::renewsUidValidity));
+        ControlResponse.Builder response = ControlResponse.newBuilder();
+        gaps.forEach(gap -> response.addGaps(toProto(gap)));
+        return isCovered ? completedFuture(response.build()) : submitGap(true).thenApply(_ -> response.build());
+    }
+
+    static Gap toProto(HistoryGap gap) {
+        return Gap.newBuilder()
+                .setTerm(gap.term())
+                .setLastTimeMs(gap.lastTimeMs())
+                .build();
+    }
+}

@@ -1,0 +1,79 @@
+package org.mailrewind.shard;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.mailrewind.client.proto.Gap;
+import org.mailrewind.raft.wal.DurableFiles;
+import org.mailrewind.store.ShardReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps what a forced recovery drops from a node's replicas, until an operator deletes it. All methods block. */
+record KeptData(Path shardsDirectory) {
+    private static final Logger LOG = LoggerFactory.getLogger(KeptData.class);
+
+    /** A survivor's last entries can be ones that it logged as a deposed leader, and that the group had replaced. */
+    private static final Duration UNCOMMITTED_PERIOD = Duration.ofSeconds(5);
+
+    /** @param isComplete whether it has every acknowledged entry of the replica that it replaces */
+    record LeaderHistory(boolean isComplete, List<Gap> gaps) {
+        static final LeaderHistory UNKNOWN = new LeaderHistory(false, List.of());
+    }
+
+    private Path getRoot() {
+        return shardsDirectory.resolve("kept");
+    }
+
+    Optional<String> findWarning() {
+        String[] names = getRoot().toFile().list();
+        return names == null || names.length == 0
+                ? Optional.empty()
+                : Optional.of("it keeps data that a forced recovery has dropped in " + getRoot()
+                        + "; restore each Maildir there with `mailbox import`, then delete the directory");
+    }
+
+    /** Writes the mail of a replica that {@code leader} may lack. A repeat for the same state completes the same files. */
+    void keepMail(int shard, ShardReader state, LeaderHistory leader, long minFreeBytes) throws IOException {
+        Path directory = getRoot().resolve(ShardReplica.getGroupId(shard) + "-mail-" + state.getTimeMs());
+        long position = findSharedPosition(state, leader.gaps());
+        long count = new MaildirDump(directory, minFreeBytes).writeEmailsAfter(state, position);
+        if (count > 0) {
+            LOG.warn("Shard {} keeps {} messages of its discarded history in {}", shard, count, directory);
+        }
+    }
+
+    /** The histories part at the first gap that only one of them has. */
+    private static long findSharedPosition(ShardReader state, List<Gap> leaderGaps) {
+        List<Gap> ownGaps = state.listGaps().stream().map(GapService::toProto).toList();
+        long sharedMs = Stream.concat(ownGaps.stream(), leaderGaps.stream())
+                .filter(gap -> !ownGaps.contains(gap) || !leaderGaps.contains(gap))
+                .mapToLong(gap -> gap.getLastTimeMs() - UNCOMMITTED_PERIOD.toMillis())
+                .min()
+                .orElse(0);
+        return leaderGaps.isEmpty() || sharedMs <= state.getHorizonMs() ? 0 : state.getPositionBefore(sharedMs);
+    }
+
+    /** Links the files of a damaged database, and returns a path beside them for the list of its lost emails. */
+    Path keepDamagedFiles(int shard, Path source, long timeMs) throws IOException {
+        Path directory = getRoot().resolve(ShardReplica.getGroupId(shard) + "-damaged-" + timeMs);
+        DurableFiles.createDirectories(directory);
+        try (Stream<Path> files = Files.list(source)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                try {
+                    Files.createLink(directory.resolve(file.getFileName()), file);
+                } catch (NoSuchFileException _) {
+                    // A compaction has replaced it.
+                }
+            }
+        }
+        DurableFiles.sync(directory);
+        LOG.warn("Shard {} keeps its damaged files in {}", shard, directory);
+        return directory.resolve("lost-emails.txt");
+    }
+}

@@ -1,0 +1,45 @@
+package org.mailrewind.shard.machine;
+
+import java.util.List;
+import org.mailrewind.client.proto.CatchUp;
+import org.mailrewind.raft.fence.Epochs;
+import org.mailrewind.shard.proto.RecordGap;
+import org.mailrewind.store.HistoryGap;
+import org.mailrewind.store.HistoryGap.CatchUpStage;
+import org.mailrewind.store.ShardWriter;
+
+/** The writes that follow a possible loss of entries. */
+record GapCommands(ShardWriter shard) {
+    /** Returns whether the command has added a gap. */
+    boolean recordGap(RecordGap command) {
+        List<HistoryGap> gaps = shard.listGaps();
+        long lastTerm = gaps.isEmpty() ? 0 : gaps.getLast().term();
+        boolean isRecovery = command.getTerm() > lastTerm && Epochs.isGapBetween(lastTerm, command.getTerm());
+        boolean isRenewal = command.getRenewsUidValidity()
+                && (gaps.isEmpty() || !gaps.getLast().renewsUidValidity());
+        if (isRecovery || isRenewal) {
+            shard.addGap(
+                    Math.max(lastTerm, command.getTerm()),
+                    command.getLastIndex(),
+                    command.getLastTimeMs(),
+                    command.getRenewsUidValidity(),
+                    command.getSeed());
+        }
+        if (isRecovery) {
+            shard.setCatchUpStage(CatchUpStage.AWAITS_FILTER);
+        }
+        return isRecovery || isRenewal;
+    }
+
+    void catchUp(CatchUp request) {
+        if (shard.getCatchUpStage() == CatchUpStage.AWAITS_FILTER) {
+            request.getSnapshotsList().forEach(name -> shard.createSnapshot(name, shard.getLastGapEndPosition()));
+            shard.activateFilter(
+                    request.getActiveFilter().getVersion(),
+                    request.getActiveFilter().getSource());
+            shard.setCatchUpStage(CatchUpStage.AWAITS_UNDOS);
+        } else if (request.getIsComplete()) {
+            shard.setCatchUpStage(CatchUpStage.COMPLETE);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package org.mailrewind.shard.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.shard.machine.Requests.select;
+import static org.mailrewind.shard.machine.TestShard.INBOX;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.FolderChanges;
+import org.mailrewind.client.proto.FolderSync;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.raft.fence.Epochs;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.RecordGap;
+import org.mailrewind.shard.query.ChangeQuery;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.StoredMailbox;
+
+/** After a possible loss of entries, a shard gives out no identifier that those entries can have used. */
+class HistoryGapTest extends ShardFixture {
+    private static final long RESUMED_TERM = Epochs.SKIPPED_TERMS_AT_RESUME + 1;
+    private static final long RECOVERED_TERM = Epochs.createFirstTerm(RESUMED_TERM);
+    private static final long LOST_VERB_COUNT = 50_000;
+
+    @Test
+    void renewalGivesEachFolderANewStableUidValidity() throws IOException {
+        shard.write(Requests.createFolder("Work"));
+        shard.deliverMany(2, "INBOX");
+        long highestValue = shard.getFolder("Work").getUidValidity();
+        long loginEpoch = shard.readMailbox(StoredMailbox::getLoginEpoch);
+
+        assertThat(recordGap(RECOVERED_TERM, true)).isTrue();
+        List<Long> renewed = listUidValidities();
+        assertThat(renewed).doesNotHaveDuplicates().allMatch(value -> value > highestValue + LOST_VERB_COUNT);
+        assertThat(shard.readMailbox(StoredMailbox::getLoginEpoch)).isGreaterThan(loginEpoch + LOST_VERB_COUNT);
+
+        assertThat(recordGap(RECOVERED_TERM + 1, true)).isFalse();
+        shard.deliverMany(1, "Junk");
+        shard.write(Requests.createFolder("Later"));
+        shard.restart();
+        assertThat(listUidValidities())
+                .startsWith(renewed.toArray(Long[]::new))
+                .isSorted()
+                .doesNotHaveDuplicates();
+        assertThat(shard.listMessages("Junk").getFirst().emailId().value()).isGreaterThan(LOST_VERB_COUNT);
+
+        recordGap(Epochs.createFirstTerm(RECOVERED_TERM), true);
+        assertThat(listUidValidities()).allMatch(value -> value > renewed.getLast() + 1);
+    }
+
+    @Test
+    void resumeSkipsUidsAndResynchronizesOnlyTheClientsThatSawLostEntries() {
+        shard.deliverMany(3, "INBOX");
+        Folder before = shard.getFolder("INBOX");
+        recordGap(RESUMED_TERM, false);
+        shard.write(Requests.addFlags(select(INBOX, UidSet.of(1)), "$Work"));
+
+        Folder after = shard.getFolder("INBOX");
+        assertThat(after.getUidValidity()).isEqualTo(before.getUidValidity());
+        assertThat(after.getUidNext()).isGreaterThan(LOST_VERB_COUNT);
+        assertThat(shard.getFolder("Trash").getUidNext()).isGreaterThan(LOST_VERB_COUNT);
+        assertThat(readChanges(before.getHighestModseq()).getMessagesCount()).isOne();
+        FolderChanges changes = readChanges(before.getHighestModseq() + LOST_VERB_COUNT);
+        assertThat(changes.getMessagesCount()).isEqualTo(3);
+        assertThat(UidSet.fromProto(changes.getExisting())).isEqualTo(UidSet.ofRange(1, 3));
+    }
+
+    @Test
+    void restoreOfALostFolderDoesNotTakeOverItsUidValidity() {
+        recordGap(RECOVERED_TERM, true);
+        MailboxRequest.Builder request = Requests.createFolder("Work");
+        request.getCreateFolderBuilder().setImportUidValidity(1234).setImportUidNext(5);
+        shard.write(request);
+        assertThat(shard.getFolder("Work").getUidValidity()).isNotEqualTo(1234);
+    }
+
+    @Test
+    void skippedPositionsCountAsNoVerbsAndGetNoReplaySegments() throws IOException {
+        shard.deliverMany(3, "INBOX");
+        recordGap(RESUMED_TERM, false);
+        shard.deliverMany(2, "INBOX");
+        long verbCount = shard.read(view -> view.countVerbsAfter(1));
+        long position = shard.read(view -> view.findPositionBeforeLastVerbs(4));
+        assertThat(verbCount).isEqualTo(4);
+        assertThat(position).isOne();
+        shard.updateSegments(1 << 20);
+        assertThat(shard.listSegmentFiles()).hasSize(1);
+    }
+
+    private boolean recordGap(long term, boolean renewsUidValidity) {
+        return (boolean) shard.apply(Command.newBuilder()
+                .setRecordGap(RecordGap.newBuilder().setTerm(term).setRenewsUidValidity(renewsUidValidity)));
+    }
+
+    private List<Long> listUidValidities() {
+        return shard.readMailbox(mailbox -> mailbox.getFolders().listAll().stream()
+                .map(Folder::getUidValidity)
+                .toList());
+    }
+
+    private FolderChanges readChanges(long modseq) {
+        return shard.readMailbox(mailbox -> ChangeQuery.read(
+                mailbox,
+                FolderSync.newBuilder().setFolderId(INBOX).setModseq(modseq).build()));
+    }
+}

@@ -1,0 +1,105 @@
+package org.mailrewind.store;
+
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+
+/**
+ * A point at which a shard continued although acknowledged entries may have been lost. The shard skips every identifier
+ * that those entries can have given to clients. No row is rewritten for it: a head or a folder records how many gaps it
+ * includes, and gets the effect of the others when it is read.
+ *
+ * <p>The skips are random, because two replicas can each continue from the same state without knowing of the other.
+ *
+ * @param term the Raft term of the leader that logged the gap
+ * @param lastIndex the Raft index of the last command before the gap
+ * @param lastTimeMs the time of that command, or zero if there was none
+ * @param startPosition the position of the last verb before the gap
+ * @param endPosition the position that precedes the first verb after the gap
+ * @param renewsUidValidity whether each folder gets a new UIDVALIDITY; otherwise it skips UIDs and MODSEQs
+ */
+public record HistoryGap(
+        long term,
+        long lastIndex,
+        long lastTimeMs,
+        long startPosition,
+        long endPosition,
+        long timeMs,
+        boolean renewsUidValidity,
+        long skippedUidCount,
+        long skippedUidValidityCount) {
+    /** How much of the coordinator's lost requests the shard has received again since its last gap. Stored by name. */
+    public enum CatchUpStage {
+        COMPLETE,
+        AWAITS_FILTER,
+        AWAITS_UNDOS
+    }
+
+    static final long SKIPPED_MODSEQ_COUNT = 1L << 32;
+
+    private static final long MIN_SKIPPED_POSITION_COUNT = 1 << 30;
+    private static final long MIN_SKIPPED_UID_COUNT = 1 << 20;
+    private static final long MIN_SKIPPED_UID_VALIDITY_COUNT = 1 << 16;
+
+    static HistoryGap create(
+            ShardCounters counters, long term, long lastIndex, long lastTimeMs, boolean renewsUidValidity, long seed) {
+        // The algorithm of Random is specified, so every replica computes the same values.
+        Random random = new Random(seed);
+        return new HistoryGap(
+                term,
+                lastIndex,
+                lastTimeMs,
+                counters.position,
+                advance(counters.position, chooseSkip(random, MIN_SKIPPED_POSITION_COUNT), MessageId.MAX_POSITION),
+                counters.timeMs,
+                renewsUidValidity,
+                chooseSkip(random, MIN_SKIPPED_UID_COUNT),
+                chooseSkip(random, MIN_SKIPPED_UID_VALIDITY_COUNT));
+    }
+
+    private static long chooseSkip(Random random, long minCount) {
+        return minCount + random.nextInt(Math.toIntExact(minCount));
+    }
+
+    /** Skips at most an eighth of the remaining values, so that no number of gaps exhausts them. */
+    private static long advance(long value, long skippedCount, long maxValue) {
+        return value + Math.min(skippedCount, (maxValue - value) / 8);
+    }
+
+    long advanceUidNext(long uidNext) {
+        return advance(uidNext, skippedUidCount, Folder.MAX_UID);
+    }
+
+    /** Returns a UIDVALIDITY above those that the lost entries can have allocated after {@code lastUidValidity}. */
+    long advanceUidValidity(long lastUidValidity) {
+        long value = Math.max(lastUidValidity, TimeUnit.MILLISECONDS.toSeconds(timeMs));
+        return advance(value, skippedUidValidityCount, Folder.MAX_UID);
+    }
+
+    static HistoryGap decode(Decoder in) {
+        return new HistoryGap(
+                in.readVarint(),
+                in.readVarint(),
+                in.readVarint(),
+                in.readVarint(),
+                in.readVarint(),
+                in.readVarint(),
+                in.readBoolean(),
+                in.readVarint(),
+                in.readVarint());
+    }
+
+    void encode(Encoder out) {
+        out.putVarint(term)
+                .putVarint(lastIndex)
+                .putVarint(lastTimeMs)
+                .putVarint(startPosition)
+                .putVarint(endPosition)
+                .putVarint(timeMs)
+                .putBoolean(renewsUidValidity)
+                .putVarint(skippedUidCount)
+                .putVarint(skippedUidValidityCount);
+    }
+}
