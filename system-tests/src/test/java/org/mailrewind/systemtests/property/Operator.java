@@ -239,6 +239,9 @@ final class Operator {
             if (progress.getDone()) {
                 return progress.getTotals();
             }
+            if (!shard.hasUndoTask()) {
+                shard.runTimerTask();
+            }
             while (shard.runUndoTask()) {
                 afterTask.run();
                 interference.run();

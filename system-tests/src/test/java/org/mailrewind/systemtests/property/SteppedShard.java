@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -51,7 +52,12 @@ final class SteppedShard implements AutoCloseable {
 
     private static final Duration IDLE_DELAY = Duration.ofMillis(1);
 
-    private final Queue<Runnable> undoTasks = new ConcurrentLinkedQueue<>();
+    private final Thread testThread = Thread.currentThread();
+    private final Queue<Runnable> undoTasks = new ArrayDeque<>();
+
+    /** The engine's timers queue these in real time. They run only while the engine is idle, so a seed is repeatable. */
+    private final Queue<Runnable> timerTasks = new ConcurrentLinkedQueue<>();
+
     private final Set<MailboxId> heldMailboxes = ConcurrentHashMap.newKeySet();
     private final Map<MailboxId, Boolean> refusedMailboxes = new ConcurrentHashMap<>();
     private final RpcClient client;
@@ -83,10 +89,10 @@ final class SteppedShard implements AutoCloseable {
                 new SingleReplicaNode(ADDRESS),
                 network.newServer(ADDRESS),
                 client,
-                interceptContext(new UndoService(undoOptions, undoTasks::add, registry)),
+                interceptContext(new UndoService(undoOptions, this::queueTask, registry)),
                 registry);
         group = (LocalRaftGroup<?, ?>) host.startReplica(0, List.of(ADDRESS));
-        follower = new UndoService(undoOptions, undoTasks::add, new SimpleMeterRegistry()).create(context);
+        follower = new UndoService(undoOptions, this::queueTask, new SimpleMeterRegistry()).create(context);
         group.startLeadership().join();
     }
 
@@ -110,7 +116,7 @@ final class SteppedShard implements AutoCloseable {
             if (runUndoTask()) {
                 afterTask.run();
             } else {
-                LockSupport.parkNanos(IDLE_DELAY.toNanos());
+                runTimerTask();
             }
         }
         return checkResponse(request, response.join());
@@ -123,6 +129,24 @@ final class SteppedShard implements AutoCloseable {
             task.run();
         }
         return task != null;
+    }
+
+    boolean hasUndoTask() {
+        return !undoTasks.isEmpty();
+    }
+
+    /** Runs the task of the timer that expired first, or waits briefly. The engine must have no other task. */
+    void runTimerTask() {
+        Runnable task = timerTasks.poll();
+        if (task == null) {
+            LockSupport.parkNanos(IDLE_DELAY.toNanos());
+        } else {
+            task.run();
+        }
+    }
+
+    private void queueTask(Runnable task) {
+        (Thread.currentThread().equals(testThread) ? undoTasks : timerTasks).add(task);
     }
 
     /** Returns whether a write to the mailbox would wait for the undo engine. */
@@ -203,8 +227,10 @@ final class SteppedShard implements AutoCloseable {
         host.close();
         follower.close();
         // The engine releases its cached replays in a task.
-        while (!undoTasks.isEmpty()) {
-            runUndoTask();
+        while (!undoTasks.isEmpty() || !timerTasks.isEmpty()) {
+            if (!runUndoTask()) {
+                runTimerTask();
+            }
         }
     }
 
@@ -218,7 +244,7 @@ final class SteppedShard implements AutoCloseable {
         @Override
         public CompletableFuture<List<CutoverOutcome>> propose(ByteString command) {
             noteProposal(command);
-            return CompletableFuture.supplyAsync(() -> delegate.propose(command).join(), undoTasks::add);
+            return CompletableFuture.supplyAsync(() -> delegate.propose(command).join(), SteppedShard.this::queueTask);
         }
 
         @Override
