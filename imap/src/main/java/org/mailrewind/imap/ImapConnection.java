@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.imap.command.CommandDispatcher;
 import org.mailrewind.imap.session.PageMemory;
 import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.TimeSlice;
 import org.mailrewind.imap.session.Transport;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.model.MemoryBudget;
@@ -71,7 +72,6 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     private volatile boolean draining;
     private volatile long lastActivityNanos;
     private volatile boolean inputEnded;
-    private long sliceStartNanos;
     private long probeIntervalStartNanos;
     /** Accessed on the event loop only. */
     private @Nullable Future<?> timeoutTask;
@@ -132,12 +132,12 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
 
     @Override
     public byte[] readLine(int maxBytes) {
-        return input.readLine(maxBytes, this::reserveBytes);
+        return TimeSlice.excludeWait(() -> input.readLine(maxBytes, this::reserveBytes));
     }
 
     @Override
     public void readBytes(long sizeBytes, Consumer<ByteBuffer> consumer) {
-        input.readBytes(sizeBytes, consumer);
+        TimeSlice.excludeWait(() -> input.readBytes(sizeBytes, consumer));
     }
 
     @Override
@@ -190,7 +190,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         ChannelFuture written = channel.writeAndFlush(bytes);
         // The timeout check closes the channel of a client that stops reading, which completes the future.
         if (!channel.isWritable()) {
-            awaitWrite(written);
+            TimeSlice.excludeWait(() -> awaitWrite(written));
         }
         if (!session.getIdleWatcher().isIdling()) {
             lastActivityNanos = System.nanoTime();
@@ -202,7 +202,8 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         if (written.awaitUninterruptibly(UNRESERVED_BLOCK_MS)) {
             return;
         }
-        try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(ImapConnection.class)) {
+        try (MemoryBudget.Reservation memory =
+                MemoryBudget.PROCESS.openReservation(session.getResources().getMemoryOwner())) {
             for (boolean mayWait = memory.tryGrow(BLOCKED_SESSION_BYTES); mayWait; mayWait = !PageMemory.isScarce()) {
                 if (written.awaitUninterruptibly(MAX_BLOCK_WITH_SCARCE_MEMORY_MS)) {
                     return;
@@ -216,7 +217,8 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     @Override
     public void yieldIfDue() {
         long nowNanos = System.nanoTime();
-        if (nowNanos - sliceStartNanos < TIME_SLICE_NANOS) {
+        long sliceNanos = TimeSlice.getElapsedNanos(nowNanos);
+        if (sliceNanos < TIME_SLICE_NANOS) {
             return;
         }
         if (!channel.isActive()) {
@@ -231,11 +233,11 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             session.getWriter().flush();
         }
         try {
-            Thread.sleep(Duration.ofNanos(SlicePacer.PROCESS.finishSlice(nowNanos - sliceStartNanos, nowNanos)));
+            Thread.sleep(Duration.ofNanos(SlicePacer.PROCESS.finishSlice(sliceNanos, nowNanos)));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
-        sliceStartNanos = System.nanoTime();
+        TimeSlice.restart();
     }
 
     @Override
@@ -276,10 +278,11 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     /** Throws a BYE if the session has ended. */
     private void handlePendingWork() {
         while (!session.isClosing() && !draining && input.isReadable()) {
-            sliceStartNanos = System.nanoTime();
-            probeIntervalStartNanos = sliceStartNanos;
+            TimeSlice.restart();
+            probeIntervalStartNanos = System.nanoTime();
             dispatcher.executeNextCommand(session);
             session.getResources().endCommand();
+            session.reserveState();
             authenticated = session.isAuthenticated();
             session.getWriter().flush();
         }
@@ -288,6 +291,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             session.close("[UNAVAILABLE] Server is shutting down; connect again");
         } else if (!session.isClosing()) {
             dispatcher.handleWakeUp(session);
+            session.reserveState();
         }
         session.getWriter().flush();
         if (session.isClosing()) {

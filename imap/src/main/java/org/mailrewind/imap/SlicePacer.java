@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class SlicePacer {
     static final SlicePacer PROCESS = new SlicePacer(Runtime.getRuntime().availableProcessors(), System.nanoTime());
 
-    /** A longer slice has mostly waited for a shard or for its client. */
+    /** A longer slice has mostly waited, for a disk or for the garbage collector. */
     private static final long MAX_COUNTED_SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
     /** Long enough for the carrier to find its queue empty. */

@@ -44,6 +44,9 @@ public final class MimePart {
     private final int preambleEnd;
     private final int epilogueStart;
 
+    /** Negative until it has been counted. */
+    private volatile int bodyLineCount = -1;
+
     MimePart(
             ByteBuffer email, PartHeader header, int end, List<MimePart> children, int preambleEnd, int epilogueStart) {
         this.email = email;
@@ -132,9 +135,18 @@ public final class MimePart {
         }
     }
 
-    /** Counts the line feeds in the encoded body. */
+    /** Counts the line feeds in the encoded body. Nested parts each read a byte of the email only once. */
     public int countBodyLines() {
-        return Bytes.count(email, getBodyStart(), end, '\n');
+        if (bodyLineCount < 0) {
+            int lineCount = 0;
+            int start = getBodyStart();
+            for (MimePart child : children) {
+                lineCount += Bytes.count(email, start, child.getBodyStart(), '\n') + child.countBodyLines();
+                start = child.end;
+            }
+            bodyLineCount = lineCount + Bytes.count(email, start, end, '\n');
+        }
+        return bodyLineCount;
     }
 
     /** Returns a view of the header block, with its blank line. */

@@ -28,6 +28,8 @@ public final class MimeFuzzTarget {
     private static void checkOffsets(MimePart part) {
         assertThat(part.getBodyStart()).isBetween(part.getHeaderStart(), part.getEnd());
         assertThat(part.getChildren().isEmpty()).isEqualTo(part.getKind() == MimePart.Kind.LEAF);
+        ByteBuffer body = part.getBody();
+        assertThat(part.countBodyLines()).isEqualTo(Bytes.count(body, body.position(), body.limit(), '\n'));
         int offset = part.getBodyStart() + part.getPreamble().remaining();
         for (MimePart child : part.getChildren()) {
             assertThat(child.getHeaderStart()).isGreaterThanOrEqualTo(offset);

@@ -22,6 +22,18 @@ class MimePartTest {
         return UTF_8.decode(bytes).toString();
     }
 
+    /** An inner part's lines change after they have been counted, which shows whether the outer parts read them again. */
+    @Test
+    void nestedPartsCountEachLineOnce() {
+        byte[] email = ("Content-Type: message/rfc822\r\n\r\n".repeat(3) + "\r\none\r\ntwo\r\n").getBytes(UTF_8);
+        List<MimePart> parts = MimePart.parse(ByteBuffer.wrap(email)).flatten();
+        assertThat(parts.getLast().countBodyLines()).isEqualTo(2);
+
+        email[email.length - 1] = ' ';
+
+        assertThat(parts).extracting(MimePart::countBodyLines).containsExactly(7, 5, 3, 2);
+    }
+
     private static List<String> listTypes(MimePart root) {
         return root.flatten().stream()
                 .map(part -> part.getType() + "/" + part.getSubtype())

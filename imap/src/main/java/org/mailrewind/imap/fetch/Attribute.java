@@ -77,7 +77,7 @@ public enum Attribute implements FetchItem {
             case THREADID -> writer.write("NIL");
             case ENVELOPE -> EnvelopeWriter.write(writer, email.getHeaders());
             case BODY, BODYSTRUCTURE ->
-                new BodyStructureWriter(writer, this == BODYSTRUCTURE, email.usesImap4rev2())
+                new BodyStructureWriter(writer, this == BODYSTRUCTURE, email.usesImap4rev2(), email::yieldIfDue)
                         .write(email.getStructure());
         }
     }

@@ -19,14 +19,17 @@ final class BodyStructureWriter {
     private final ResponseWriter writer;
     private final boolean extended;
     private final boolean imap4rev2;
+    private final Runnable progressListener;
 
-    BodyStructureWriter(ResponseWriter writer, boolean extended, boolean imap4rev2) {
+    BodyStructureWriter(ResponseWriter writer, boolean extended, boolean imap4rev2, Runnable progressListener) {
         this.writer = writer;
         this.extended = extended;
         this.imap4rev2 = imap4rev2;
+        this.progressListener = progressListener;
     }
 
     void write(MimePart part) {
+        progressListener.run();
         writer.write("(");
         if (part.getKind() == MimePart.Kind.MULTIPART) {
             writeMultipart(part);

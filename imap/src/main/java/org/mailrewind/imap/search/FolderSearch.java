@@ -19,6 +19,7 @@ import org.mailrewind.imap.session.FolderView;
 import org.mailrewind.imap.session.PageMemory;
 import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.TimeSlice;
 import org.mailrewind.imap.session.UidBitmap;
 import org.mailrewind.model.proto.ShownLevel;
 
@@ -154,7 +155,7 @@ public final class FolderSearch {
     /** However many sessions a mailbox has, its searches occupy few threads, and those give way to other commands. */
     private boolean testInTurn(Pass pass, EmailReader email) {
         Semaphore permits = session.getResources().getSearchPermits();
-        permits.acquireUninterruptibly();
+        TimeSlice.excludeWait(() -> permits.acquireUninterruptibly());
         try {
             email.yieldIfDue();
             return pass.test().test(email);

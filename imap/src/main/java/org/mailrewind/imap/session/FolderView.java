@@ -34,6 +34,10 @@ public final class FolderView {
         return folderId;
     }
 
+    long estimateBytes() {
+        return UidBitmap.estimateBytes(uids, recentUids, savedResult, expungedUids);
+    }
+
     public int getMessageCount() {
         return uids.size();
     }

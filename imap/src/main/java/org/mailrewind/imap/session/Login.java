@@ -77,7 +77,7 @@ public final class Login {
 
     /** Throws a BYE if the credentials have changed. An answer after {@code timeout} applies to the next check. */
     void checkNotRevoked(Duration timeout) {
-        readAccount(client, address)
+        MailboxAccess.awaitResult(readAccount(client, address)
                 .thenAccept(account -> {
                     if (!account.getPasswordHash().equals(passwordHash)) {
                         revoked = true;
@@ -86,8 +86,7 @@ public final class Login {
                     }
                 })
                 .exceptionally(_ -> null)
-                .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
+                .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
         if (revoked) {
             throw createRevokedError();
         }

@@ -60,7 +60,7 @@ public final class MailboxAccess {
     /** Blocks for {@code future}, and throws its failure unwrapped. */
     public static <T> T awaitResult(CompletableFuture<T> future) {
         try {
-            return future.join();
+            return TimeSlice.excludeWait(future::join);
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
@@ -211,6 +211,7 @@ public final class MailboxAccess {
 
     /** Returns a non-empty prefix of the requested bytes. */
     public ByteString readEmail(long emailId, int offset, int length) {
+        session.getTransport().yieldIfDue();
         ReadEmail.Builder range =
                 ReadEmail.newBuilder().setEmailId(emailId).setOffset(offset).setLength(length);
         ByteString bytes = call(MailboxRequest.newBuilder().setReadEmail(range)).getEmailBytes();

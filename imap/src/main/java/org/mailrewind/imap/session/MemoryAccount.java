@@ -27,6 +27,13 @@ public final class MemoryAccount implements AutoCloseable {
         }
     }
 
+    /** Like {@link #raiseTo}, but a lower estimate releases memory. */
+    void resizeTo(long totalBytes) {
+        estimatedBytes = 0;
+        reservation.shrinkTo(Math.max(0, totalBytes - UNRESERVED_BYTES));
+        raiseTo(totalBytes);
+    }
+
     /** Sets the estimate to zero. */
     @Override
     public void close() {

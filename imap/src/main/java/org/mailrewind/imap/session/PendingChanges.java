@@ -17,6 +17,12 @@ final class PendingChanges {
 
     private static final int MAX_CACHED_KEYWORD_BYTES = 1 << 20;
 
+    private static final int BYTES_PER_CACHED_MESSAGE = 384;
+    private static final int BYTES_PER_MODSEQ = 96;
+
+    /** A keyword is held as bytes and as a string. */
+    private static final int MEMORY_PER_KEYWORD_BYTE = 2;
+
     private final FolderView view;
     private final UidBitmap addedUids = new UidBitmap();
     private final UidBitmap expungedUids = new UidBitmap();
@@ -55,6 +61,13 @@ final class PendingChanges {
     FolderSync beginRequest() {
         take(uidsChangedDuringRequest);
         return cursor;
+    }
+
+    long estimateBytes() {
+        return UidBitmap.estimateBytes(addedUids, expungedUids, changedUids, uidsChangedDuringRequest)
+                + (long) BYTES_PER_CACHED_MESSAGE * changedMessages.size()
+                + (long) MEMORY_PER_KEYWORD_BYTE * cachedKeywordBytes
+                + (long) BYTES_PER_MODSEQ * addedModseqs.size();
     }
 
     FolderStatus getStatus() {

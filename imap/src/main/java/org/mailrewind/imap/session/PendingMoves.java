@@ -102,6 +102,12 @@ public final class PendingMoves {
         }
     }
 
+    long estimateBytes() {
+        return copiesByFolderId.values().stream()
+                .mapToLong(copies -> UidBitmap.estimateBytes(copies.uids, copies.forwardedUids))
+                .sum();
+    }
+
     private @Nullable Copies findCopies(long folderId) {
         return copiesByFolderId.computeIfPresent(
                 folderId,

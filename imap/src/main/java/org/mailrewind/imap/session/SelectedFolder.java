@@ -48,6 +48,8 @@ public final class SelectedFolder {
     /** A folder can have 256 keywords per message. Further ones appear in FETCH responses, but not in FLAGS. */
     private static final int MAX_ANNOUNCED_KEYWORD_COUNT = 2048;
 
+    private static final int MAX_BYTES_PER_KEYWORD = 384;
+
     private final Session session;
     private final ResponseWriter writer;
     private final FolderView view;
@@ -86,6 +88,13 @@ public final class SelectedFolder {
 
     public UidBitmap getUidsMarkedDeleted() {
         return uidsMarkedDeleted;
+    }
+
+    long estimateBytes() {
+        return view.estimateBytes()
+                + pending.estimateBytes()
+                + UidBitmap.estimateBytes(uidsMarkedDeleted)
+                + (long) MAX_BYTES_PER_KEYWORD * keywords.size();
     }
 
     public boolean isReadOnly() {

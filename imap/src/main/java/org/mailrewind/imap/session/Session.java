@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.proto.OpenedFolder;
 import org.mailrewind.imap.syntax.ResponseWriter;
+import org.mailrewind.model.OverloadedException;
 import org.mailrewind.security.LoginVerifier;
 
 /** The state of one IMAP connection. One thread at a time uses it, and that thread may block. */
@@ -111,6 +112,16 @@ public final class Session {
 
     public void unselectFolder() {
         selectedFolder = null;
+    }
+
+    /** Reserves the memory of the folder's state and of the pending moves, or ends the session. Call it between commands. */
+    public void reserveState() {
+        try {
+            resources.holdState(
+                    pendingMoves.estimateBytes() + (selectedFolder == null ? 0 : selectedFolder.estimateBytes()));
+        } catch (OverloadedException _) {
+            close("[UNAVAILABLE] Server has no free memory for the state of this session; try again later");
+        }
     }
 
     public boolean isEnabled(Extension extension) {

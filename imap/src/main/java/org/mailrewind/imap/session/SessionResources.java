@@ -11,9 +11,10 @@ public final class SessionResources implements AutoCloseable {
     private static final int MEMORY_PER_COMMAND_BYTE = 8;
 
     private final MailboxShares shares;
-    private final MemoryAccount commandMemory = new MemoryAccount(SessionResources.class);
     private final PageMemory pages = new PageMemory();
     private final SectionCache sectionCache;
+    private MemoryAccount commandMemory = new MemoryAccount(SessionResources.class);
+    private @Nullable MemoryAccount stateMemory;
     private @Nullable Login login;
     private @Nullable Semaphore searchPermits;
 
@@ -26,6 +27,7 @@ public final class SessionResources implements AutoCloseable {
     void joinMailbox(Login newLogin) {
         searchPermits = shares.addSession(newLogin);
         login = newLogin;
+        stateMemory = openAccount();
     }
 
     /** Covers a command of {@code sizeBytes} until it ends, or throws {@link OverloadedException}. */
@@ -33,13 +35,21 @@ public final class SessionResources implements AutoCloseable {
         commandMemory.raiseTo((long) sizeBytes * MEMORY_PER_COMMAND_BYTE);
     }
 
+    /** Covers what the session keeps between commands, or throws {@link OverloadedException}. */
+    void holdState(long sizeBytes) {
+        if (stateMemory != null) {
+            stateMemory.resizeTo(sizeBytes);
+        }
+    }
+
     /** Returns a new account that counts towards the mailbox's share of the budget. */
     public MemoryAccount openAccount() {
         return new MemoryAccount(getMemoryOwner());
     }
 
+    /** Returns the mailbox, or one owner for all sessions that have not logged in. */
     public Object getMemoryOwner() {
-        return Objects.requireNonNull(login, "the session is not authenticated").getAddress();
+        return login == null ? SessionResources.class : login.getAddress();
     }
 
     /** A search holds one permit while it examines an email. */
@@ -57,6 +67,7 @@ public final class SessionResources implements AutoCloseable {
 
     public void endCommand() {
         commandMemory.close();
+        commandMemory = openAccount();
         pages.close();
     }
 
@@ -64,6 +75,7 @@ public final class SessionResources implements AutoCloseable {
     @Override
     public void close() {
         endCommand();
+        holdState(0);
         if (login != null) {
             shares.removeSession(login);
         }

@@ -6,10 +6,23 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** A mutable set of UIDs that takes at most about two bytes per UID, with rank and select for sequence numbers. */
 public final class UidBitmap {
+    /** The objects of one container, which the library's own figure omits, and the unused part of its array. */
+    private static final int CONTAINER_OVERHEAD_BYTES = 64;
+
     private final RoaringBitmap bitmap = new RoaringBitmap();
 
     public int size() {
         return bitmap.getCardinality();
+    }
+
+    /** Returns an upper estimate of the heap that {@code sets} use. A container's array grows by doubling. */
+    static long estimateBytes(UidBitmap... sets) {
+        long sizeBytes = 0;
+        for (UidBitmap set : sets) {
+            sizeBytes += 2 * set.bitmap.getLongSizeInBytes()
+                    + (long) CONTAINER_OVERHEAD_BYTES * set.bitmap.getContainerCount();
+        }
+        return sizeBytes;
     }
 
     public boolean isEmpty() {

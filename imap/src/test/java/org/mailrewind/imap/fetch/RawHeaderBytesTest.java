@@ -21,7 +21,7 @@ class RawHeaderBytesTest {
         assertThat(ResponseWriter.encode(writer -> EnvelopeWriter.write(writer, part.getHeaders())))
                 .asString(charset)
                 .contains(literal + " NIL \"a\"", literal + " NIL \"b\"");
-        assertThat(ResponseWriter.encode(writer -> new BodyStructureWriter(writer, true, false).write(part)))
+        assertThat(ResponseWriter.encode(writer -> new BodyStructureWriter(writer, true, false, () -> {}).write(part)))
                 .asString(charset)
                 .contains("\"name\" " + literal);
     }

@@ -1,0 +1,62 @@
+package org.mailrewind.imap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.mailrewind.model.MemoryBudget;
+
+/** It uses a mailbox's whole share of the process's memory budget. */
+@Isolated
+class CommandMemoryTest {
+    private static final String LONG_COMMAND = "t CREATE {1040000}";
+
+    @AutoClose
+    private final TestServer server = new TestServer();
+
+    /** Each of these UIDs needs its own container in a bitmap. */
+    @Test
+    void deletionMarksOfAbsentUidsAreReserved() throws IOException {
+        String uids = LongStream.range(0, 50_000)
+                .mapToObj(index -> Long.toString((index << 16) + 1))
+                .collect(Collectors.joining(","));
+        try (TestClient client = server.logIn(server.createMailbox())) {
+            client.appendMessages("INBOX", 1);
+            client.run("SELECT INBOX");
+
+            client.run("UID STORE " + uids + " +FLAGS (\\Deleted)");
+            client.run("NOOP");
+
+            assertThat(MemoryBudget.PROCESS.getReservedBytes()).isGreaterThan(50_000 * 48);
+        }
+    }
+
+    @Test
+    void unfinishedCommandsOfOneMailboxLeaveMemoryForAnother() throws IOException {
+        String address = server.createMailbox();
+        List<TestClient> clients = new ArrayList<>();
+        try (TestClient otherUser = server.logIn(server.createMailbox())) {
+            String reply;
+            do {
+                clients.add(server.logIn(address));
+                clients.getLast().sendLine(LONG_COMMAND);
+                reply = clients.getLast().readLine();
+            } while (reply.startsWith("+"));
+            assertThat(reply).startsWith("* BYE [UNAVAILABLE]");
+
+            otherUser.sendLine(LONG_COMMAND);
+
+            assertThat(otherUser.readLine()).startsWith("+");
+        } finally {
+            for (TestClient client : clients) {
+                client.close();
+            }
+        }
+    }
+}
