@@ -14,8 +14,7 @@
 A flag that an import omits now gives status 1 instead of a warning alone. `SourceReadersTest` expected `MET DST` to be read
 as UTC; that expectation was the bug, and is corrected.
 
-**What remains of L12.** Only Gmail's English labels become flags; no reliable list of the translations was found. An import
-does not update existing messages, which is intended. The export was not tested under power loss.
+The rest of L12 has [its own file](bug-L12-translated-gmail-labels.md).
 
 **Tests.** `SourceReadersTest`: `anExportedFileIsReadExactlyAndRefusedIfTruncated`, `splitsAtEveryKindOfSeparator`.
 `BackupIT`: `keywordsAndDatesThatDovecotCannotServeAreReportedAndRestored`, `importListsAMessageWhoseFlagItOmits`.

@@ -1,5 +1,6 @@
 package org.mailrewind.cli.migration;
 
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.imap.syntax.ModifiedUtf7;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderField;
@@ -41,28 +43,34 @@ final class MboxFlags {
 
     private MboxFlags() {}
 
-    /** Adds the keywords that it cannot keep to {@code losses}. */
-    static List<String> parse(HeaderBlock headers, Collection<String> losses) {
-        List<String> labels = LABEL.matcher(findLabels(headers).orElse(""))
-                .results()
-                .map(label -> Objects.requireNonNullElse(label.group(1), label.group())
-                        .strip())
-                .toList();
+    /**
+     * Adds what it cannot keep to {@code losses}.
+     *
+     * @param language that of the file's labels, or null if it is unknown
+     */
+    static List<String> parse(HeaderBlock headers, @Nullable GmailLanguage language, Collection<String> losses) {
+        List<String> labels = listLabels(headers);
         // Dovecot, which writes X-UID, allows a comma in a keyword.
         String separators = headers.findFirst("X-UID") != null ? "[ \t]+" : "[ ,\t]+";
         List<String> keywords =
                 new ArrayList<>(List.of(getText(headers, "X-Keywords").split(separators)));
         keywords.addAll(List.of(getText(headers, "X-Mozilla-Keys").split("[ \t]+")));
-        int labelBits = labels.isEmpty() || labels.contains("Unread") ? 0 : Flags.SEEN;
+        GmailLanguage names = Objects.requireNonNullElse(language, GmailLanguage.ENGLISH);
+        int labelBits = language == null || labels.isEmpty() || labels.contains(names.unread()) ? 0 : Flags.SEEN;
+        if (language == null && !labels.isEmpty()) {
+            losses.add(
+                    "the language of its Gmail labels is unknown, so they became keywords and did not mark it as read or"
+                            + " starred. For the flags, export with Google Takeout in English");
+        }
         for (String label : labels) {
-            switch (label) {
-                case "Opened", "Unread" -> {}
-                case "Starred" -> labelBits |= Flags.FLAGGED;
-                case "Draft", "Drafts" -> labelBits |= Flags.DRAFT;
-                default ->
-                    keywords.add(NON_KEYWORD_CHARACTER
-                            .matcher(ModifiedUtf7.encode(label))
-                            .replaceAll("_"));
+            if (names.starred().contains(label)) {
+                labelBits |= Flags.FLAGGED;
+            } else if (names.drafts().contains(label)) {
+                labelBits |= Flags.DRAFT;
+            } else if (!label.equals(names.unread()) && !label.equals(names.opened())) {
+                keywords.add(NON_KEYWORD_CHARACTER
+                        .matcher(ModifiedUtf7.encode(label))
+                        .replaceAll("_"));
             }
         }
         // A sender can write these fields, so they must not set a system flag or mark an email as an undo notice.
@@ -74,8 +82,18 @@ final class MboxFlags {
                 .toList();
     }
 
+    static List<String> listLabels(HeaderBlock headers) {
+        return LABEL.matcher(findLabels(headers).orElse(""))
+                .results()
+                .map(label -> Objects.requireNonNullElse(label.group(1), label.group()))
+                .map(label -> Normalizer.normalize(label, Normalizer.Form.NFC)
+                        .replace('\u00a0', ' ')
+                        .strip())
+                .toList();
+    }
+
     /** Returns the value of Takeout's labels field. One below a Received field is the sender's, and is ignored. */
-    static Optional<String> findLabels(HeaderBlock headers) {
+    private static Optional<String> findLabels(HeaderBlock headers) {
         return headers.streamFields()
                 .takeWhile(field -> !field.hasName("Received"))
                 .filter(field -> field.hasName(LABELS_FIELD))

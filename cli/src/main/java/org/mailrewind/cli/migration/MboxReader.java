@@ -76,8 +76,12 @@ public final class MboxReader {
         Map<String, Integer> copyCounts = new HashMap<>();
         Map<String, Integer> previousCopyCounts = new HashMap<>();
         List<String> warnings = new ArrayList<>();
-        boolean hasLabels = false;
         List<MboxFile.Entry> entries = mbox.listEntries();
+        List<List<String>> labelsByMessage = entries.stream()
+                .map(entry -> MboxFlags.listLabels(HeaderBlock.of(mbox.readEmail(entry))))
+                .filter(labels -> !labels.isEmpty())
+                .toList();
+        GmailLanguage language = GmailLanguage.detect(labelsByMessage).orElse(null);
         for (int index = 0; index < entries.size(); index++) {
             MboxFile.Entry entry = entries.get(index);
             byte[] email = mbox.readEmail(entry);
@@ -86,9 +90,8 @@ public final class MboxReader {
                 warnings.add("the first entry of " + file + " is skipped, because it holds only the folder's counters");
                 continue;
             }
-            hasLabels |= MboxFlags.findLabels(headers).isPresent();
             List<String> losses = new ArrayList<>();
-            List<String> flags = MboxFlags.parse(headers, losses);
+            List<String> flags = MboxFlags.parse(headers, language, losses);
             Instant date = parseSeparatorDate(entry.separator(), losses)
                     .or(() -> parseHeaderDate(headers))
                     .orElse(fileTime);
@@ -106,7 +109,7 @@ public final class MboxReader {
         }
         if (messages.isEmpty()) {
             warnings.add(file + " holds no messages");
-        } else if (hasLabels) {
+        } else if (!labelsByMessage.isEmpty()) {
             warnings.add(LABELS_WARNING);
         }
         return new SourceFolder(

@@ -229,6 +229,27 @@ class SourceReadersTest {
         assertThat(folder.warnings()).singleElement().asString().contains("X-Gmail-Labels");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Posteingang,Ungelesen; Geöffnet,Markiert; Entwurf | Posteingang; \\Seen \\Flagged; \\Seen \\Draft | 0",
+                "Posteingang; Gesendet | \\Seen Posteingang; \\Seen Gesendet | 0",
+                "Ouvert,Non lus; Ouvert | ; \\Seen | 0",
+                "Inbox,Ongelezen; Inbox; Inbox | Inbox; \\Seen Inbox; \\Seen Inbox | 0",
+                "Opened,Ungelesen; Opened; Unread,Work | \\Seen Ungelesen; \\Seen; Work | 0",
+                "Postilaatikko,Lukematon; Avattu; Sent | Postilaatikko Lukematon; Avattu; Sent | 3"
+            })
+    void translatedGmailLabelsNeverMarkUnreadMailAsRead(String labels, String expectedFlags, int expectedLossCount)
+            throws IOException {
+        List<Message> messages = readMbox(SEPARATOR + "X-Gmail-Labels: "
+                + labels.replace("; ", "\n\n" + SEPARATOR + "X-Gmail-Labels: ") + "\n\n");
+        assertThat(messages)
+                .map(message -> String.join(" ", message.flags()))
+                .containsExactly(expectedFlags.split("; "));
+        assertThat(messages).flatMap(Message::losses).hasSize(expectedLossCount);
+    }
+
     @Test
     void anUnknownZoneAndAnInvalidKeywordAreLosses() throws IOException {
         assertThat(readMbox("From a Mon Jan  4 10:00:00 IST 2021\nX-Keywords: a(b\n\n")
