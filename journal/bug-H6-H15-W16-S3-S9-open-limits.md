@@ -10,19 +10,9 @@ now have separate permits (`RouterTest`; it failed with shared permits). **Open:
 keep other read-only queries out for up to 30 s. The connection does not read while a request runs, so it does not notice the
 close, and interrupting a handler could close a file channel that it shares. Cancellation was not attempted.
 
-## H15: blocking work on event loops
+## H15, W16
 
-**Open.** `stalled_spool_delays_connections.py` delays one file operation of the spool by 3 s, and a NOOP on another SMTP
-connection then waits as long. Moving the spool off the event loop was not attempted. The other cases of that note, the
-second hash, the certificate's file times and the follower's lock, were not tested.
-
-## W16: Sieve
-
-The race of `duplicate` is fixed with delivery-11. **Open:** tests see only 512 KiB of a header block, so padding hides a later
-field (`header_padding_evades_filter.py`). The store keeps 1 MiB of a header for replay, so a higher limit only moves the
-threshold; refusing such emails would end it, but changes which mail is accepted, and was not attempted. The rest is as
-specified: RFC 5228 2.10.6 keeps an email in INBOX after a runtime error, and `i;ascii-numeric` ranks a value without a
-leading digit as infinity.
+See [the spool](bug-H8-H15-protocols-2-spool.md) and [header padding](bug-W16-header-padding.md).
 
 ## S3: a flood of small emails delays light users
 

@@ -9,14 +9,14 @@
 
 **Fix.** After a file error, the spool of a read continues in the heap, within its mailbox's share of the memory budget. If
 that is spent too, the command gets `NO`, or the connection closes if a response has begun. A full spool does not make the front-end unready,
-because it still serves every read, and the cluster's status does not report it. A large `APPEND` still ends with `BYE`:
-its literal is partly read, so a `NO` would let the rest pass for commands.
+because it still serves every read, and the cluster's status does not report it. A large `APPEND` reads and discards
+the rest of its literal, so that it cannot pass for commands, and gets `NO [UNAVAILABLE]`.
 
 The same tester's lead on `IDLE` held too: if its first poll failed for lack of memory, the session answered `NO` and took
 the next command for a `DONE`. It now counts as idling only after that poll.
 
 **Cost.** Up to 1.5 times the email's size in heap while the disk is full.
 
-**Test.** `ResourceLimitTest.largeEmailIsReadWithoutSpoolSpace` and
+**Test.** `ResourceLimitTest.largeEmailIsReadWithoutSpoolSpace`, `appendWithoutSpoolSpaceIsRefusedAndKeepsTheSession` and
 `ShardContractTest.refusedIdleLeavesTheSessionReadyForCommands`, which failed without the fixes.
 `bug-tests/imap/full_spool_disconnects_readers.py` exits with 0 after the fix.

@@ -195,6 +195,7 @@ paths:
                         email_id: {type: string}
                         flags: {type: array, items: {type: string}}
                         internal_date: {type: string}
+                        zone_minutes: {type: integer, description: The offset from UTC with which IMAP shows the date}
                         size_bytes: {type: integer}
                   next_page: {type: [string, "null"]}
     post:
@@ -205,6 +206,7 @@ paths:
         - {name: previous_source_id, in: query, schema: {type: string}, description: The `source_id` of an earlier release. It marks a repeat only if the email that was stored under it has the same bytes.}
         - {name: flags, in: query, schema: {type: string}, description: "IMAP flags, separated by spaces"}
         - {name: internal_date, in: query, schema: {type: string}}
+        - {name: zone_minutes, in: query, schema: {type: integer, minimum: -1080, maximum: 1080}, description: The offset from UTC with which IMAP shows the date}
         - {name: uid, in: query, schema: {type: integer, maximum: 4000000000}}
       requestBody: {content: {message/rfc822: {}}}
       responses: {"200": {description: OK, content: {application/json: {schema: {properties: {uid: {type: [integer, "null"]}}}}}}}

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,10 +20,11 @@ import org.mailrewind.model.OverloadedException;
 /**
  * Holds one email that passes through a front-end: in the heap up to one upload chunk, and in an unlinked file beyond
  * that or if the memory budget is spent. The file is never synced, so its writes go to the page cache. Not thread-safe.
- * File errors are thrown as {@link UncheckedIOException}.
+ * File errors, and a lack of {@link SpoolSpace}, are thrown as {@link UncheckedIOException}.
  */
 public final class EmailSpool implements AutoCloseable {
     private final Path directory;
+    private final SpoolSpace space;
     /** All spools have one owner, because slow clients decide how long they are held. */
     private final MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(EmailSpool.class);
 
@@ -34,36 +36,51 @@ public final class EmailSpool implements AutoCloseable {
     private int sizeBytes;
     private @Nullable FileChannel file;
     private @Nullable Arena mappings;
+    private @Nullable MemorySegment latestMapping;
 
-    public EmailSpool(Path directory) {
+    /** The file counts towards the share of {@code owner} in the disk's space. */
+    public EmailSpool(Path directory, Object owner) {
+        this(directory, owner, null);
+    }
+
+    private EmailSpool(Path directory, Object owner, MemoryBudget.@Nullable Reservation fallbackMemory) {
         this.directory = directory;
-        this.fallbackMemory = null;
+        this.space = new SpoolSpace(owner, () -> directory.toFile().getUsableSpace());
+        this.fallbackMemory = fallbackMemory;
     }
 
     /**
      * Creates a spool for a read, which must work on a full disk. If the file fails, the bytes go to the heap, in the share
-     * of {@code memoryOwner}; {@link OverloadedException} is thrown if the budget cannot cover them.
+     * of {@code owner}; {@link OverloadedException} is thrown if the budget cannot cover them.
      */
-    public EmailSpool(Path directory, Object memoryOwner) {
-        this.directory = directory;
-        this.fallbackMemory = MemoryBudget.PROCESS.openReservation(memoryOwner);
+    public static EmailSpool createForRead(Path directory, Object owner) {
+        return new EmailSpool(directory, owner, MemoryBudget.PROCESS.openReservation(owner));
     }
 
     /** Appends and consumes the remaining bytes of {@code data}. */
     public void append(ByteBuffer data) {
-        int newSize = Math.addExact(sizeBytes, data.remaining());
-        if (file == null && (newSize <= heapBytes.length || tryGrowHeapBytes(newSize))) {
-            data.get(heapBytes, sizeBytes, data.remaining());
-        } else {
-            try {
-                writeFully(openFile(), data.duplicate());
-                data.position(data.limit());
-            } catch (IOException e) {
-                fallBackToHeap(e);
-                append(data);
-            }
+        if (tryAppendToHeap(data)) {
+            return;
         }
+        try {
+            SpoolThreads.runOperation(() -> writeFully(openFile(), data.duplicate()));
+            sizeBytes += data.remaining();
+            data.position(data.limit());
+        } catch (IOException e) {
+            fallBackToHeap(e);
+            append(data);
+        }
+    }
+
+    /** Like {@link #append}, but returns false and consumes nothing if that would need the file. */
+    public boolean tryAppendToHeap(ByteBuffer data) {
+        int newSize = Math.addExact(sizeBytes, data.remaining());
+        if (file != null || (newSize > heapBytes.length && !tryGrowHeapBytes(newSize))) {
+            return false;
+        }
+        data.get(heapBytes, sizeBytes, data.remaining());
         sizeBytes = newSize;
+        return true;
     }
 
     private void fallBackToHeap(IOException failure) {
@@ -97,14 +114,10 @@ public final class EmailSpool implements AutoCloseable {
     /** Frees the heap: the bytes so far and all later ones go to the file. */
     public void moveToFile() {
         try {
-            openFile();
+            SpoolThreads.runOperation(this::openFile);
         } catch (IOException e) {
             fallBackToHeap(e);
         }
-    }
-
-    public boolean isInHeap() {
-        return file == null;
     }
 
     public int getSizeBytes() {
@@ -121,8 +134,11 @@ public final class EmailSpool implements AutoCloseable {
             mappings = Arena.ofShared();
         }
         try {
-            return file.map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, mappings)
-                    .asByteBuffer();
+            // A mapping lasts until close(), and a process may have only some 65,000.
+            if (latestMapping == null || latestMapping.byteSize() != sizeBytes) {
+                latestMapping = file.map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, mappings);
+            }
+            return latestMapping.asByteBuffer();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot map a spooled email in " + directory, e);
         }
@@ -137,6 +153,7 @@ public final class EmailSpool implements AutoCloseable {
         if (mappings != null) {
             mappings.close();
             mappings = null;
+            latestMapping = null;
         }
         closeFile();
     }
@@ -144,7 +161,8 @@ public final class EmailSpool implements AutoCloseable {
     private void closeFile() {
         if (file != null) {
             try {
-                file.close();
+                space.close();
+                SpoolThreads.runOperation(file::close);
                 file = null;
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot close a spooled email in " + directory, e);
@@ -162,7 +180,8 @@ public final class EmailSpool implements AutoCloseable {
         return file;
     }
 
-    private static void writeFully(FileChannel channel, ByteBuffer data) throws IOException {
+    private void writeFully(FileChannel channel, ByteBuffer data) throws IOException {
+        space.grow(data.remaining());
         while (data.hasRemaining()) {
             channel.write(data);
         }

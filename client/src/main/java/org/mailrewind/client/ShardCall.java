@@ -20,10 +20,13 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
 
     final CompletableFuture<R> result = new CompletableFuture<>();
     /** No attempt starts after this time. */
-    final long deadlineNanos;
+    long deadlineNanos;
 
     /** An attempt that has started may be answered until this time. */
     long answerDeadlineNanos;
+
+    /** While the outcome is unknown, attempts continue until this time, unless the result is cancelled. */
+    long resolutionDeadlineNanos;
 
     /** Null if attempts are sent at once. */
     @Nullable
@@ -66,6 +69,18 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
         this.suspectNanos = suspectNanos;
         this.deadlineNanos = deadlineNanos;
         this.answerDeadlineNanos = deadlineNanos;
+        this.resolutionDeadlineNanos = deadlineNanos;
+    }
+
+    /** Gives the call another {@link ShardClient#MAILBOX_TIMEOUT} if it has expired with an unknown outcome. */
+    void extendIfUnresolved(long nowNanos) {
+        if (nowNanos - deadlineNanos >= 0
+                && nowNanos - resolutionDeadlineNanos < 0
+                && unresolvedAttemptCount > 0
+                && !result.isDone()) {
+            deadlineNanos = nowNanos + ShardClient.MAILBOX_TIMEOUT.toNanos();
+            answerDeadlineNanos = deadlineNanos;
+        }
     }
 
     CompletableFuture<R> send(RpcClient rpc, NodeAddress node, long nowNanos) {

@@ -35,6 +35,9 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     /** Covers the wait for a turn or for memory, and the filtering of the largest email. */
     private static final Duration LARGE_EMAIL_TIMEOUT = Duration.ofSeconds(60);
 
+    /** A delivery's completion that may have applied is repeated this long, since the sender's retry would be stored again. */
+    private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(2);
+
     public static final String REQUEST_TIMER_NAME = "mailrewind.shard.requests";
 
     static final Duration MAILBOX_SUSPECT_DELAY = Duration.ofMillis(200);
@@ -161,6 +164,9 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                 start + MAILBOX_SUSPECT_DELAY.toNanos(),
                 start + MAILBOX_TIMEOUT.toNanos());
         call.answerDeadlineNanos = start + getAnswerTimeout(request).toNanos();
+        if (request.hasCompleteDelivery()) {
+            call.resolutionDeadlineNanos = start + COMPLETION_TIMEOUT.toNanos();
+        }
         call.responseConsumed = responseConsumed;
         call.transfer = Transfer.of(mailbox, request);
         Timer timer = write ? writeTimer : readTimer;

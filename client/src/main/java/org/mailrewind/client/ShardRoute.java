@@ -126,8 +126,10 @@ final class ShardRoute {
             }
             boolean leaderSuspect = leader == null;
             for (ShardCall<?, ?> call : List.copyOf(pendingCalls)) {
+                call.extendIfUnresolved(now);
                 boolean awaitsLeader = leader != null && leader.equals(call.target);
-                if (now - (awaitsLeader ? call.answerDeadlineNanos : call.deadlineNanos) >= 0) {
+                if (call.result.isCancelled()
+                        || now - (awaitsLeader ? call.answerDeadlineNanos : call.deadlineNanos) >= 0) {
                     UnavailableException failure = abandon(call, call.lastError);
                     actions.add(() -> call.result.completeExceptionally(failure));
                 } else {

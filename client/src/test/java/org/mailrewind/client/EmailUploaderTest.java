@@ -32,7 +32,7 @@ class EmailUploaderTest {
         };
 
         EmailContent content;
-        try (EmailSpool spool = new EmailSpool(directory)) {
+        try (EmailSpool spool = new EmailSpool(directory, this)) {
             for (int offset = PREFIX_SIZE_BYTES; offset < sizeBytes; offset += 5000) {
                 spool.append(ByteBuffer.wrap(email, offset, Math.min(5000, sizeBytes - offset)));
             }

@@ -74,6 +74,31 @@ class ShardRouteTest {
     }
 
     @Test
+    void repeatsACallWithAnUnknownOutcomeUntilItsResolutionDeadline() {
+        CompletableFuture<MailboxResponse> result = startWrite(call -> call.resolutionDeadlineNanos = 1L << 40);
+        SentCall firstAttempt = rpc.takeCall(FIRST);
+
+        tickAt(DEADLINE_NANOS);
+        assertThat(result).isNotDone();
+        rpc.takeCall(SECOND).response().complete(ControlResponse.getDefaultInstance());
+        assertThat(rpc.takeCall(SECOND).request()).isEqualTo(firstAttempt.request());
+
+        tickAt(1L << 40);
+        assertThat(((UnavailableException) result.exceptionNow()).isOutcomeUnknown())
+                .isTrue();
+    }
+
+    @Test
+    void doesNotRepeatACancelledCall() {
+        CompletableFuture<MailboxResponse> result = startWrite(call -> call.resolutionDeadlineNanos = 1L << 40);
+        rpc.takeCall(FIRST).response().complete(createFailure(FailureCode.FAILURE_CODE_OVERLOADED));
+        result.cancel(false);
+        tickAt(1);
+
+        assertThat(rpc.sentCalls).isEmpty();
+    }
+
+    @Test
     void doesNotRetryARefusal() {
         CompletableFuture<MailboxResponse> result = startWrite();
         rpc.takeCall(FIRST).response().complete(createFailure(FailureCode.FAILURE_CODE_OVER_QUOTA));

@@ -122,15 +122,39 @@ class LargeDataTest {
     }
 
     @Test
-    void envelopeIgnoresAddressFieldsAfterFirstMebibyte() throws IOException {
-        String longField = "To: first@example.com" + " ".repeat(HeaderField.MAX_STRUCTURED_VALUE_BYTES) + "()\r\n";
+    void envelopeHasTheAddressesAfterFirstMebibyte() throws IOException {
+        String longField = "To: first@example.com" + " ".repeat(HeaderField.MAX_STRUCTURED_VALUE_BYTES)
+                + ", second@example.com\r\n";
         try (TestClient client = SERVER.logIn(address)) {
             client.append("INBOX", (longField + "To: last@example.com\r\n\r\n").getBytes(UTF_8));
             client.run("EXAMINE INBOX");
-            assertThat(client.run("FETCH 1 ENVELOPE").getFirst())
-                    .contains("\"first\"")
-                    .doesNotContain("\"last\"");
+            assertThat(client.run("FETCH 1 ENVELOPE").getFirst()).contains("\"first\"", "\"second\"", "\"last\"");
             assertThat(client.run("SEARCH TO last")).contains("* SEARCH 1");
+        }
+    }
+
+    @Test
+    void internalDateKeepsItsZoneInFetchAndSearch() throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            client.append("INBOX \"01-Jan-2020 23:30:00 -0830\"", "a\r\n".getBytes(UTF_8));
+            client.run("SELECT INBOX");
+            client.run("COPY 1 INBOX");
+            client.run("STORE 1:2 +FLAGS.SILENT (label)");
+            assertThat(client.run("FETCH 1:2 INTERNALDATE"))
+                    .contains(
+                            "* 1 FETCH (INTERNALDATE \"01-Jan-2020 23:30:00 -0830\")",
+                            "* 2 FETCH (INTERNALDATE \"01-Jan-2020 23:30:00 -0830\")");
+            assertThat(client.run("SEARCH ON 1-Jan-2020 BEFORE 2-Jan-2020")).contains("* SEARCH 1 2");
+        }
+    }
+
+    @Test
+    void binaryReturnsTheNulThatALiteralCannotHold() throws IOException {
+        try (TestClient client = SERVER.logIn(address)) {
+            client.append("INBOX", new byte[] {'\n', 0, 'a'});
+            client.run("EXAMINE INBOX");
+            assertThat(client.fetchLiteral("FETCH 1 BODY[]")).containsExactly('\n', 0x80, 'a');
+            assertThat(client.fetchLiteral("FETCH 1 BINARY[]")).containsExactly('\n', 0, 'a');
         }
     }
 

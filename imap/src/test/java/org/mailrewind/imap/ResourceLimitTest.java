@@ -135,6 +135,22 @@ class ResourceLimitTest {
     }
 
     @Test
+    void appendWithoutSpoolSpaceIsRefusedAndKeepsTheSession() throws IOException {
+        ImapOptions options =
+                ImapOptions.defaults(SERVER.getOptions().spoolDirectory().resolve("missing"));
+        try (Listener listener = SERVER.bind(ListenerOptions.onLoopback("imap", 0), options);
+                TestClient client = new TestClient(listener.getLocalAddress())) {
+            client.run(login);
+            String email = "x CREATE Smuggled\r\n".repeat(50_000);
+
+            assertThat(client.exchange("APPEND INBOX {" + email.length() + "+}\r\n" + email)
+                            .toString())
+                    .contains("NO [UNAVAILABLE]");
+            assertThat(client.run("LIST \"\" *").toString()).contains("INBOX").doesNotContain("Smuggled");
+        }
+    }
+
+    @Test
     void unusedSectionExpires() throws Exception {
         try (Listener listener =
                         SERVER.bind(ListenerOptions.onLoopback("imap", 0), SERVER.getOptions(), Duration.ofMillis(20));

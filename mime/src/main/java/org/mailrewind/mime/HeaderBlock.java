@@ -51,6 +51,21 @@ public final class HeaderBlock {
         return lineStart == email.position() || email.get(lineStart - 1) == '\n';
     }
 
+    /** Returns whether a field of the header block may end after the first {@code maxBytes} bytes of {@code email}. */
+    public static boolean hasFieldBeyond(ByteBuffer email, int maxBytes) {
+        int end = email.remaining() > maxBytes ? findEnd(email) : 0;
+        if (end - email.position() <= maxBytes) {
+            return false;
+        }
+        HeaderCursor cursor = of(email.slice(email.position(), maxBytes + 1)).openCursor();
+        while (cursor.advance()) {
+            if (cursor.getEndOffset() > maxBytes) {
+                return true;
+            }
+        }
+        return Bytes.find(email, email.position() + maxBytes, end, ':') < end;
+    }
+
     static boolean isBlankLine(ByteBuffer email, int lineStart, int lineFeed) {
         return lineFeed == lineStart || (lineFeed == lineStart + 1 && email.get(lineStart) == '\r');
     }
@@ -92,9 +107,9 @@ public final class HeaderBlock {
         return streamStructuredFields(name).flatMap(HeaderField::parseMailboxes);
     }
 
-    /** Like {@link #parseMailboxes}, with groups and one char per byte, which preserves 8-bit text in any charset. */
+    /** Like {@link #parseMailboxes} without its limit, with groups and one char per byte, which preserves any charset. */
     public Stream<Address> parseRawAddresses(String name) {
-        return streamStructuredFields(name).flatMap(HeaderField::parseRawAddresses);
+        return streamFields(name).flatMap(HeaderField::parseRawAddresses);
     }
 
     private Stream<HeaderField> streamStructuredFields(String name) {

@@ -136,7 +136,7 @@ public final class HeaderField {
     }
 
     Stream<Address> parseRawAddresses() {
-        return AddressParser.parse(getStructuredValue(), ISO_8859_1);
+        return AddressParser.parse(unfoldValue(), ISO_8859_1);
     }
 
     /** Returns the date with the offset that the field gives, or null if the value is not a date. */

@@ -28,7 +28,7 @@ public record IpNetwork(InetAddress address, int prefixBits) {
     }
 
     /** The unit of per-client limits: one IPv4 address, or the /64 that one IPv6 subscriber controls. */
-    static IpNetwork ofClient(InetAddress address) {
+    public static IpNetwork ofClient(InetAddress address) {
         return new IpNetwork(address, address.getAddress().length == 4 ? 32 : 64);
     }
 

@@ -62,10 +62,8 @@ final class FrontendNode {
                 mail.imapIdleTimeout(),
                 mail.maxSessionsPerMailbox());
         Protocol imap = new ImapServer(shardClient, loginVerifier, imapOptions, context.registry);
-        int maxSpoolHeapBytes =
-                SmtpOptions.defaults(mail.hostname(), spoolDirectory).maxSpoolHeapBytes();
-        SmtpOptions smtpOptions = new SmtpOptions(
-                mail.hostname(), spoolDirectory, maxEmailBytes, maxSpoolHeapBytes, mail.smtpIdleTimeout());
+        SmtpOptions smtpOptions =
+                new SmtpOptions(mail.hostname(), spoolDirectory, maxEmailBytes, mail.smtpIdleTimeout());
         Protocol smtp = new SmtpServer(SmtpDialect.SMTP, shardClient, smtpOptions, context.registry);
         Protocol lmtp = new SmtpServer(SmtpDialect.LMTP, shardClient, smtpOptions, context.registry);
 

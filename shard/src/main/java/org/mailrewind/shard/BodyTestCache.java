@@ -15,6 +15,7 @@ import org.mailrewind.sieve.BodyTestResults;
 final class BodyTestCache {
     private static final Duration MIN_RUN_DURATION = Duration.ofMillis(50);
     private static final int MAX_EMAIL_COUNT = 1024;
+    private static final int MAX_RESULT_COUNT = 4 * BodyTestResults.MAX_RESULT_COUNT;
 
     private final SequencedMap<ByteString, BodyTestResults> resultsByFingerprint = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -39,8 +40,12 @@ final class BodyTestCache {
     private synchronized void putResults(ByteString fingerprint, BodyTestResults results) {
         // The fingerprint may be a view of the whole request.
         resultsByFingerprint.put(ByteString.copyFrom(fingerprint.asReadOnlyByteBuffer()), results);
-        if (resultsByFingerprint.size() > MAX_EMAIL_COUNT) {
-            resultsByFingerprint.pollFirstEntry();
+        int resultCount = resultsByFingerprint.values().stream()
+                .mapToInt(BodyTestResults::getResultCount)
+                .sum();
+        while (resultsByFingerprint.size() > 1
+                && (resultsByFingerprint.size() > MAX_EMAIL_COUNT || resultCount > MAX_RESULT_COUNT)) {
+            resultCount -= resultsByFingerprint.pollFirstEntry().getValue().getResultCount();
         }
     }
 }

@@ -10,8 +10,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.FeatureLevel;
@@ -28,6 +30,7 @@ import org.mailrewind.shard.machine.Retry;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.sieve.BodyTestResults;
+import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable;
 
@@ -152,6 +155,11 @@ final class EmailIntake {
         IncomingEmail email = new IncomingEmail(content, () -> mailbox.get().getEmails());
         command.setEmail(email.summarize());
         if (command.getRequest().hasDeliver()) {
+            if (filter.getScript().readsHeader() && email.hasFieldBeyond(SieveScript.MAX_HEADER_BYTES)) {
+                throw new RefusedException(
+                        FailureCode.FAILURE_CODE_LIMIT_EXCEEDED,
+                        "the filter would not see the header fields beyond " + SieveScript.MAX_HEADER_BYTES + " bytes");
+            }
             DeliverEmail deliver = command.getRequest().getDeliver();
             DuplicateTests duplicates =
                     new DuplicateTests(hash -> new TrackedIdTable(mailbox.get()).findTimeMs(hash), replica.getTimeMs());

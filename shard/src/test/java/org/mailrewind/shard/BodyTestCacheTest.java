@@ -37,13 +37,16 @@ class BodyTestCacheTest {
     }
 
     @Test
-    void testWhoseKeyHasAVariableIsNotShared() {
+    void testWhoseKeyHasAVariableIsSharedOnlyForTheSameValue() {
         String commands = """
                 if envelope :localpart :matches "to" "*" { if body :contains "${1}" { fileinto "Work"; } }
                 """;
 
         assertThat(List.of(filterEmail(commands, "for ann", "ann"), filterEmail(commands, "for ann", "bob")))
                 .containsExactly(List.of("Work"), List.of("INBOX"));
+        assertThat(List.of(filterEmail(commands, "for ann", "ann"), filterEmail(commands, "for ann", "bob")))
+                .containsExactly(List.of("Work"), List.of("INBOX"));
+        assertThat(bodyReadCount).isEqualTo(2);
     }
 
     private List<String> filterEmail(String commands, String body, String localPart) {

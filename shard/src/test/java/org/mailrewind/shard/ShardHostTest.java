@@ -72,6 +72,7 @@ import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
+import org.mailrewind.sieve.SieveScript;
 
 class ShardHostTest {
     private static final long INBOX = 1;
@@ -166,6 +167,31 @@ class ShardHostTest {
         assertThat(received).isEqualTo(email);
         assertThat(message.getHeaderSizeBytes()).isEqualTo(header.length());
         assertRefused(delivery, FailureCode.FAILURE_CODE_NO_SUCH_EMAIL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"X-Spam: Yes", " folded"})
+    void emailWithAFieldThatTheFilterWouldNotSeeIsRefused(String hiddenLine) {
+        String padding = "X: " + "x".repeat(SieveScript.MAX_HEADER_BYTES - "X: \r\n".length()) + "\r\n";
+        call(createDelivery("unfiltered", padding + hiddenLine + "\r\n\r\n"));
+        activateFilter(1, "if exists \"X-Spam\" { discard; }");
+
+        assertRefused(
+                createDelivery("padded", padding + hiddenLine + "\r\n\r\n"), FailureCode.FAILURE_CODE_LIMIT_EXCEEDED);
+        assertRefused(
+                createDelivery("beyond the stored header", "no field\r\n".repeat(120_000) + "X-Spam: Yes\r\n\r\n"),
+                FailureCode.FAILURE_CODE_LIMIT_EXCEEDED);
+        call(createDelivery("at the limit", padding + "no field\r\n\r\n" + hiddenLine));
+        assertThat(countMessages("INBOX")).isEqualTo(2);
+    }
+
+    private MailboxRequest.Builder createDelivery(String fingerprint, String email) {
+        MailboxRequest.Builder delivery = deliver(fingerprint);
+        delivery.getDeliverBuilder()
+                .setContent(EmailUploader.upload(
+                                shard, ADDRESS, ByteString.copyFromUtf8(email).asReadOnlyByteBuffer())
+                        .join());
+        return delivery;
     }
 
     @Test

@@ -158,6 +158,11 @@ public final class SieveScript {
         return readsBody;
     }
 
+    /** Whether a test reads a field of the email's header block. */
+    public boolean readsHeader() {
+        return plan.readsAnyHeader() || plan.getHeaderNames().getSlotCount() > 0;
+    }
+
     /** Whether the script has a {@code mailboxexists} test. If not, {@link SieveInput#folderExists} is never called. */
     public boolean readsFolders() {
         return plan.readsFolders();

@@ -157,15 +157,15 @@ final class TestCompiler {
         MatchOptions options = new MatchOptions(reader, name);
         List<Token> keys = reader.readStringList("a key in quotes");
         Condition condition = compileKeys(List.of(options.getBodySource()), keys, options);
-        if (reader.hasVariables(keys)) {
-            return condition;
-        }
+        Function<Evaluation, List<String>> variableKeys =
+                reader.hasVariables(keys) ? reader.bindParser(keys, UnaryOperator.identity()) : _ -> List.of();
         int testIndex = plan.addBodyTest();
         return evaluation -> {
             BodyTestResults results = evaluation.getInput().bodyTests();
             return results == null
                     ? condition.holds(evaluation)
-                    : results.computeIfAbsent(testIndex, () -> condition.holds(evaluation));
+                    : results.computeIfAbsent(
+                            testIndex, variableKeys.apply(evaluation), () -> condition.holds(evaluation));
         };
     }
 

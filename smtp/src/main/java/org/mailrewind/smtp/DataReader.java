@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  *
  * <p>Only CRLF.CRLF ends the content. A server that also accepts a bare LF or CR there lets a sender smuggle a second
  * transaction through a relay that does not. Clients that send bare LF still double a dot after it, so a doubled dot
- * there is unstuffed too.
+ * there is unstuffed too, until a single one has shown that this client does not.
  */
 final class DataReader implements ContentReader {
     private enum Context {
@@ -20,6 +20,7 @@ final class DataReader implements ContentReader {
     }
 
     private final Consumer<ByteBuffer> sink;
+    private boolean stuffsAfterBareLf = true;
     private Context context = Context.AFTER_CRLF;
 
     DataReader(Consumer<ByteBuffer> sink) {
@@ -44,7 +45,8 @@ final class DataReader implements ContentReader {
                     return true;
                 }
                 // A client that is stuffing never sends ".LF", so that dot is content.
-                if (second == '.' || (context == Context.AFTER_CRLF && second != '\n')) {
+                stuffsAfterBareLf &= context == Context.AFTER_CRLF || second == '.';
+                if (context == Context.AFTER_CRLF ? second != '\n' : stuffsAfterBareLf) {
                     input.skipBytes(1);
                 }
                 index++;

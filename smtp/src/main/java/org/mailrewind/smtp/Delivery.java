@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -22,13 +24,17 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.CompleteDelivery;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
 import org.mailrewind.client.proto.DeliveryIdentity;
 import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.security.Connection;
@@ -52,6 +58,10 @@ final class Delivery {
     private static final int MAX_INLINE_BYTES_IN_FLIGHT = 6 << 20;
 
     private static final int MAX_UPLOADS_IN_FLIGHT = 32;
+    private static final int SENDER_CHECK_INTERVAL_MS = 100;
+
+    /** A shard may refuse a header block above 512 KiB, of which the trace fields take less than 12 KiB. */
+    private static final int LARGE_HEADER_BYTES = 500 * 1024;
 
     /** Below this size, a copy per mailbox costs less than the additional round trip of a shared upload. */
     private static final int MIN_SHARED_BYTES = 16 * 1024;
@@ -69,6 +79,9 @@ final class Delivery {
         final Set<String> tags = new LinkedHashSet<>();
         final Set<String> envelopeAddresses = new LinkedHashSet<>();
         DeliveryOutcome outcome = DeliveryOutcome.NOT_STORED;
+        /** The reply if the copy is not stored. */
+        Reply refusal = Reply.UNAVAILABLE;
+
         long emailId;
 
         /** Null if this copy has its own body. */
@@ -117,8 +130,8 @@ final class Delivery {
         clientAddress = NetUtil.toAddressString(connection.getClientAddress());
         sender = transaction.getSender();
         traceHeaders = new TraceHeaders(server, connection, clientName, transaction);
-        content = transaction.getContent();
-        identity = transaction.computeIdentity();
+        content = transaction.getEmail().content();
+        identity = transaction.getEmail().identity();
         hashesRecipients =
                 identity.anonymous() && server.client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
         this.inputExhausted = inputExhausted;
@@ -218,8 +231,17 @@ final class Delivery {
 
     /** An upload is invisible, so a failure before the delivery request leaves the outcome NOT_STORED. */
     private Copy recordFailure(Copy copy, Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        FailureCode code = cause instanceof RefusedException refusal ? refusal.getCode() : FailureCode.UNRECOGNIZED;
+        boolean isOverQuota = code == FailureCode.FAILURE_CODE_OVER_QUOTA;
+        if (isOverQuota || (code == FailureCode.FAILURE_CODE_LIMIT_EXCEEDED && hasLargeHeader())) {
+            // The other copies continue, so that one attempt finds every mailbox that its retry must leave out.
+            copy.refusal = isOverQuota ? Reply.OVER_QUOTA : Reply.HEADER_TOO_LARGE;
+            copy.outcome = DeliveryOutcome.NOT_STORED;
+            return copy;
+        }
         hasFailed = true;
-        switch (failure instanceof CompletionException ? failure.getCause() : failure) {
+        switch (cause) {
             case RefusedException refusal -> {
                 LOG.warn("The shard of {} refused a delivery: {}", copy.recipient.mailbox(), refusal.getMessage());
                 copy.outcome = DeliveryOutcome.NOT_STORED;
@@ -231,6 +253,11 @@ final class Delivery {
         return copy;
     }
 
+    private boolean hasLargeHeader() {
+        int prefixBytes = Math.min(content.remaining(), LARGE_HEADER_BYTES + 1);
+        return HeaderBlock.findEnd(content.slice(content.position(), prefixBytes)) > LARGE_HEADER_BYTES;
+    }
+
     /** Lists the copies of mail without a Received field that are about to get a 250. */
     private List<Copy> listCopiesToComplete() {
         replyEndIndex = findReplyEndIndex();
@@ -239,7 +266,9 @@ final class Delivery {
             channel.close();
             return List.of();
         }
-        if (identity.relayed() || isAbandoned()) {
+        boolean isPartial =
+                server.dialect() == SmtpDialect.SMTP && copies.stream().anyMatch(copy -> !copy.outcome.isDurable());
+        if (identity.relayed() || isAbandoned() || isPartial) {
             return List.of();
         }
         return copiesByRecipient.subList(0, replyEndIndex).stream()
@@ -279,14 +308,28 @@ final class Delivery {
         } else {
             completion.setIdentifiedFingerprint(identity.exactFingerprint());
         }
-        return server.client()
-                .call(createRequest(copy).setCompleteDelivery(completion).build())
-                .thenComposeAsync(
+        CompletableFuture<MailboxResponse> call = server.client()
+                .call(createRequest(copy).setCompleteDelivery(completion).build());
+        cancelIfSenderLeaves(call);
+        return call.thenComposeAsync(
                         response -> response.getDelivered().getDuplicate()
                                 ? storeSeparateCopy(copy)
                                 : CompletableFuture.completedFuture(copy.outcome),
                         channel.eventLoop())
                 .exceptionallyAsync(_ -> copy.outcome = DeliveryOutcome.UNKNOWN, channel.eventLoop());
+    }
+
+    /** The client repeats a completion whose outcome is unknown. Without a sender to get the 250, that would do harm. */
+    private void cancelIfSenderLeaves(CompletableFuture<?> completion) {
+        Runnable check = () -> {
+            if (!channel.isActive() || (identity.anonymous() && inputExhausted.getAsBoolean())) {
+                completion.cancel(false);
+            }
+        };
+        Future<?> timer = channel.eventLoop()
+                .scheduleWithFixedDelay(
+                        check, ShardClient.MAILBOX_TIMEOUT.toMillis(), SENDER_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        completion.whenComplete((_, _) -> timer.cancel(false));
     }
 
     /**
@@ -303,13 +346,22 @@ final class Delivery {
             return new Result(List.of(createAcceptance(copies.getFirst())), false);
         }
         boolean nothingStored = copies.stream().allMatch(copy -> copy.outcome == DeliveryOutcome.NOT_STORED);
-        return nothingStored ? new Result(List.of(Reply.UNAVAILABLE), false) : new Result(List.of(), true);
+        if (nothingStored) {
+            Reply refusal = copies.getFirst().refusal;
+            boolean isUnanimous = copies.stream().allMatch(copy -> copy.refusal.equals(refusal));
+            return new Result(List.of(isUnanimous ? refusal : Reply.UNAVAILABLE), false);
+        }
+        copies.stream()
+                .filter(copy -> copy.refusal.equals(Reply.OVER_QUOTA))
+                .flatMap(copy -> copy.envelopeAddresses.stream())
+                .forEach(address -> server.quotaDeferrals().addDeferral(sender, address));
+        return new Result(List.of(), true);
     }
 
     private Result decideLmtpReplies() {
         List<Reply> replies = copiesByRecipient.subList(0, replyEndIndex).stream()
                 .takeWhile(copy -> copy.outcome != DeliveryOutcome.UNKNOWN)
-                .map(copy -> copy.outcome.isDurable() ? createAcceptance(copy) : Reply.UNAVAILABLE)
+                .map(copy -> copy.outcome.isDurable() ? createAcceptance(copy) : copy.refusal)
                 .toList();
         return new Result(replies, replies.size() < copiesByRecipient.size());
     }
@@ -322,8 +374,8 @@ final class Delivery {
     private DeliveryIdentity describeIdentity(Copy copy) {
         DeliveryIdentity.Builder description =
                 DeliveryIdentity.newBuilder().addAllTags(hashesRecipients ? Set.of() : copy.tags);
-        if (!identity.stableFingerprint().equals(identity.exactFingerprint())) {
-            description.setStableFingerprint(getIdentity(copy).stableFingerprint());
+        if (!hashesRecipients && !identity.stableFingerprint().equals(identity.exactFingerprint())) {
+            description.setStableFingerprint(identity.stableFingerprint());
         }
         return description.build();
     }

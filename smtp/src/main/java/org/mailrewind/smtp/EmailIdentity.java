@@ -57,14 +57,14 @@ record EmailIdentity(ByteString exactFingerprint, ByteString stableFingerprint, 
                 exactFingerprint, stableFingerprint, relayed, !relayed && headers.findMessageId() == null);
     }
 
-    /** Returns the identity whose fingerprints also cover {@code envelopeAddresses}, in their order. */
+    /**
+     * Returns the identity of an anonymous email, whose fingerprints cover {@code envelopeAddresses} in their order, and
+     * all bytes: no MTA has relayed it, so the per-attempt fields are the sender's own.
+     */
     EmailIdentity withRecipients(Collection<String> envelopeAddresses) {
         ByteString recipients = ByteString.copyFromUtf8(String.join("\0", envelopeAddresses));
-        return new EmailIdentity(
-                computeHash(exactFingerprint.concat(recipients)),
-                computeHash(stableFingerprint.concat(recipients)),
-                relayed,
-                anonymous);
+        ByteString fingerprint = computeHash(exactFingerprint.concat(recipients));
+        return new EmailIdentity(fingerprint, fingerprint, relayed, anonymous);
     }
 
     private static ByteString computeHash(ByteString bytes) {

@@ -1,48 +1,50 @@
 package org.mailrewind.smtp;
 
 import com.google.protobuf.ByteString;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailSpool;
 import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.security.IpNetwork;
 import org.mailrewind.smtp.RecipientResolver.Recipient;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The envelope and the received bytes of one transaction. Not thread-safe. */
 final class MailTransaction implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(MailTransaction.class);
-
     /** A recipient's objects, and its share of the delivery's, without the characters of its addresses. */
     private static final int RECIPIENT_OVERHEAD_BYTES = 512;
 
     /** Belongs to the connection, so that a spent budget still lets mail with a few recipients through. */
     private static final int UNRESERVED_ENVELOPE_BYTES = 16 * 1024;
 
+    /** @param content valid until the transaction is closed */
+    record ReceivedEmail(ByteBuffer content, EmailIdentity identity) {}
+
     private final ServerContext server;
     private final PathArgument sender;
     private final long declaredSizeBytes;
     private final List<Recipient> recipients = new ArrayList<>();
-    private final EmailSpool spool;
+    private final ContentSpool spool;
     private final MessageDigest digest;
     private final MemoryBudget.Reservation envelopeMemory;
     private long envelopeBytes;
-    private int reservedHeapBytes;
+    private long sizeBytes;
     private boolean hasDeferredRecipient;
     private boolean chunked;
     private @Nullable Reply refusal;
+    private @Nullable ReceivedEmail email;
 
     MailTransaction(ServerContext server, InetAddress client, PathArgument sender, long declaredSizeBytes) {
         envelopeMemory = MemoryBudget.PROCESS.openReservation(client);
         this.server = server;
         this.sender = sender;
         this.declaredSizeBytes = declaredSizeBytes;
-        spool = new EmailSpool(server.options().spoolDirectory());
+        spool = new ContentSpool(new EmailSpool(server.options().spoolDirectory(), IpNetwork.ofClient(client)));
         digest = EmailIdentity.startFingerprint(sender.address());
     }
 
@@ -98,66 +100,46 @@ final class MailTransaction implements AutoCloseable {
 
     /** After a refusal, content is discarded: the client reads no reply until it has sent everything. */
     void appendContent(ByteBuffer content) {
-        if (refusal == null) {
-            refusal = spoolContent(content);
-            if (refusal != null) {
-                releaseContent();
-            }
+        sizeBytes += content.remaining();
+        if (refusal == null && sizeBytes > server.options().maxEmailBytes()) {
+            refusal = Reply.createSizeError(server.options().maxEmailBytes());
+            spool.close();
+        }
+        if (getRefusal() == null) {
+            digest.update(content.duplicate());
+            spool.append(content);
         }
     }
 
-    private @Nullable Reply spoolContent(ByteBuffer content) {
-        long sizeBytes = (long) spool.getSizeBytes() + content.remaining();
-        if (sizeBytes > server.options().maxEmailBytes()) {
-            return Reply.createSizeError(server.options().maxEmailBytes());
-        }
-        digest.update(content.duplicate());
-        try {
-            if (spool.isInHeap() && server.spoolHeapBudget().tryAcquire(content.remaining())) {
-                reservedHeapBytes += content.remaining();
-            } else {
-                // Refusing instead would let a few slow senders defer everyone's mail.
-                spool.moveToFile();
-                releaseHeapBudget();
-            }
-            spool.append(content);
-            return null;
-        } catch (UncheckedIOException e) {
-            LOG.warn("Deferring an email: {}: {}", e.getMessage(), String.valueOf(e.getCause()));
-            return Reply.NO_SPOOL_SPACE;
-        }
+    /** Writes the appended content. Until the future completes, only {@link #close} may be called. */
+    CompletableFuture<?> flushContent() {
+        return spool.flush();
+    }
+
+    /** Call it once, after the last flush. When the future completes, there is a refusal or an email. */
+    CompletableFuture<?> finishContent() {
+        return refusal != null
+                ? spool.flush()
+                : spool.readContent(content -> {
+                    email = new ReceivedEmail(
+                            content, EmailIdentity.of(getSender(), content, ByteString.copyFrom(digest.digest())));
+                });
     }
 
     /** Returns why the content was not accepted, if it was not. */
     @Nullable
     Reply getRefusal() {
-        return refusal;
+        return refusal == null && spool.hasFailed() ? Reply.NO_SPOOL_SPACE : refusal;
     }
 
-    /** Valid until {@link #close}. */
-    ByteBuffer getContent() {
-        return spool.getBytes();
-    }
-
-    /** Call it once, after the last content. */
-    EmailIdentity computeIdentity() {
-        return EmailIdentity.of(getSender(), getContent(), ByteString.copyFrom(digest.digest()));
+    ReceivedEmail getEmail() {
+        return Objects.requireNonNull(email, "the content is unfinished or refused");
     }
 
     /** Idempotent. */
     @Override
     public void close() {
-        releaseContent();
-        envelopeMemory.close();
-    }
-
-    private void releaseContent() {
-        releaseHeapBudget();
         spool.close();
-    }
-
-    private void releaseHeapBudget() {
-        server.spoolHeapBudget().release(reservedHeapBytes);
-        reservedHeapBytes = 0;
+        envelopeMemory.close();
     }
 }

@@ -11,8 +11,8 @@ import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 
 /**
- * Maps a recipient to its mailbox and checks the quota. Both are decided at RCPT and not again at delivery, so that a
- * transaction can always be completed for every recipient that it has accepted.
+ * Maps a recipient to its mailbox and checks the quota. The shard checks the quota again at the delivery, when the
+ * size is known.
  */
 final class RecipientResolver {
     /** The answer to one RCPT. */

@@ -24,6 +24,7 @@ record Reply(int code, String text) {
     /** Temporary, because the sender may be repeating a transaction that already reached this mailbox. */
     static final Reply OVER_QUOTA = new Reply(452, "4.2.2 The mailbox is over its quota; try again later");
 
+    static final Reply HEADER_TOO_LARGE = new Reply(552, "5.3.4 The email's header is too large for the mail filter");
     static final Reply NO_SUCH_MAILBOX = new Reply(550, "5.1.1 No such mailbox here; this server does not relay");
 
     static Reply createSyntaxError(String text) {

@@ -1,18 +1,13 @@
 package org.mailrewind.smtp;
 
-import java.util.concurrent.Semaphore;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.ReceivePacer;
 
-/**
- * What the sessions of one listener share.
- *
- * @param spoolHeapBudget one permit per email byte in the heap; never waited for
- */
+/** What the sessions of one listener share. */
 record ServerContext(
         SmtpDialect dialect,
         MailboxClient client,
         SmtpOptions options,
-        Semaphore spoolHeapBudget,
+        QuotaDeferrals quotaDeferrals,
         ReceivePacer receivePacer,
         SmtpMetrics metrics) {}

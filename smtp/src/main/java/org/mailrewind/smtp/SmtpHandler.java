@@ -16,8 +16,10 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.ReceivePacer;
 import org.mailrewind.model.MailboxId;
@@ -52,7 +54,8 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
         CLOSED
     }
 
-    private record ReadingContent(ContentReader reader, Runnable onEnd) implements State {}
+    private record ReadingContent(ContentReader reader, Supplier<CompletableFuture<?>> flush, Runnable onEnd)
+            implements State {}
 
     private final ServerContext server;
     private final Connection connection;
@@ -179,10 +182,13 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
         return true;
     }
 
-    /** Gives the input to {@code reader} until it finishes, and then runs {@code onEnd}. */
-    void readContent(ContentReader reader, Runnable onEnd) {
+    /**
+     * Gives the input to {@code reader} until it finishes, and then runs {@code onEnd}. After each piece of input it waits
+     * for the future from {@code flush}.
+     */
+    void readContent(ContentReader reader, Supplier<CompletableFuture<?>> flush, Runnable onEnd) {
         if (state != Phase.CLOSED) {
-            state = new ReadingContent(reader, onEnd);
+            state = new ReadingContent(reader, flush, onEnd);
         }
     }
 
@@ -219,6 +225,15 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
                 });
     }
 
+    /** Like {@link #await}, but runs {@code continuation} at once if {@code future} has completed normally. */
+    void runAfter(CompletableFuture<?> future, Runnable continuation) {
+        if (future.state() == Future.State.SUCCESS) {
+            continuation.run();
+        } else {
+            await(future, _ -> continuation.run());
+        }
+    }
+
     private void processInput() {
         boolean progressed = true;
         while (progressed && channel.isWritable()) {
@@ -237,14 +252,17 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
         } else if (input.refCnt() == 1) {
             input.discardSomeReadBytes();
         }
-        if (allowedBytes <= 0 && !awaitingTurn && pacedMailbox != null && state instanceof ReadingContent) {
-            awaitingTurn = true;
-            server.receivePacer().requestTurn(channel.eventLoop(), pacedMailbox, this::startTurn);
-        }
         channel.config().setAutoRead(!awaitingTurn && input.readableBytes() < MAX_BUFFERED_INPUT_BYTES);
         // The replies to a group of pipelined commands share one packet (RFC 2920 section 3.2).
         if (state != Phase.AWAITING_SHARD || !input.isReadable()) {
             channel.flush();
+        }
+    }
+
+    private void requestTurnIfDue() {
+        if (allowedBytes <= 0 && !awaitingTurn && pacedMailbox != null) {
+            awaitingTurn = true;
+            server.receivePacer().requestTurn(channel.eventLoop(), pacedMailbox, this::startTurn);
         }
     }
 
@@ -259,12 +277,16 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
     }
 
     private boolean consumeContent(ReadingContent content) {
-        if (!content.reader().readContent(input)) {
-            return false;
+        boolean hasEnded = content.reader().readContent(input);
+        CompletableFuture<?> flushed = content.flush().get();
+        if (hasEnded) {
+            state = Phase.READING_COMMAND;
+            runAfter(flushed, content.onEnd());
+        } else {
+            requestTurnIfDue();
+            runAfter(flushed, () -> state = content);
         }
-        state = Phase.READING_COMMAND;
-        content.onEnd().run();
-        return true;
+        return hasEnded;
     }
 
     private boolean consumeLine() {

@@ -9,18 +9,14 @@ import java.time.Duration;
  * @param hostName appears in the greeting and in Received headers
  * @param spoolDirectory an existing directory for large emails in transit
  * @param maxEmailBytes the largest email, as received
- * @param maxSpoolHeapBytes bounds the email bytes that all sessions together hold in the heap; the rest go to files
  */
-public record SmtpOptions(
-        String hostName, Path spoolDirectory, int maxEmailBytes, int maxSpoolHeapBytes, Duration idleTimeout) {
+public record SmtpOptions(String hostName, Path spoolDirectory, int maxEmailBytes, Duration idleTimeout) {
     public static final int DEFAULT_MAX_EMAIL_BYTES = 50 * 1024 * 1024;
 
     /** RFC 5321 4.5.3.2.7. */
     public static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofMinutes(5);
 
     public static SmtpOptions defaults(String hostName, Path spoolDirectory) {
-        int maxSpoolHeapBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 0, Integer.MAX_VALUE);
-        return new SmtpOptions(
-                hostName, spoolDirectory, DEFAULT_MAX_EMAIL_BYTES, maxSpoolHeapBytes, DEFAULT_IDLE_TIMEOUT);
+        return new SmtpOptions(hostName, spoolDirectory, DEFAULT_MAX_EMAIL_BYTES, DEFAULT_IDLE_TIMEOUT);
     }
 }

@@ -2,7 +2,6 @@ package org.mailrewind.smtp;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.ReceivePacer;
@@ -15,12 +14,7 @@ public final class SmtpServer implements Protocol {
 
     public SmtpServer(SmtpDialect dialect, MailboxClient client, SmtpOptions options, MeterRegistry registry) {
         server = new ServerContext(
-                dialect,
-                client,
-                options,
-                new Semaphore(options.maxSpoolHeapBytes()),
-                new ReceivePacer(),
-                new SmtpMetrics(dialect, registry));
+                dialect, client, options, new QuotaDeferrals(), new ReceivePacer(), new SmtpMetrics(dialect, registry));
     }
 
     @Override

@@ -176,6 +176,9 @@ final class SmtpSession {
             if (current.getRecipients().size() == MAX_RECIPIENT_COUNT) {
                 return CompletableFuture.completedFuture(TOO_MANY_RECIPIENTS);
             }
+            if (server.quotaDeferrals().takeDeferral(current.getSender(), path.address())) {
+                return CompletableFuture.completedFuture(new Refusal(Reply.OVER_QUOTA));
+            }
             // Without SIZE, asking for one byte refuses only a full mailbox.
             return RecipientResolver.resolve(server, path.address(), Math.max(1, current.getDeclaredSizeBytes()));
         } catch (CommandException e) {
@@ -213,7 +216,8 @@ final class SmtpSession {
         checkNotChunked(current);
         String name = getClientName();
         handler.send(Reply.START_DATA);
-        handler.readContent(new DataReader(current::appendContent), () -> finishTransaction(current, name));
+        handler.readContent(
+                new DataReader(current::appendContent), current::flushContent, () -> finishTransaction(current, name));
     }
 
     private void handleChunk(String argument) {
@@ -229,7 +233,7 @@ final class SmtpSession {
             MailTransaction current = getTransactionWithRecipients();
             String name = getClientName();
             current.markChunked();
-            handler.readContent(new ChunkReader(sizeBytes, current::appendContent), () -> {
+            handler.readContent(new ChunkReader(sizeBytes, current::appendContent), current::flushContent, () -> {
                 if (isLast) {
                     finishTransaction(current, name);
                 } else {
@@ -239,11 +243,18 @@ final class SmtpSession {
             });
         } catch (CommandException e) {
             // A refused chunk is still consumed (RFC 3030 section 2).
-            handler.readContent(new ChunkReader(sizeBytes, _ -> {}), () -> handler.send(e.getReply()));
+            handler.readContent(
+                    new ChunkReader(sizeBytes, _ -> {}),
+                    () -> CompletableFuture.completedFuture(null),
+                    () -> handler.send(e.getReply()));
         }
     }
 
     private void finishTransaction(MailTransaction current, String name) {
+        handler.runAfter(current.finishContent(), () -> answerContent(current, name));
+    }
+
+    private void answerContent(MailTransaction current, String name) {
         Reply refusal = current.getRefusal();
         if (refusal != null) {
             int replyCount = isLmtp() ? current.getRecipients().size() : 1;

@@ -29,4 +29,12 @@ class DataReaderTest {
             assertThat(wire.substring(input.readerIndex())).isEqualTo("QUIT");
         }
     }
+
+    @Test
+    void keepsTwoDotsAfterABareLfOnceASingleDotHasShownThatTheClientDoesNotStuffThere() {
+        StringBuilder received = new StringBuilder();
+        new DataReader(bytes -> received.append(ISO_8859_1.decode(bytes)))
+                .readContent(Unpooled.copiedBuffer("a\n.b\n..c\r\n..d\r\n.\r\n", ISO_8859_1));
+        assertThat(received).hasToString("a\n.b\n..c\r\n.d\r\n");
+    }
 }

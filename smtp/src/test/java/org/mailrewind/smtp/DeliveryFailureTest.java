@@ -205,4 +205,55 @@ class DeliveryFailureTest extends SmtpFixture {
     void unconfirmedCompletionClosesWithoutReply() throws Exception {
         startData(openSession(SMTP), "incomplete").send(ANONYMOUS_EMAIL, ".").expectClose();
     }
+
+    @Test
+    void completionIsCancelledWhenItsSenderLeaves() throws Exception {
+        shards.intercept(COMPLETE_DELIVERY, "slow");
+        SmtpTestClient client = startData(openSession(SMTP), "slow").send(ANONYMOUS_EMAIL, ".");
+        shards.awaitRequestCount(COMPLETE_DELIVERY, 1);
+        client.closeOutput().expectClose();
+    }
+
+    @Test
+    void anonymousEmailsThatDifferInAPerAttemptFieldAreDistinct() throws Exception {
+        SmtpTestClient client = openSession(SMTP);
+        for (String field : List.of("Envelope-to: a", "Envelope-to: b")) {
+            startData(client, "bob").send(field, ANONYMOUS_EMAIL, ".").expect("250");
+        }
+        assertThat(listDeliveries())
+                .allMatch(delivery ->
+                        delivery.getIdentity().getStableFingerprint().isEmpty())
+                .map(DeliverEmail::getFingerprint)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void quotaRefusalAfterTheDataDefersOnlyItsMailbox() throws Exception {
+        for (String localPart : List.of("small", "tiny")) {
+            shards.intercept(DELIVER, localPart)
+                    .completeExceptionally(new RefusedException(FailureCode.FAILURE_CODE_OVER_QUOTA, "full"));
+        }
+        startData(openSession(LMTP), "small", "bob").send(EMAIL, ".").expect("452 4.2.2", "250");
+        SmtpTestClient client = openSession(SMTP);
+        startData(client, "small").send(EMAIL, ".").expect("452 4.2.2");
+
+        startData(client, "small", "bob", "tiny").send(ANONYMOUS_EMAIL, ".").expectClose();
+        assertThat(shards.listRequests(COMPLETE_DELIVERY)).hasSize(1);
+        SmtpTestClient retry = connect().send("EHLO a", MAIL).expect("250", "250");
+        retry.send("RCPT TO:<small@example.com>", "RCPT TO:<bob@example.com>", "RCPT TO:<tiny@example.com>", "DATA")
+                .expect("452 4.2.2", "250", "452 4.2.2", "354");
+        retry.send(ANONYMOUS_EMAIL, ".").expect("250");
+        startData(retry, "small");
+    }
+
+    @Test
+    void onlyALargeHeaderMakesAnExceededLimitPermanent() throws Exception {
+        shards.intercept(DELIVER, "limited")
+                .completeExceptionally(new RefusedException(FailureCode.FAILURE_CODE_LIMIT_EXCEEDED, "limit"));
+        SmtpTestClient client = openSession(SMTP);
+        startData(client, "limited")
+                .send("X: " + "x".repeat(600_000), EMAIL, ".")
+                .expect("552 5.3.4");
+        startData(client, "limited").send(EMAIL + "x".repeat(600_000), ".").expect("451");
+    }
 }

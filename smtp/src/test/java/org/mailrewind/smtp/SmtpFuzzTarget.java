@@ -10,9 +10,9 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import org.mailrewind.client.ReceivePacer;
 import org.mailrewind.client.proto.MailboxRequest.OperationCase;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.ListenerOptions;
 
@@ -23,7 +23,7 @@ import org.mailrewind.security.ListenerOptions;
 public final class SmtpFuzzTarget {
     private static final int MAX_EMAIL_BYTES = 500;
     private static final SmtpOptions OPTIONS =
-            new SmtpOptions("mx.example.com", Path.of("unused"), MAX_EMAIL_BYTES, MAX_EMAIL_BYTES, Duration.ZERO);
+            new SmtpOptions("mx.example.com", Path.of("unused"), MAX_EMAIL_BYTES, Duration.ZERO);
     private static final SmtpMetrics METRICS = new SmtpMetrics(SmtpDialect.SMTP, new SimpleMeterRegistry());
 
     private SmtpFuzzTarget() {}
@@ -35,9 +35,10 @@ public final class SmtpFuzzTarget {
     }
 
     private static String runSession(SmtpDialect dialect, byte[] input, int segmentBytes) {
+        long reservedBytes = MemoryBudget.PROCESS.getReservedBytes();
         FakeMailboxClient shards = new FakeMailboxClient();
-        ServerContext server = new ServerContext(
-                dialect, shards, OPTIONS, new Semaphore(MAX_EMAIL_BYTES), new ReceivePacer(), METRICS);
+        ServerContext server =
+                new ServerContext(dialect, shards, OPTIONS, new QuotaDeferrals(), new ReceivePacer(), METRICS);
         EmbeddedChannel channel = new EmbeddedChannel();
         Connection connection =
                 new Connection(channel, ListenerOptions.onLoopback("smtp", 0), InetAddress.getLoopbackAddress(), false);
@@ -61,7 +62,7 @@ public final class SmtpFuzzTarget {
         assertThat(replies.indexOf("Accepted as") >= 0)
                 .isEqualTo(!shards.listRequests(OperationCase.DELIVER).isEmpty());
         channel.finishAndReleaseAll();
-        assertThat(server.spoolHeapBudget().availablePermits()).isEqualTo(MAX_EMAIL_BYTES);
+        assertThat(MemoryBudget.PROCESS.getReservedBytes()).isLessThanOrEqualTo(reservedBytes);
         return replies.toString();
     }
 }

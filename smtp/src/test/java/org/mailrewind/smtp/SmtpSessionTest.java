@@ -12,11 +12,15 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.client.EmailUploader;
+import org.mailrewind.client.SpoolThreads;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.CertificateAuthority;
 import org.mailrewind.security.Identity;
 import org.mailrewind.security.ListenerOptions;
@@ -25,9 +29,8 @@ import org.mailrewind.security.TlsMode;
 class SmtpSessionTest extends SmtpFixture {
     private static final String RCPT = "RCPT TO:<bob@example.com>";
 
-    private SmtpOptions createOptions(int maxEmailBytes, int maxSpoolHeapBytes) {
-        return new SmtpOptions(
-                "mx.example.com", spoolDirectory, maxEmailBytes, maxSpoolHeapBytes, Duration.ofMinutes(5));
+    private SmtpOptions createOptions(int maxEmailBytes) {
+        return new SmtpOptions("mx.example.com", spoolDirectory, maxEmailBytes, Duration.ofMinutes(5));
     }
 
     @Test
@@ -115,7 +118,7 @@ class SmtpSessionTest extends SmtpFixture {
     @Test
     void largeEmailPassesThroughTheSpoolFile() throws Exception {
         String content = EMAIL + "0123456789".repeat(300_000);
-        startData(openSession(SMTP, createOptions(content.length() + 2, 200_000)), "a", "b", "c")
+        startData(openSession(SMTP, createOptions(content.length() + 2)), "a", "b", "c")
                 .send(content, ".")
                 .expect("250");
         assertThat(shards.listDeliveredEmails()).hasSize(3).allMatch(email -> email.endsWith(content + "\r\n"));
@@ -124,7 +127,7 @@ class SmtpSessionTest extends SmtpFixture {
 
     @Test
     void oversizedEmailIsConsumedAndRefusedPerRecipient() throws Exception {
-        startData(openSession(LMTP, createOptions(100, 100)), "a", "b")
+        startData(openSession(LMTP, createOptions(100)), "a", "b")
                 .send("x".repeat(99), ".")
                 .expect("552 5.3.4", "552 5.3.4")
                 .send(MAIL, RCPT, "BDAT 101", "x".repeat(99), "BDAT 0 LAST")
@@ -135,16 +138,45 @@ class SmtpSessionTest extends SmtpFixture {
     }
 
     @Test
-    void emailBeyondTheHeapBudgetIsSpooledToAFile() throws Exception {
+    void emailBeyondTheMemoryBudgetIsSpooledToAFile() throws Exception {
         Files.delete(spoolDirectory);
-        SmtpTestClient first = openSession(SMTP, createOptions(1000, 100));
-        first.send(MAIL, RCPT, "BDAT 90", "x".repeat(88)).expect("250", "250", "250");
-        SmtpTestClient second = connect().send("EHLO a").expect("250");
-        startData(second, "bob").send(EMAIL, ".").expect("452 4.3.1");
+        SmtpTestClient client = openSession(SMTP);
+        List<MemoryBudget.Reservation> reservations = new ArrayList<>();
+        try {
+            for (long sizeBytes = MemoryBudget.PROCESS.getCapacityBytes(); sizeBytes > 0; sizeBytes /= 2) {
+                do {
+                    reservations.add(MemoryBudget.PROCESS.openReservation(new Object()));
+                } while (reservations.getLast().tryGrow(sizeBytes));
+            }
+            startData(client, "bob").send(EMAIL, ".").expect("452 4.3.1");
 
-        Files.createDirectory(spoolDirectory);
-        startData(second, "bob").send(EMAIL, "..dot", ".").expect("250");
+            Files.createDirectory(spoolDirectory);
+            client.send(MAIL, RCPT, "BDAT " + (EMAIL.length() + 2), EMAIL).expect("250", "250", "250");
+        } finally {
+            reservations.forEach(MemoryBudget.Reservation::close);
+        }
+        client.send("BDAT 6 LAST", ".dot").expect("250");
         assertThat(shards.listDeliveredEmails()).singleElement().asString().endsWith(EMAIL + "\r\n.dot\r\n");
+    }
+
+    @Test
+    void stalledSpoolDelaysNoOtherConnection() throws Exception {
+        SmtpTestClient large = startData(openSession(SMTP), "bob");
+        CompletableFuture<Void> diskRecovered = new CompletableFuture<>();
+        for (int index = 0; index < 100; index++) {
+            SpoolThreads.EXECUTOR.execute(diskRecovered::join);
+        }
+        try {
+            large.send(EMAIL + "x".repeat(EmailUploader.CHUNK_SIZE_BYTES), ".");
+            SmtpTestClient small = connect().send("EHLO a").expect("250");
+            for (int index = 0; index < 20; index++) {
+                startData(small, "ann").send(EMAIL, ".").expect("250");
+            }
+            assertThat(shards.listRequests(DELIVER)).hasSize(20);
+        } finally {
+            diskRecovered.complete(null);
+        }
+        large.expect("250");
     }
 
     @Test
@@ -204,7 +236,7 @@ class SmtpSessionTest extends SmtpFixture {
     void idleConnectionIsClosed() throws Exception {
         startServer(
                 SMTP,
-                new SmtpOptions("mx.example.com", spoolDirectory, 100, 100, Duration.ofMillis(50)),
+                new SmtpOptions("mx.example.com", spoolDirectory, 100, Duration.ofMillis(50)),
                 ListenerOptions.onLoopback("smtp", 0));
         connect().expect("421 4.4.2").expectClose();
     }

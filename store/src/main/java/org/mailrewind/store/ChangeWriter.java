@@ -116,6 +116,7 @@ final class ChangeWriter extends MessagePlacer {
                     delivered.sizeBytes(),
                     delivered.headerSizeBytes(),
                     delivered.internalDateMs(),
+                    0,
                     Arrival.UNKNOWN);
         }
         StoredMessage message = draft.messages.find(id);

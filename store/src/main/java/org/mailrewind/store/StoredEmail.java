@@ -10,6 +10,7 @@ import org.mailrewind.store.kv.Encoder;
 /**
  * An email's metadata.
  *
+ * @param zoneMinutes the offset of the INTERNALDATE from UTC
  * @param messageIdHash a hash of the Message-ID header, or zero
  * @param chunkSizeBytes nonzero if the bytes are the chunks of upload {@code uploadId}
  * @param uploadId without chunks: the undo whose {@link StoredNotice} this is, or zero
@@ -21,6 +22,7 @@ public record StoredEmail(
         int sizeBytes,
         int headerSizeBytes,
         long internalDateMs,
+        int zoneMinutes,
         long messageIdHash,
         int chunkSizeBytes,
         long uploadId,
@@ -32,6 +34,7 @@ public record StoredEmail(
     // The bits of the byte after uploadId.
     private static final int HAS_ATTACHMENT_ROW = 1;
     private static final int HAS_SHARED_OFFSET = 2;
+    private static final int HAS_ZONE = 4;
 
     /**
      * What keeps an email from being reclaimed.
@@ -46,7 +49,16 @@ public record StoredEmail(
 
     static StoredEmail createNotice(int sizeBytes, int headerSizeBytes, long timeMs, String messageId, long undo) {
         return new StoredEmail(
-                sizeBytes, headerSizeBytes, timeMs, hashMessageId(messageId), 0, undo, NOT_SHARED, false, Usage.NONE);
+                sizeBytes,
+                headerSizeBytes,
+                timeMs,
+                0,
+                hashMessageId(messageId),
+                0,
+                undo,
+                NOT_SHARED,
+                false,
+                Usage.NONE);
     }
 
     /** Returns the {@link #messageIdHash} of a Message-ID with its angle brackets. */
@@ -75,6 +87,7 @@ public record StoredEmail(
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
+                zoneMinutes,
                 messageIdHash,
                 chunkSizeBytes,
                 uploadId,
@@ -97,10 +110,12 @@ public record StoredEmail(
         int chunkSizeBytes = in.readInt();
         long uploadId = in.readOrdered();
         int bits = in.readByte();
+        int zoneMinutes = (bits & HAS_ZONE) != 0 ? (int) in.readSigned() : 0;
         return new StoredEmail(
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
+                zoneMinutes,
                 messageIdHash,
                 chunkSizeBytes,
                 uploadId,
@@ -117,7 +132,12 @@ public record StoredEmail(
                 .putOrdered(messageIdHash)
                 .putVarint(chunkSizeBytes)
                 .putOrdered(uploadId)
-                .putByte((hasAttachmentRow ? HAS_ATTACHMENT_ROW : 0) | (isShared() ? HAS_SHARED_OFFSET : 0));
+                .putByte((hasAttachmentRow ? HAS_ATTACHMENT_ROW : 0)
+                        | (isShared() ? HAS_SHARED_OFFSET : 0)
+                        | (zoneMinutes != 0 ? HAS_ZONE : 0));
+        if (zoneMinutes != 0) {
+            out.putSigned(zoneMinutes);
+        }
         if (isShared()) {
             out.putVarint(sharedOffset);
         }

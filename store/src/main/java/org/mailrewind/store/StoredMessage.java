@@ -29,7 +29,10 @@ public record StoredMessage(
         int sizeBytes,
         int headerSizeBytes,
         long internalDateMs,
+        int zoneMinutes,
         Arrival arrival) {
+    /** A bit in the byte of the shown level. */
+    private static final int HAS_ZONE = 0x40;
 
     /** Returns a message that has not been shown, and has no UID yet. */
     static StoredMessage create(Message message, StoredEmail email) {
@@ -47,6 +50,7 @@ public record StoredMessage(
                 email.sizeBytes(),
                 email.headerSizeBytes(),
                 email.internalDateMs(),
+                email.zoneMinutes(),
                 Arrival.UNKNOWN);
     }
 
@@ -74,6 +78,7 @@ public record StoredMessage(
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
+                zoneMinutes,
                 arrival);
     }
 
@@ -93,6 +98,7 @@ public record StoredMessage(
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
+                zoneMinutes,
                 newArrival);
     }
 
@@ -111,6 +117,7 @@ public record StoredMessage(
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
+                zoneMinutes,
                 arrival);
     }
 
@@ -128,13 +135,15 @@ public record StoredMessage(
             flags = builder.build();
         }
         long modseq = in.readVarint();
-        ShownLevel shown = Objects.requireNonNull(ShownLevel.forNumber(in.readByte()));
+        int bits = in.readByte();
+        ShownLevel shown = Objects.requireNonNull(ShownLevel.forNumber(bits & ~HAS_ZONE));
         boolean seen = in.readBoolean();
         long handling = in.readVarint();
         long forwardedSinceUndo = in.readVarint();
         int sizeBytes = in.readInt();
         int headerSizeBytes = in.readInt();
         long internalDateMs = in.readSigned();
+        int zoneMinutes = (bits & HAS_ZONE) != 0 ? (int) in.readSigned() : 0;
         Arrival arrival = in.hasRemaining()
                 ? new Arrival(id.getPosition() + in.readSigned(), internalDateMs + in.readSigned())
                 : Arrival.UNKNOWN;
@@ -152,6 +161,7 @@ public record StoredMessage(
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
+                zoneMinutes,
                 arrival);
     }
 
@@ -164,13 +174,16 @@ public record StoredMessage(
                 .putVarint(flags.getKeywordsCount());
         flags.getKeywordsList().forEach(out::putString);
         out.putVarint(modseq)
-                .putByte(shown.getNumber())
+                .putByte(shown.getNumber() | (zoneMinutes != 0 ? HAS_ZONE : 0))
                 .putBoolean(seen)
                 .putVarint(handling)
                 .putVarint(forwardedSinceUndo)
                 .putVarint(sizeBytes)
                 .putVarint(headerSizeBytes)
                 .putSigned(internalDateMs);
+        if (zoneMinutes != 0) {
+            out.putSigned(zoneMinutes);
+        }
         if (arrival.isKnown()) {
             // Both differences are zero, and take a byte each, for a message that is still where it was delivered.
             out.putSigned(arrival.position() - id.getPosition()).putSigned(arrival.timeMs() - internalDateMs);

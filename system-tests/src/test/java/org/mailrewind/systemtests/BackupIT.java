@@ -206,7 +206,8 @@ class BackupIT {
                                 .sorted()
                                 .collect(Collectors.joining(" ")),
                         // IMAP's INTERNALDATE has whole seconds.
-                        message.path("internal_date").asText().replaceFirst("\\.\\d+", "")));
+                        message.path("internal_date").asText().replaceFirst("\\.\\d+", "") + " "
+                                + message.path("zone_minutes")));
             }
         }
         messages.sort(Comparator.comparing(Message::folder));
@@ -436,12 +437,14 @@ class BackupIT {
         assertThat(exportMailbox().path("failures")).isEmpty();
         assertThat(Files.readString(backup.resolve("dovecot-keywords"))).contains(" current\n");
 
-        append("INBOX (" + createKeywords("new", 26) + ") \"01-Jan-2500 00:00:00 +0000\"", createEmail("unusual"));
+        append("INBOX (" + createKeywords("new", 26) + ") \"01-Jan-2500 00:00:00 -0830\"", createEmail("unusual"));
         assertThat(exportMailbox().path("failures").toString()).contains("omit the keyword", "2500-01-01");
         expected.addAll(describeMessages(address));
         String copy = CLUSTER.takeUnusedMailbox();
         importBackup(copy);
-        assertThat(describeMessages(copy)).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(describeMessages(copy))
+                .containsExactlyInAnyOrderElementsOf(expected)
+                .anyMatch(message -> message.endsWith(" -510"));
     }
 
     private static String createKeywords(String prefix, int count) {

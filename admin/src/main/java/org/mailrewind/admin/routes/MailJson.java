@@ -45,6 +45,7 @@ final class MailJson {
                 .put("uid", Integer.toUnsignedLong(message.getUid()))
                 .put("email_id", formatEmailId(message.getEmailId()))
                 .put("internal_date", Names.formatTime(message.getInternalDateMs()))
+                .put("zone_minutes", message.getZoneMinutes())
                 .put("size_bytes", message.getSizeBytes())
                 .set("flags", Json.toArray(Flags.toNames(message.getFlags())));
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -137,6 +138,7 @@ public final class MigrationRoutes {
         request.findParameter("internal_date")
                 .ifPresent(date ->
                         append.setInternalDateMs(Arguments.parseTimeMs("internal_date", date, backend.getTimeMs())));
+        request.findParameter("zone_minutes").ifPresent(text -> append.setZoneMinutes(parseZoneMinutes(text)));
         backend.checkUpgradeFinished("import");
         recordOncePerHour(request, "mailbox import", address, () -> getFolder(address, folder));
         append.setContent(backend.uploadEmail(address, request.body()));
@@ -151,6 +153,14 @@ public final class MigrationRoutes {
                 .put(
                         "uid",
                         uids.stream().findFirst().map(Integer::toUnsignedLong).orElse(null));
+    }
+
+    private static int parseZoneMinutes(String text) {
+        int maxMinutes = ZoneOffset.MAX.getTotalSeconds() / 60;
+        if (!text.matches("-?[0-9]{1,4}") || Math.abs(Integer.parseInt(text)) > maxMinutes) {
+            throw ApiException.invalid("zone_minutes must be an integer from -" + maxMinutes + " to " + maxMinutes);
+        }
+        return Integer.parseInt(text);
     }
 
     private static ByteString computeFingerprint(String folder, String sourceId) {

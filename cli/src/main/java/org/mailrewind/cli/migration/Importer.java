@@ -236,6 +236,7 @@ public final class Importer {
                         sourceId.equals(message.previousSourceId()) ? null : message.previousSourceId())
                 .with("flags", message.flags().isEmpty() ? null : String.join(" ", message.flags()))
                 .with("internal_date", message.internalDate().truncatedTo(ChronoUnit.SECONDS))
+                .with("zone_minutes", message.zoneMinutes() == 0 ? null : message.zoneMinutes())
                 .with("uid", uid == 0 ? null : uid);
         try {
             JsonNode storedUid = client.uploadEmail(resource, email).path("uid");

@@ -196,6 +196,7 @@ public final class MaildirExporter {
                     Instant date = Instant.parse(message.path("internal_date").asText());
                     String baseName = MaildirFormat.formatExportedBaseName(
                             date,
+                            message.path("zone_minutes").asInt(),
                             message.path("email_id").asText(),
                             uid,
                             message.path("size_bytes").asLong());

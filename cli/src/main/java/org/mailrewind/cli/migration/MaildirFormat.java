@@ -39,7 +39,7 @@ final class MaildirFormat {
     static final String REMOVED_MARKER_FILE = "mailrewind-removed";
 
     /** What an export records in a file's base name. */
-    record ExportedName(Instant date, String emailId, long sizeBytes) {}
+    record ExportedName(Instant date, int zoneMinutes, String emailId, long sizeBytes) {}
 
     private static final Map<Character, String> SYSTEM_FLAGS =
             Map.of('D', "\\Draft", 'F', "\\Flagged", 'R', "\\Answered", 'S', "\\Seen", 'T', "\\Deleted");
@@ -54,7 +54,7 @@ final class MaildirFormat {
 
     private static final Pattern ESCAPE = Pattern.compile("(?i)\\\\(2e|5c|7e)");
     private static final Pattern EXPORTED_BASE_NAME =
-            Pattern.compile("(-?\\d{1,15})\\.(\\w+)U\\d+\\.mailrewind,S=(\\d{1,15})");
+            Pattern.compile("(-?\\d{1,15})\\.(\\w+)U\\d+\\.mailrewind,S=(\\d{1,15})(?:,Z=(-?\\d{1,4}))?");
 
     private MaildirFormat() {}
 
@@ -77,8 +77,9 @@ final class MaildirFormat {
                 .collect(Collectors.joining("/"));
     }
 
-    static String formatExportedBaseName(Instant date, String emailId, long uid, long sizeBytes) {
-        return date.getEpochSecond() + "." + emailId + "U" + uid + ".mailrewind,S=" + sizeBytes;
+    static String formatExportedBaseName(Instant date, int zoneMinutes, String emailId, long uid, long sizeBytes) {
+        return date.getEpochSecond() + "." + emailId + "U" + uid + ".mailrewind,S=" + sizeBytes
+                + (zoneMinutes == 0 ? "" : ",Z=" + zoneMinutes);
     }
 
     static @Nullable ExportedName findExportedName(String baseName) {
@@ -86,6 +87,7 @@ final class MaildirFormat {
         return matcher.matches()
                 ? new ExportedName(
                         Instant.ofEpochSecond(Long.parseLong(matcher.group(1))),
+                        matcher.group(4) == null ? 0 : Integer.parseInt(matcher.group(4)),
                         matcher.group(2),
                         Long.parseLong(matcher.group(3)))
                 : null;

@@ -131,6 +131,7 @@ public final class MaildirReader {
                     exported == null ? null : exported.emailId(),
                     validFlags,
                     date,
+                    exported == null ? 0 : exported.zoneMinutes(),
                     List.copyOf(losses),
                     content));
         }

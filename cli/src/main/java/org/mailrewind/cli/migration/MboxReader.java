@@ -104,6 +104,7 @@ public final class MboxReader {
                     null,
                     flags,
                     date,
+                    0,
                     List.copyOf(losses),
                     new EntryReader(mbox, entry)));
         }

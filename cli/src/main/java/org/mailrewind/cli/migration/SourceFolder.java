@@ -53,6 +53,7 @@ public record SourceFolder(
      * @param location names the message in an error
      * @param uid 0 if it has none
      * @param exportedEmailId the id of its email, if {@code mailbox export} wrote the message
+     * @param zoneMinutes the offset of {@code internalDate} from UTC, which only an export records
      * @param losses what the source has of its flags or date and the import does not keep
      */
     public record Message(
@@ -64,6 +65,7 @@ public record SourceFolder(
             @Nullable String exportedEmailId,
             List<String> flags,
             Instant internalDate,
+            int zoneMinutes,
             List<String> losses,
             ContentReader content) {}
 

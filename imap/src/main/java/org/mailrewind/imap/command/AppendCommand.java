@@ -1,5 +1,8 @@
 package org.mailrewind.imap.command;
 
+import java.io.UncheckedIOException;
+import java.time.OffsetDateTime;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.mailrewind.client.EmailSpool;
 import org.mailrewind.client.proto.AppendEmail;
 import org.mailrewind.client.proto.EmailContent;
@@ -10,6 +13,8 @@ import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.FlagSyntax;
 import org.mailrewind.imap.syntax.ImapDates;
 import org.mailrewind.imap.syntax.ImapException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * APPEND. Parsing stops at the literal, so that an email that is too large is refused before the client sends it.
@@ -18,6 +23,8 @@ import org.mailrewind.imap.syntax.ImapException;
  */
 record AppendCommand(AppendEmail request, CommandReader reader, CommandReader.Literal literal, boolean utf8Wrapper)
         implements Command {
+    private static final Logger LOG = LoggerFactory.getLogger(AppendCommand.class);
+
     static AppendCommand parse(CommandReader reader) {
         reader.expect(' ');
         AppendEmail.Builder request = AppendEmail.newBuilder().setFolder(reader.readFolderName());
@@ -27,7 +34,9 @@ record AppendCommand(AppendEmail request, CommandReader reader, CommandReader.Li
             reader.expect(' ');
         }
         if (reader.peek() == '"') {
-            request.setInternalDateMs(ImapDates.readDateTime(reader));
+            OffsetDateTime date = ImapDates.readDateTime(reader);
+            request.setInternalDateMs(date.toInstant().toEpochMilli())
+                    .setZoneMinutes(date.getOffset().getTotalSeconds() / 60);
             reader.expect(' ');
         }
         boolean utf8Wrapper = reader.accept("UTF8 (");
@@ -46,12 +55,16 @@ record AppendCommand(AppendEmail request, CommandReader reader, CommandReader.Li
             throw ImapException.no("[CANNOT] The email is empty");
         }
         EmailContent content;
-        try (EmailSpool spool = new EmailSpool(services.spoolDirectory())) {
-            reader.streamLiteral(literal, spool::append);
+        try (EmailSpool spool =
+                new EmailSpool(services.spoolDirectory(), session.getResources().getMemoryOwner())) {
+            boolean isSpooled = spoolLiteral(spool);
             if (utf8Wrapper) {
                 reader.expect(')');
             }
             reader.expectEnd();
+            if (!isSpooled) {
+                throw ImapException.no("[UNAVAILABLE] No space to receive the email; try again later");
+            }
             content = session.getMailbox().uploadEmail(spool.getBytes());
         }
         Placed placed = session.getMailbox()
@@ -59,5 +72,22 @@ record AppendCommand(AppendEmail request, CommandReader reader, CommandReader.Li
                 .getPlaced();
         return "[APPENDUID " + Integer.toUnsignedString(placed.getUidValidity()) + " "
                 + Integer.toUnsignedString(placed.getUids(0)) + "] Done";
+    }
+
+    /** Returns false after a file error. The literal is consumed even then, so that its rest cannot pass for commands. */
+    private boolean spoolLiteral(EmailSpool spool) {
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        reader.streamLiteral(literal, bytes -> {
+            try {
+                if (!hasFailed.get()) {
+                    spool.append(bytes);
+                }
+            } catch (UncheckedIOException e) {
+                LOG.warn("Refusing an APPEND: {}: {}", e.getMessage(), String.valueOf(e.getCause()));
+                hasFailed.set(true);
+                spool.close();
+            }
+        });
+        return !hasFailed.get();
     }
 }

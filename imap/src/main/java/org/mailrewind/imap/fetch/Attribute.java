@@ -68,7 +68,7 @@ public enum Attribute implements FetchItem {
             case UID -> writer.write(SelectedFolder.getUid(message));
             case FLAGS -> writer.write(FlagSyntax.formatList(message.getFlags(), recent));
             case MODSEQ -> writer.write("(").write(message.getModseq()).write(")");
-            case INTERNALDATE -> writer.writeString(ImapDates.formatDateTime(message.getInternalDateMs()));
+            case INTERNALDATE -> writer.writeString(ImapDates.formatDateTime(ImapDates.getInternalDate(message)));
             case RFC822_SIZE -> writer.write(message.getSizeBytes());
             case EMAILID ->
                 writer.write("(")

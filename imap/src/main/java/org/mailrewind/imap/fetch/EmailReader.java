@@ -81,7 +81,7 @@ public final class EmailReader implements AutoCloseable {
     }
 
     EmailSpool createSpool() {
-        return new EmailSpool(
+        return EmailSpool.createForRead(
                 session.getServices().spoolDirectory(), session.getResources().getMemoryOwner());
     }
 

@@ -3,10 +3,8 @@ package org.mailrewind.imap.search;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -197,7 +195,7 @@ public final class SearchKeyParser {
     }
 
     private static LocalDate getInternalDate(MessageInfo message) {
-        return LocalDate.ofInstant(Instant.ofEpochMilli(message.getInternalDateMs()), ZoneOffset.UTC);
+        return ImapDates.getInternalDate(message).toLocalDate();
     }
 
     /** An email without a valid Date field counts as sent when it arrived, as in RFC 5256 section 2.2. */

@@ -10,13 +10,14 @@ import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.util.Locale;
+import org.mailrewind.client.proto.MessageInfo;
 
-/** The {@code date} and {@code date-time} productions. INTERNALDATE is an instant, and is always shown in UTC. */
+/** The {@code date} and {@code date-time} productions. */
 public final class ImapDates {
     private static final DateTimeFormatter DATE_PARSER = createParser("d-MMM-uuuu");
     private static final DateTimeFormatter DATE_TIME_PARSER = createParser("d-MMM-uuuu HH:mm:ss Z");
     private static final DateTimeFormatter DATE_TIME_PRINTER =
-            DateTimeFormatter.ofPattern("dd-MMM-uuuu HH:mm:ss Z", Locale.US).withZone(ZoneOffset.UTC);
+            DateTimeFormatter.ofPattern("dd-MMM-uuuu HH:mm:ss Z", Locale.US);
 
     private ImapDates() {}
 
@@ -28,19 +29,21 @@ public final class ImapDates {
         }
     }
 
-    /** Returns epoch milliseconds. */
-    public static long readDateTime(CommandReader reader) {
+    public static OffsetDateTime readDateTime(CommandReader reader) {
         try {
-            return OffsetDateTime.parse(reader.readString().strip(), DATE_TIME_PARSER)
-                    .toInstant()
-                    .toEpochMilli();
+            return OffsetDateTime.parse(reader.readString().strip(), DATE_TIME_PARSER);
         } catch (DateTimeParseException e) {
             throw ImapException.bad("Expected a time such as \"31-Jan-2026 23:59:59 +0100\"");
         }
     }
 
-    public static String formatDateTime(long epochMillis) {
-        return DATE_TIME_PRINTER.format(Instant.ofEpochMilli(epochMillis));
+    public static OffsetDateTime getInternalDate(MessageInfo message) {
+        return Instant.ofEpochMilli(message.getInternalDateMs())
+                .atOffset(ZoneOffset.ofTotalSeconds(60 * message.getZoneMinutes()));
+    }
+
+    public static String formatDateTime(OffsetDateTime time) {
+        return DATE_TIME_PRINTER.format(time);
     }
 
     private static DateTimeFormatter createParser(String pattern) {

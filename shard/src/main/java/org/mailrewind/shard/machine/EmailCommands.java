@@ -88,6 +88,9 @@ public final class EmailCommands {
             return Retry.DELIVERY_IN_PROGRESS;
         }
         EmailId first = duplicates.findRepeatedEmail();
+        if (first == null && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            checkDeliveryQuota(command.getVerdict(), IncomingEmail.getSizeBytes(request.getContent(), summary));
+        }
         EmailId emailId = first == null ? mailbox.getNextEmailId() : first;
         boolean isStored = first != null && mailbox.getEmails().find(emailId) != null;
         if (isStored) {
@@ -127,6 +130,20 @@ public final class EmailCommands {
         return MailboxResponse.newBuilder()
                 .setDelivered(Delivered.newBuilder().setEmailId(emailId.value()).setDuplicate(duplicate))
                 .build();
+    }
+
+    /** Each message counts, so a discarded email always fits. */
+    private void checkDeliveryQuota(Verdict verdict, int sizeBytes) {
+        if (mailbox.getQuotaBytes() == 0 || verdict.getTargetsCount() == 0) {
+            return;
+        }
+        long messageCount = verdict.getTargetsList().stream()
+                .map(target -> UndoRules.resolveFolder(
+                        target, verdict, name -> mailbox.getFolders().find(name) != null))
+                .distinct()
+                .count();
+        Refusals.checkQuota(
+                mailbox, messageCount * sizeBytes, new QuotaReservations(shard, mailbox.getId()).getTotalBytes());
     }
 
     /** Repeats the lookups of the filter's {@code mailboxexists} and {@code duplicate} tests. */
@@ -214,7 +231,8 @@ public final class EmailCommands {
         List<Selected> source = findSource(request.getContent(), summary);
         EmailId emailId = mailbox.getNextEmailId();
         long internalDateMs = request.hasInternalDateMs() ? request.getInternalDateMs() : shard.getTimeMs();
-        IncomingEmail.store(mailbox, emailId, request.getContent(), summary, internalDateMs);
+        int zoneMinutes = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3) ? request.getZoneMinutes() : 0;
+        IncomingEmail.store(mailbox, emailId, request.getContent(), summary, internalDateMs, zoneMinutes);
         if (!request.getImportOptions().getFingerprint().isEmpty()) {
             mailbox.putDuplicate(
                     request.getImportOptions().getFingerprint(),

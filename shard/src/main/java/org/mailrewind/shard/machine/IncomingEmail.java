@@ -114,6 +114,11 @@ public final class IncomingEmail {
         return header;
     }
 
+    /** Returns whether a header field may end after the first {@code maxBytes} bytes. */
+    public boolean hasFieldBeyond(int maxBytes) {
+        return headerSizeBytes > header.length || HeaderBlock.hasFieldBeyond(ByteBuffer.wrap(header), maxBytes);
+    }
+
     public EmailSource openSource() {
         return content.hasUploadId()
                 ? emails.get()
@@ -151,6 +156,17 @@ public final class IncomingEmail {
     /** Stores an email for the mailbox's next verb. */
     static void store(
             MailboxWriter mailbox, EmailId id, EmailContent content, EmailSummary summary, long internalDateMs) {
+        store(mailbox, id, content, summary, internalDateMs, 0);
+    }
+
+    /** Stores an email whose INTERNALDATE is {@code zoneMinutes} east of UTC. */
+    static void store(
+            MailboxWriter mailbox,
+            EmailId id,
+            EmailContent content,
+            EmailSummary summary,
+            long internalDateMs,
+            int zoneMinutes) {
         if (!isComplete(content, mailbox.getEmails())) {
             throw createIncompleteRefusal();
         }
@@ -164,6 +180,7 @@ public final class IncomingEmail {
                 getSizeBytes(content, summary),
                 summary.getHeaderSizeBytes(),
                 internalDateMs,
+                zoneMinutes,
                 summary.getMessageIdHash(),
                 content.hasUploadId() ? CHUNK_SIZE_BYTES : 0,
                 content.getUploadId(),

@@ -101,6 +101,7 @@ public final class FetchPage {
             MessageInfo.Builder info = Responses.toInfo(message)
                     .setEmailId(message.emailId().value())
                     .setInternalDateMs(message.internalDateMs())
+                    .setZoneMinutes(message.zoneMinutes())
                     .setSizeBytes(message.sizeBytes())
                     .setHeaderSizeBytes(message.headerSizeBytes());
             ByteString content = contents.next();

@@ -110,19 +110,25 @@ class DeliveryTest extends ShardFixture {
     }
 
     @Test
-    void quotaRefusesAppendAndCopyButNotADelivery() {
+    void quotaRefusesEveryWriteThatWouldExceedIt() {
         int sizeBytes = createEmail("a").getData().size();
         shard.control(ControlRequest.newBuilder()
                 .setUpdateAccount(
-                        UpdateAccount.newBuilder().setAddress(Requests.ADDRESS).setQuotaBytes(sizeBytes)));
+                        UpdateAccount.newBuilder().setAddress(Requests.ADDRESS).setQuotaBytes(2L * sizeBytes)));
         shard.write(append("INBOX", "a"));
+        MailboxResponse twoMessages = shard.tryWrite(deliver("b"), "INBOX", "Junk");
         shard.write(deliver("b"), "INBOX");
 
         assertThat(List.of(
+                        twoMessages,
+                        shard.tryWrite(deliver("c"), "INBOX"),
                         shard.tryWrite(append("INBOX", "c")),
                         shard.tryWrite(copy(select(INBOX, UidSet.of(1)), "Sent"))))
                 .extracting(response -> response.getFailure().getCode())
                 .containsOnly(FailureCode.FAILURE_CODE_OVER_QUOTA);
+        assertThat(shard.write(deliver("b"), "INBOX").getDelivered().getDuplicate())
+                .isTrue();
+        shard.write(deliver("discarded"));
         assertThat(shard.readMailbox(StoredMailbox::getUsedBytes)).isEqualTo(2L * sizeBytes);
     }
 

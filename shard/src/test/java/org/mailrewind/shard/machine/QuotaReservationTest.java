@@ -34,6 +34,8 @@ class QuotaReservationTest extends ShardFixture {
         assertOverQuota(createPage(8, 1));
         assertOverQuota(Requests.copy(Requests.select(TestShard.INBOX, UidSet.ofRange(1, 1)), "Trash"));
         assertOverQuota(Requests.append("INBOX", "a"));
+        assertThat(shard.tryWrite(Requests.deliver("a"), "INBOX").getFailure().getCode())
+                .isEqualTo(FAILURE_CODE_OVER_QUOTA);
         shard.write(createPage(7, 2));
         assertThat(shard.readMailbox(StoredMailbox::getUsedBytes)).isEqualTo(2 * totalBytes);
     }
