@@ -64,6 +64,10 @@ final class Maintenance {
         }
     }
 
+    boolean isRunning() {
+        return running.get();
+    }
+
     private void runStep() {
         if (!replica.isLeading()) {
             retention = null;

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -66,6 +67,7 @@ public final class ShardHost implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("undo-warm-up-"));
     private final BackgroundDeferral deferral = new BackgroundDeferral();
     private final Timer requestTimer;
+    private final Future<?> maintenanceTask;
     private boolean closed;
 
     public ShardHost(
@@ -92,14 +94,7 @@ public final class ShardHost implements AutoCloseable {
                 .description("History and removed mail that the led shards keep for undos, before compression")
                 .baseUnit("bytes")
                 .register(registry);
-        timer.scheduleWithFixedDelay(
-                () -> replicas.values().forEach(replica -> {
-                    replica.getGapService().submitGapIfDue();
-                    replica.getMaintenance().runDueSteps();
-                }),
-                TICK_MS,
-                TICK_MS,
-                TimeUnit.MILLISECONDS);
+        maintenanceTask = timer.scheduleWithFixedDelay(this::startMaintenance, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
         timer.scheduleWithFixedDelay(this::updateDeferral, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
         ConsistencyChecker checker = new ConsistencyChecker(replicas, resources, rpcServer);
         comparisonTimer.scheduleWithFixedDelay(
@@ -134,6 +129,23 @@ public final class ShardHost implements AutoCloseable {
         return Timer.builder("mailrewind.shard.request")
                 .description("Mailbox requests, from their arrival at the leader to the response")
                 .register(registry);
+    }
+
+    /** Leaves the times of {@link #startMaintenance} to the caller, so that a simulation is repeatable. */
+    public void stopMaintenanceTimer() {
+        maintenanceTask.cancel(false);
+    }
+
+    /** Starts the due background commands of the led shards. It does not block. */
+    public void startMaintenance() {
+        for (ShardReplica replica : replicas.values()) {
+            replica.getGapService().submitGapIfDue();
+            replica.getMaintenance().runDueSteps();
+        }
+    }
+
+    public boolean isMaintenanceRunning() {
+        return replicas.values().stream().anyMatch(replica -> replica.getMaintenance().isRunning());
     }
 
     private void updateDeferral() {

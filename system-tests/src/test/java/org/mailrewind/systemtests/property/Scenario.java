@@ -137,6 +137,9 @@ final class Scenario {
     }
 
     private void runTraffic(int maxActionCount) {
+        if (choices.withPercent(50)) {
+            shard.runMaintenance();
+        }
         for (RandomUser user : users) {
             for (int count = choices.pickBelow(maxActionCount + 1); count > 0; count--) {
                 user.runAction(operator.getActiveFilter(), false);
@@ -153,6 +156,9 @@ final class Scenario {
             remainingInterferenceCount--;
             RandomUser user = choices.pickOne(usersInCutover.isEmpty() ? users : usersInCutover);
             user.runAction(operator.getActiveFilter(), shard.isHeld(user.mailbox.id));
+        }
+        if (choices.withPercent(2)) {
+            shard.runMaintenance();
         }
         if (choices.pickBelow(300) == 0) {
             shard.changeLeader();

@@ -91,6 +91,7 @@ final class SteppedShard implements AutoCloseable {
                 client,
                 interceptContext(new UndoService(undoOptions, this::queueTask, registry)),
                 registry);
+        host.stopMaintenanceTimer();
         group = (LocalRaftGroup<?, ?>) host.startReplica(0, List.of(ADDRESS));
         follower = new UndoService(undoOptions, this::queueTask, new SimpleMeterRegistry()).create(context);
         group.startLeadership().join();
@@ -180,6 +181,14 @@ final class SteppedShard implements AutoCloseable {
     long getPosition() {
         try (ShardView view = openView()) {
             return view.getPosition();
+        }
+    }
+
+    /** Runs the leader's due background commands, which compete with the engine for a staged cutover's rows. */
+    void runMaintenance() {
+        host.startMaintenance();
+        while (host.isMaintenanceRunning()) {
+            LockSupport.parkNanos(IDLE_DELAY.toNanos());
         }
     }
 
