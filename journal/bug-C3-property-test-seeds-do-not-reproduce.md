@@ -1,15 +1,19 @@
-# The seeds of UndoPropertyTest do not reproduce (C3)
+# The seeds of UndoPropertyTest did not reproduce (C3)
 
-**Found by** the developers, after a search for a missing rule had failed. **The source is located, and not fixed.**
+**Found by** the developers, after a search for a missing rule had failed.
 
-**How it shows.** Two runs of the seeds 1 to 12 made 1,742 and 1,785 deliveries, with 5 and 9 leader changes. A failure's
-seed may therefore pass alone, and each run of CI explores partly new histories.
+**How it showed.** Two runs of the seeds 1 to 12 made 1,742 and 1,785 deliveries. A failure's seed could pass alone, and each run
+of CI explored partly new histories.
 
-**Cause.** `Scenario.interfere` draws from the scenario's one `Random` after each task of the undo engine. With that call
-removed, two runs in separate JVMs had identical counts for all 31 kinds of event, so the generator, the model and the store
-are repeatable otherwise. By the code, the number and order of the tasks depend on when the shard's threads queue them, and
-one extra draw changes every later choice. That last step was not measured.
+**Cause.** `Scenario.interfere` draws from the scenario's one `Random` after each task of the undo engine, and two things changed
+those tasks in real time: the engine's timers, and the shard's maintenance, which folds a staged cutover every 200 ms in
+competition with the engine.
 
-**Why it stays.** A fix must run the shard's request and apply threads in the test's own scheduler. Without the interference,
-the test would lose its writes during replays and commits, and its leader changes. A failure is still a real difference
-between the store and the model; its message holds the mailbox's history.
+**Fix.** A timer's task runs only while the engine is idle. That alone left 13 of 40 seeds different. The test now also stops the
+maintenance timer, and runs the maintenance to its end at random points.
+
+**Check.** A temporary trace recorded every draw, request and proposal. Two runs of the seeds 1 to 60, in separate JVMs on an
+overloaded machine, gave identical traces. No test in CI repeats this.
+
+**The search limit stays at 150,000 histories.** It ends at the first history that needs the rule, and the test then runs that
+seed with every rule. Since the seed repeats, each rule is compared with the store in at least one history that depends on it.

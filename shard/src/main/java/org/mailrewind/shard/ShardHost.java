@@ -145,7 +145,8 @@ public final class ShardHost implements AutoCloseable {
     }
 
     public boolean isMaintenanceRunning() {
-        return replicas.values().stream().anyMatch(replica -> replica.getMaintenance().isRunning());
+        return replicas.values().stream()
+                .anyMatch(replica -> replica.getMaintenance().isRunning());
     }
 
     private void updateDeferral() {
