@@ -2,6 +2,7 @@
 """The recovery fence stops a shard although two of its three replicas run with intact disks (known item H10).
 
 Trigger:  storage2 and storage3 are killed, and storage2 starts again. With --control, storage3 starts too.
+          rebooted: storage2's machine reboots meanwhile.
 Expected: the shard accepts mail within 30 s.
 Got:      it waits for storage3 or for `cluster resume`.
 """
@@ -19,6 +20,8 @@ def run_scenario(arguments):
         cluster.start_cluster()
         cluster.create_mailboxes([ADDRESS])
         cluster.kill_nodes(2, 3)
+        if arguments.scenario == "rebooted":
+            cluster.simulate_reboot(2)
         for number in (2, 3) if arguments.control else (2,):
             cluster.start_node(number)
         if poll_until(lambda: cluster.try_deliver(ADDRESS, "after-restart") == 250, 30, 1):
@@ -27,4 +30,5 @@ def run_scenario(arguments):
 
 
 if __name__ == "__main__":
-    run_main(run_scenario, __doc__, 22600)
+    run_main(run_scenario, __doc__, 22600,
+             lambda parser: parser.add_argument("--scenario", choices=("same-boot", "rebooted"), default="same-boot"))

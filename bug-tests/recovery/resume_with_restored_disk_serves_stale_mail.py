@@ -3,6 +3,7 @@
 
 Trigger:  storage2 is backed up. storage3 is killed, and the other two acknowledge an email and are killed. storage2 is
           restored, and starts with storage3. The operator runs `cluster resume`. With --control, nothing is restored.
+          rebooted: its machine also reboots. witnessed: the same, but storage3 has seen an email that the copy lacks.
 Expected: the command refuses, or the email is served.
 Got:      the email is missing. Only storage1, which is down, has it.
 """
@@ -24,9 +25,14 @@ def run_scenario(arguments):
         time.sleep(1)
         cluster.copy_data_directory(2, cluster.directory / "backup")
         cluster.wait_until_healthy()
+        if arguments.scenario == "witnessed":
+            cluster.deliver_email(ADDRESS, "witnessed")
+            time.sleep(4)
         cluster.kill_nodes(3)
         cluster.deliver_email(ADDRESS, "without-storage3")
         cluster.kill_nodes(1, 2)
+        if arguments.scenario != "same-boot":
+            cluster.simulate_reboot(2)
         if not arguments.control:
             cluster.restore_data_directory(2, cluster.directory / "backup")
         cluster.start_node(2)
@@ -38,4 +44,5 @@ def run_scenario(arguments):
 
 
 if __name__ == "__main__":
-    run_main(run_scenario, __doc__, 22600)
+    run_main(run_scenario, __doc__, 22600, lambda parser: parser.add_argument(
+        "--scenario", choices=("same-boot", "rebooted", "witnessed"), default="same-boot"))

@@ -3,11 +3,13 @@
 
 Trigger:  storage1 and storage2 are backed up. storage3 is killed, and the other two acknowledge 5 emails. Both are killed
           and restored. All three start. With --control, only storage2 is restored.
+          rebooted: their machines also reboot. witnessed: the same, but storage3 has seen an email that the copies lack.
 Expected: the emails stay, or the shard waits for an operator.
 Got:      the shard serves the old mailbox.
 """
 
 import sys
+import time
 
 sys.dont_write_bytecode = True
 from cluster_harness import Cluster, poll_until, run_main
@@ -24,10 +26,15 @@ def run_scenario(arguments):
         for number in numbers:
             cluster.copy_data_directory(number, cluster.directory / f"backup{number}")
         cluster.wait_until_healthy()
+        if arguments.scenario == "witnessed":
+            cluster.deliver_email(ADDRESS, "witnessed")
+            time.sleep(4)
         cluster.kill_nodes(3)
         acknowledged = cluster.deliver_emails(ADDRESS, "without-storage3", 5)
         cluster.kill_nodes(1, 2)
         for number in numbers:
+            if arguments.scenario != "same-boot":
+                cluster.simulate_reboot(number)
             cluster.restore_data_directory(number, cluster.directory / f"backup{number}")
         for number in (1, 2, 3):
             cluster.start_node(number)
@@ -37,4 +44,5 @@ def run_scenario(arguments):
 
 
 if __name__ == "__main__":
-    run_main(run_scenario, __doc__, 22600)
+    run_main(run_scenario, __doc__, 22600, lambda parser: parser.add_argument(
+        "--scenario", choices=("same-boot", "rebooted", "witnessed"), default="same-boot"))

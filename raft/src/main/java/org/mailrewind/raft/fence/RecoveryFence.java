@@ -30,16 +30,22 @@ import org.mailrewind.rpc.NodeAddress;
  * incomplete voter counts only together with those of its {@linkplain ReplicaReport#hosts hosts}. A sole voter has no
  * chain to follow, and needs the reports of its own hosts.
  *
+ * <p>A continuous replica needs no such argument. It waits only for an unfenced majority, so that replicas which a
+ * forced recovery has abandoned do not return to service by restarting together.
+ *
  * @param reports the latest report of each peer, all made after this replica started
  * @param floors null until every other voter has reported
  * @param majoritySuffices whether an operator has declared that no disk was restored from a copy
+ * @param continuous whether the replica is known to have forgotten nothing since its fence was last lifted, except
+ *     entries up to its {@linkplain ReplicaReport#discardedEntry discarded one}
  */
 public record RecoveryFence(
         NodeAddress self,
         Map<NodeAddress, ReplicaReport> reports,
         @Nullable Floors floors,
         boolean lifted,
-        boolean majoritySuffices) {
+        boolean majoritySuffices,
+        boolean continuous) {
 
     /** Of this many hosts, one may have lost data and one may be silent, and another still knows the configuration. */
     private static final int MIN_HOST_COUNT_WITH_SILENT_HOST = 3;
@@ -48,7 +54,11 @@ public record RecoveryFence(
     public record Floors(long term, LogPosition lastEntry) {}
 
     public static RecoveryFence raise(NodeAddress self) {
-        return new RecoveryFence(self, Map.of(), null, false, false);
+        return raise(self, false);
+    }
+
+    public static RecoveryFence raise(NodeAddress self, boolean continuous) {
+        return new RecoveryFence(self, Map.of(), null, false, false, continuous);
     }
 
     /** Returns the fence after a peer's report. A later report can lower the log floor, but not the term floor. */
@@ -58,7 +68,7 @@ public record RecoveryFence(
         }
         Map<NodeAddress, ReplicaReport> newReports = new HashMap<>(reports);
         newReports.put(peer, report);
-        return new RecoveryFence(self, Map.copyOf(newReports), floors, false, majoritySuffices).withOwnState(own);
+        return new RecoveryFence(self, Map.copyOf(newReports), floors, false, majoritySuffices, continuous).withOwnState(own);
     }
 
     /** Returns the fence given the replica's current state. */
@@ -73,29 +83,56 @@ public record RecoveryFence(
             newFloors = new Floors(floors == null ? term : floors.term(), lastEntry);
         }
         return newFloors != null && own.lastEntry().isAtLeast(newFloors.lastEntry())
-                ? new RecoveryFence(self, Map.of(), newFloors, true, false)
-                : new RecoveryFence(self, reports, newFloors, false, majoritySuffices);
+                ? new RecoveryFence(self, Map.of(), newFloors, true, false, continuous)
+                : new RecoveryFence(self, reports, newFloors, false, majoritySuffices, continuous);
     }
 
     private @Nullable LogPosition findLogFloor(ReplicaReport own) {
         List<NodeAddress> voters = findNewestVoters(own);
         Stream<ReplicaReport> voterReports = voters.stream().map(reports::get).filter(Objects::nonNull);
         LogPosition committedEntry = findCommittedEntry(own);
-        if (majoritySuffices && isInIntactMajority(own)) {
+        boolean allReported = !voters.isEmpty()
+                && listAwaitedVoters(own).isEmpty()
+                && listEmptiedQuorum(own).isEmpty();
+        if ((majoritySuffices && isInIntactMajority(own)) || (!allReported && continuesUnfencedMajority(own))) {
             return voterReports
                     .filter(ReplicaReport::isIntact)
                     .map(ReplicaReport::lastEntry)
-                    .reduce(committedEntry, LogPosition::max);
+                    .reduce(own.discardedEntry().max(committedEntry), LogPosition::max);
         }
-        if (voters.isEmpty()
-                || !listAwaitedVoters(own).isEmpty()
-                || !listEmptiedQuorum(own).isEmpty()) {
+        if (!allReported) {
             return null;
         }
         return Stream.concat(
                         voterReports.map(ReplicaReport::lastEntry),
                         reports.values().stream().map(ReplicaReport::discardedEntry))
                 .reduce(own.discardedEntry().max(committedEntry), LogPosition::max);
+    }
+
+    /** Returns whether this replica is continuous, and a majority together with one or more unfenced voters. */
+    private boolean continuesUnfencedMajority(ReplicaReport own) {
+        if (!continuous || isProvenRestored(self, own)) {
+            return false;
+        }
+        List<NodeAddress> voters = findNewestVoters(own);
+        int unfencedCount = filterByReport(voters, own, report -> report.unfenced() && report.isIntact())
+                .size();
+        return unfencedCount > 0 && unfencedCount + (voters.contains(self) ? 1 : 0) > voters.size() / 2;
+    }
+
+    /** Returns whether the log of {@code node}, which knows of no loss, ends before an index that it has once synced. */
+    public boolean isProvenRestored(NodeAddress node, ReplicaReport own) {
+        ReplicaReport report = findReport(node, own);
+        return report != null
+                && !report.unfenced()
+                && !report.incomplete()
+                && streamReports(own)
+                        .anyMatch(witness -> witness.storedIndexes().getOrDefault(node, 0L)
+                                > report.lastEntry().index());
+    }
+
+    private @Nullable ReplicaReport findReport(NodeAddress node, ReplicaReport own) {
+        return node.equals(self) ? own : reports.get(node);
     }
 
     private Stream<ReplicaReport> streamReports(ReplicaReport own) {
@@ -106,7 +143,7 @@ public record RecoveryFence(
             List<NodeAddress> nodes, ReplicaReport own, Predicate<ReplicaReport> condition) {
         return nodes.stream()
                 .filter(node -> {
-                    ReplicaReport report = node.equals(self) ? own : reports.get(node);
+                    ReplicaReport report = findReport(node, own);
                     return report != null && condition.test(report);
                 })
                 .toList();
@@ -124,17 +161,23 @@ public record RecoveryFence(
     }
 
     /**
-     * Returns the voters that have started empty in a group with commands, if there are two or more. They may have
-     * committed entries that no remaining log holds.
+     * Returns the voters that have started empty or restored in a group with commands, if there are two or more. They
+     * may have committed entries that no remaining log holds.
      */
     public List<NodeAddress> listEmptiedQuorum(ReplicaReport own) {
-        List<NodeAddress> emptied = filterByReport(findNewestVoters(own), own, ReplicaReport::startedEmpty);
+        List<NodeAddress> voters = findNewestVoters(own);
+        List<NodeAddress> startedEmpty = filterByReport(voters, own, ReplicaReport::startedEmpty);
+        List<NodeAddress> emptied = voters.stream()
+                .filter(voter -> startedEmpty.contains(voter) || isProvenRestored(voter, own))
+                .toList();
         return emptied.size() > 1 && findCommittedEntry(own).index() > 0 ? emptied : List.of();
     }
 
     /** Returns the voters of the newest configuration that have reported intact data, this replica included. */
     public List<NodeAddress> listIntactVoters(ReplicaReport own) {
-        return filterByReport(findNewestVoters(own), own, ReplicaReport::isIntact);
+        return filterByReport(findNewestVoters(own), own, ReplicaReport::isIntact).stream()
+                .filter(voter -> !isProvenRestored(voter, own))
+                .toList();
     }
 
     /** Returns whether the {@linkplain #listIntactVoters intact voters} are a majority that includes this replica. */
@@ -151,12 +194,12 @@ public record RecoveryFence(
     public RecoveryFence acceptMajority(ReplicaReport own) {
         return lifted || !isInIntactMajority(own)
                 ? this
-                : new RecoveryFence(self, reports, floors, false, true).withOwnState(own);
+                : new RecoveryFence(self, reports, floors, false, true, continuous).withOwnState(own);
     }
 
     /** Returns the fence lifted by an operator, who accepts that committed entries may be lost. */
     public RecoveryFence override() {
-        return new RecoveryFence(self, Map.of(), new Floors(0, LogPosition.EMPTY), true, false);
+        return new RecoveryFence(self, Map.of(), new Floors(0, LogPosition.EMPTY), true, false, false);
     }
 
     /** Returns the voters of the most up-to-date log known, and the possible voters, that have yet to report. */

@@ -1,6 +1,7 @@
 package org.mailrewind.raft.fence;
 
 import java.util.List;
+import java.util.Map;
 import org.mailrewind.rpc.NodeAddress;
 
 /**
@@ -11,8 +12,10 @@ import org.mailrewind.rpc.NodeAddress;
  * @param incomplete whether it has lost data or started empty, and has not caught up since
  * @param discardedEntry the last entry that it is known to have lost, or {@link LogPosition#EMPTY}
  * @param committedEntry a lower bound on the last command that it has applied, whether or not its log still holds that
- * @param startedEmpty whether it is {@code incomplete} and has no record of what it held before
+ * @param startedEmpty whether it is {@code incomplete} and has no record of what it held before, also after a restore
  * @param hosts the nodes that may run a replica of the group, according to the placement that its node knows
+ * @param unfenced whether its fence is lifted
+ * @param storedIndexes for each replica, a committed index that it is known to have synced
  */
 public record ReplicaReport(
         long term,
@@ -22,7 +25,22 @@ public record ReplicaReport(
         LogPosition discardedEntry,
         LogPosition committedEntry,
         boolean startedEmpty,
-        List<NodeAddress> hosts) {
+        List<NodeAddress> hosts,
+        boolean unfenced,
+        Map<NodeAddress, Long> storedIndexes) {
+    /** Describes a fenced replica that knows nothing of its peers' logs. */
+    public ReplicaReport(
+            long term,
+            LogPosition lastEntry,
+            List<NodeAddress> voters,
+            boolean incomplete,
+            LogPosition discardedEntry,
+            LogPosition committedEntry,
+            boolean startedEmpty,
+            List<NodeAddress> hosts) {
+        this(term, lastEntry, voters, incomplete, discardedEntry, committedEntry, startedEmpty, hosts, false, Map.of());
+    }
+
     /** Describes a replica that knows of no loss. */
     public ReplicaReport(long term, LogPosition lastEntry, List<NodeAddress> voters) {
         this(term, lastEntry, voters, false, LogPosition.EMPTY, LogPosition.EMPTY, false, List.of());

@@ -23,6 +23,7 @@ import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
 import org.mailrewind.raft.fence.ReplicaReport;
+import org.mailrewind.raft.proto.IndexesByNode;
 import org.mailrewind.raft.proto.ProbeRequest;
 import org.mailrewind.raft.proto.ProbeResponse;
 import org.mailrewind.rpc.NodeAddress;
@@ -67,7 +68,7 @@ final class Elector {
 
     /** The fields of a {@link ReplicaReport} that the library does not know. */
     record StorageState(
-            boolean incomplete, LogPosition discardedEntry, LogPosition committedEntry, boolean startedEmpty) {}
+            boolean incomplete, LogPosition discardedEntry, LogPosition committedEntry, boolean startedEmpty, IndexesByNode storedIndexes) {}
 
     private final NodeContext context;
     private final PatchedNodeImpl node;
@@ -106,13 +107,13 @@ final class Elector {
             PatchedNodeImpl node,
             BooleanSupplier storageAllowsCampaign,
             Supplier<StorageState> storageState,
-            HistoryGuard historyGuard) {
+            HistoryGuard historyGuard, boolean continuous) {
         this.historyGuard = historyGuard;
         this.storageState = storageState;
         this.context = context;
         this.node = node;
         this.storageAllowsCampaign = storageAllowsCampaign;
-        this.fence = RecoveryFence.raise(context.address());
+        this.fence = RecoveryFence.raise(context.address(), continuous);
     }
 
     RecoveryFence getFence() {
@@ -164,8 +165,9 @@ final class Elector {
         }
         List<NodeAddress> emptied = current.listEmptiedQuorum(own);
         if (!emptied.isEmpty() && current.floors() == null) {
-            return Optional.of("the voters " + emptied + " have all lost their data, and may have held acknowledged"
-                    + " writes that no other replica has; restore one of their disks, or see `cluster force-recover`");
+            return Optional.of("the voters " + emptied + " have all lost their data or were restored from copies, and"
+                    + " may have held acknowledged writes that no other replica has; put one of their original disks"
+                    + " back, or see `cluster force-recover`");
         }
         return Optional.empty();
     }
@@ -187,12 +189,13 @@ final class Elector {
     /** See {@link RaftGroup#resumeFromMajority}. */
     synchronized Optional<String> resumeFromMajority() {
         ReplicaReport own = createOwnReport();
-        if (!fence.lifted() && !fence.isInIntactMajority(own)) {
+        // A sole voter lifts its fence without an answer, even if it knows of a loss.
+        if (fence.lifted() ? own.incomplete() && own.voters().size() == 1 : !fence.isInIntactMajority(own)) {
             return Optional.of(
-                    own.isIntact()
+                    own.isIntact() && !fence.isProvenRestored(context.address(), own)
                             ? "it is in no intact majority: the voters are " + fence.findNewestVoters(own)
                                     + ", and the intact ones that answer are " + fence.listIntactVoters(own)
-                            : "it is empty or has lost data");
+                            : "it is empty, has lost data or was restored from a copy");
         }
         replaceFence(fence.acceptMajority(own));
         if (!termsSkipped) {
@@ -243,7 +246,9 @@ final class Elector {
                 storage.discardedEntry(),
                 storage.committedEntry(),
                 storage.startedEmpty(),
-                List.copyOf(hosts));
+                List.copyOf(hosts),
+                fence.lifted(),
+                StoredIndexes.parseIndexes(storage.storedIndexes()));
     }
 
     synchronized void onTick() {
@@ -403,7 +408,9 @@ final class Elector {
                     new LogPosition(response.getDiscardedTerm(), response.getDiscardedIndex()),
                     new LogPosition(response.getCommittedTerm(), response.getCommittedIndex()),
                     response.getStartedEmpty(),
-                    response.getHostsList().stream().map(NodeAddress::parse).toList());
+                    response.getHostsList().stream().map(NodeAddress::parse).toList(),
+                    response.getUnfenced(),
+                    StoredIndexes.parseIndexes(response.getStoredIndexes()));
             replaceFence(fence.withReport(peer, report, createOwnReport()));
             if (!report.lastEntry().isAtLeast(node.getLastEntry())) {
                 // Typically the deferred follower, which would not get this replica's vote.
@@ -511,6 +518,8 @@ final class Elector {
                                         .collect(Collectors.toMap(LogPosition::term, LogPosition::index))
                                 : Map.of())
                 .setInstallationId(context.getInstallationId())
+                .setUnfenced(own.unfenced())
+                .setStoredIndexes(storageState.get().storedIndexes())
                 .setLeader(leading)
                 .setWouldVote(!leading
                         && leader == null

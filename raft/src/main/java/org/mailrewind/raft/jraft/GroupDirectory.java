@@ -23,15 +23,18 @@ final class GroupDirectory {
 
     private static final String VERIFICATION_DIRECTORY = "verifying";
     private static final String STARTED_EMPTY_MARKER = "started-empty";
+    private static final String RESTORED_MARKER = "restored";
     private static final String DIVERGED_MARKER = "diverged";
     private static final String CONFLICTING_MARKER = "conflicting";
 
     private final Path root;
     private final CommitHistory commitHistory;
+    private final StoredIndexes storedIndexes;
 
     GroupDirectory(Path root) {
         this.root = root;
         this.commitHistory = new CommitHistory(root.resolve("committed"));
+        this.storedIndexes = new StoredIndexes(root.resolve("stored-indexes"));
     }
 
     void create() throws IOException {
@@ -53,6 +56,22 @@ final class GroupDirectory {
 
     CommitHistory getCommitHistory() {
         return commitHistory;
+    }
+
+    StoredIndexes getStoredIndexes() {
+        return storedIndexes;
+    }
+
+    /** Forgets all positions, because the replica abandons the history that they belong to. */
+    void clearPositions() throws IOException {
+        commitHistory.clearEntries();
+        storedIndexes.clearIndexes();
+    }
+
+    /** The next write opens them again. */
+    void closePositionFiles() throws IOException {
+        commitHistory.closeFile();
+        storedIndexes.closeFile();
     }
 
     Path getCheckpointRoot() {
@@ -130,6 +149,15 @@ final class GroupDirectory {
         return Files.exists(root.resolve(STARTED_EMPTY_MARKER));
     }
 
+    /** Records that the data is a copy from before some of the replica's writes. */
+    void markRestored() throws IOException {
+        createMarker(RESTORED_MARKER);
+    }
+
+    boolean isRestored() {
+        return Files.exists(root.resolve(RESTORED_MARKER));
+    }
+
     /** Records that the data must be replaced by a peer's, although its checksums match. */
     void markDiverged() throws IOException {
         createMarker(DIVERGED_MARKER);
@@ -174,6 +202,7 @@ final class GroupDirectory {
     void clearLossMarkers() throws IOException {
         Files.deleteIfExists(getRollbackMarker());
         Files.deleteIfExists(root.resolve(STARTED_EMPTY_MARKER));
+        Files.deleteIfExists(root.resolve(RESTORED_MARKER));
         DurableFiles.sync(root);
     }
 

@@ -224,7 +224,12 @@ final class InboundMessages {
                     replica.setCatchingUp(group.getCatchingUp());
                     replica.setRequiredForQuorum(group.getRequiresEntries());
                 }
-                answer.setAcknowledged(replica.elector.onHeartbeat(leader, group.getTerm()))
+                boolean acknowledged = replica.elector.onHeartbeat(leader, group.getTerm());
+                if (acknowledged && group.hasStoredIndexes()) {
+                    replica.storedIndexes.replaceIndexes(group.getStoredIndexes());
+                }
+                answer.setAcknowledged(acknowledged)
+                        .setStoredIndex(replica.node.getLogManager().getStoredIndex())
                         .setFenced(replica.isFenced() || context.syncMonitor().isLate())
                         .setLastLogIndex(replica.node.getLastIndex())
                         .setUnappliedEntries(replica.node.countUnappliedEntries())

@@ -29,6 +29,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     /** A leader repeats a refused offer of its checkpoint well within this time. */
     private static final Duration SHORTAGE_LIFETIME = Duration.ofSeconds(10);
 
+    private static final int STORED_INDEX_INTERVAL_TICKS = 10;
+
     private record SpaceShortage(long bytes, long expiryNanos) {}
 
     final PatchedNodeImpl node;
@@ -36,11 +38,13 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     final HistoryGuard historyGuard;
     final ApplyPacer applyPacer = new ApplyPacer();
     final StoredEntries storedEntries;
+    final StoredIndexes storedIndexes;
     final GroupExecutor executor;
 
     private final NodeContext context;
     private final GroupLog log;
     private final GroupDirectory directory;
+    private final Continuity continuity;
     private final RecoveryAction.Trigger supervisor;
     private final StateMachineDriver<A, R> driver;
     private final DiskFullRetrier diskFullRetrier;
@@ -55,14 +59,18 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     private final ApplyMonitor.Probe applyProbe;
     private final LogPosition discardedEntry;
     private final AtomicBoolean clearingMarkers = new AtomicBoolean();
+    private final AtomicBoolean writingIndexes = new AtomicBoolean();
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
     private long criticalDiskTicks;
+    private int tickCount;
+    private boolean continuityRecorded;
 
     private volatile boolean inService = true;
     private volatile boolean catchingUp;
     private volatile boolean requiredForQuorum;
     private volatile boolean rolledBack;
+    private volatile boolean restored;
     /** Set from a loss of data, or a start without any, until the replica has caught up. */
     private volatile boolean incomplete;
 
@@ -81,6 +89,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
             String groupId,
             GroupLog log,
             GroupDirectory directory,
+            Continuity continuity,
             StateMachine<A, R> stateMachine,
             RecoveryAction.Trigger supervisor)
             throws IOException {
@@ -89,7 +98,10 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         this.directory = directory;
         this.supervisor = supervisor;
         this.rolledBack = directory.isRolledBack();
-        this.incomplete = rolledBack || directory.hasStartedEmpty();
+        this.continuity = continuity;
+        this.storedIndexes = directory.getStoredIndexes();
+        this.restored = directory.isRestored();
+        this.incomplete = rolledBack || restored || directory.hasStartedEmpty();
         this.discardedEntry = directory.readDiscardedEntry();
         this.driver = new StateMachineDriver<>(stateMachine, log, directory, this);
         this.diskFullRetrier = new DiskFullRetrier(groupId, context.disk(), this::isInService);
@@ -101,7 +113,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                 node,
                 () -> isStorageComplete() && !context.syncMonitor().isHung(),
                 this::getStorageState,
-                historyGuard);
+                historyGuard,
+                continuity.isContinuous());
         this.storedEntries = new StoredEntries(log, this);
         this.executor = new GroupExecutor(groupId);
         this.replicationPacer = new ReplicationPacer(node, executor, context.heartbeats());
@@ -118,7 +131,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     /** Loads the checkpoint and the log; on failure the replica is out of service. Blocks. */
     void start(List<NodeAddress> initialVoters) {
         // A replica that is known to have lost data must not found the group again.
-        List<NodeAddress> voters = rolledBack ? List.of() : initialVoters;
+        List<NodeAddress> voters = rolledBack || restored ? List.of() : initialVoters;
         WalLogManager logManager = new WalLogManager(
                 log, storedEntries, context.logWriter(), executor, this, replicationPacer, node::getCommitIndex);
         try {
@@ -188,7 +201,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                 lacksEntries,
                 lacksEntries ? discardedEntry : LogPosition.EMPTY,
                 directory.getCommitHistory().getLastEntry().max(findStateEntry()),
-                !rolledBack && incomplete);
+                restored || (!rolledBack && incomplete),
+                storedIndexes.getIndexes());
     }
 
     /** Returns a lower bound on the position of the last command that the state machine contains. */
@@ -224,7 +238,14 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                 && !node.getLastEntry().isAtLeast(directory.getCommitHistory().getLastEntry());
         return isDamaged() || logLacksCommittedEntry
                 ? Optional.of("it has lost log entries, and no leader supplies them")
-                : elector.findFenceObstacle();
+                : elector.findFenceObstacle().or(this::findRestoreObstacle);
+    }
+
+    private Optional<String> findRestoreObstacle() {
+        return restored && isSoleVoter()
+                ? Optional.of("its data directory is a copy that lacks later writes, and no other replica supplies them;"
+                        + " put the original back, or see `cluster force-recover`")
+                : Optional.empty();
     }
 
     /** Returns the latest checkpoint, whose files stay until it is closed, or null if there is no readable one. Blocks. */
@@ -248,7 +269,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     }
 
     private boolean isStorageComplete() {
-        return !isStateAheadOfLog() && !(rolledBack && isSoleVoter());
+        return !isStateAheadOfLog() && !((rolledBack || restored) && isSoleVoter());
     }
 
     private boolean isSoleVoter() {
@@ -316,7 +337,35 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         if (incomplete && !isFenced() && clearingMarkers.compareAndSet(false, true)) {
             Workers.runBlocking(this::clearLossMarkers);
         }
+        if (!continuityRecorded
+                && !incomplete
+                && !isFenced()
+                && log.getTerm() >= elector.getFence().getTermFloor()) {
+            continuityRecorded = true;
+            Workers.runBlocking(this::recordContinuity);
+        }
+        if (++tickCount % STORED_INDEX_INTERVAL_TICKS == 0) {
+            if (servingNow != null) {
+                servingNow.distributeStoredIndexes(storedIndexes);
+            }
+            if (writingIndexes.compareAndSet(false, true)) {
+                Workers.runBlocking(() -> {
+                    storedIndexes.writeIndexes(this::isInService);
+                    writingIndexes.set(false);
+                });
+            }
+        }
         return current;
+    }
+
+    private void recordContinuity() {
+        try {
+            // The entries and the term that lifted the fence must be durable first.
+            node.getLogManager().getLastLogId(true);
+            continuity.recordLiftedFence(this::isInService);
+        } catch (IllegalStateException e) {
+            fail(RecoveryAction.RESTART, e);
+        }
     }
 
     /**
@@ -346,6 +395,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                     directory.clearLossMarkers();
                     incomplete = false;
                     rolledBack = false;
+                    restored = false;
                 }
             }
         } catch (IOException | IllegalStateException e) {
@@ -472,7 +522,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         LOG.warn("Forcing the recovery of group {} from its entry {}", node.getGroupId(), node.getLastEntry());
         clearLossMarkers();
         long appliedTerm = directory.getCommitHistory().getLastEntry().term();
-        directory.getCommitHistory().clearEntries();
+        directory.clearPositions();
         long term =
                 voteStorage.startEpochAfter(Math.max(elector.getHighestTerm(), Math.max(log.getTerm(), appliedTerm)));
         node.stepDownTo(term, "forced recovery");

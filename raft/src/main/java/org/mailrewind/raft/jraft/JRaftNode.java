@@ -29,6 +29,7 @@ import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.DurableFiles;
 import org.mailrewind.raft.wal.LogWriter;
+import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.raft.wal.WriteAheadLog;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
@@ -66,17 +67,19 @@ public final class JRaftNode implements RaftNode {
      */
     public static JRaftNode open(RaftSettings settings, RpcServer server, RpcClient client, MeterRegistry registry)
             throws IOException {
-        return open(settings, server, client, registry, settings.directory().toFile()::getUsableSpace);
+        return open(settings, server, client, registry, settings.directory().toFile()::getUsableSpace, RuntimeRecord.createInSharedMemory(server.getAddress()));
     }
 
     static JRaftNode open(
-            RaftSettings settings, RpcServer server, RpcClient client, MeterRegistry registry, LongSupplier freeBytes)
+            RaftSettings settings, RpcServer server, RpcClient client, MeterRegistry registry, LongSupplier freeBytes, RuntimeRecord runtimeRecord)
             throws IOException {
         Path groupsDirectory = settings.directory().resolve("groups");
         DurableFiles.createDirectories(groupsDirectory);
         WriteAheadLog log = WriteAheadLog.open(
                 settings.directory().resolve("log"),
                 settings.getSegmentBytes(),
+                runtimeRecord,
+                () -> markAllRestored(groupsDirectory),
                 (description, lostEntries) -> markAllRolledBack(groupsDirectory, description, lostEntries),
                 registry);
         LogWriter logWriter = new LogWriter(log);
@@ -87,6 +90,7 @@ public final class JRaftNode implements RaftNode {
                 client,
                 new HeartbeatSender(server.getAddress(), client),
                 logWriter,
+                runtimeRecord,
                 disk,
                 new SyncMonitor(logWriter, settings.electionTimeout()),
                 new DownloadLimiter(disk),
@@ -105,6 +109,8 @@ public final class JRaftNode implements RaftNode {
                 () -> node.maintainLog(node::reclaimSegments), 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         node.maintenanceThread.scheduleWithFixedDelay(
                 log::persistSyncedPosition, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        node.maintenanceThread.scheduleWithFixedDelay(
+                runtimeRecord::refreshTime, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         long expiryMillis = settings.checkpointInterval().toMillis();
         node.maintenanceThread.scheduleWithFixedDelay(
                 () -> node.maintainLog(node::expireSegments), expiryMillis, expiryMillis, TimeUnit.MILLISECONDS);
@@ -117,6 +123,13 @@ public final class JRaftNode implements RaftNode {
         for (String groupId : listGroupDirectories(groupsDirectory)) {
             new GroupDirectory(groupsDirectory.resolve(groupId))
                     .markRolledBack(lostEntries.getOrDefault(groupId, LogPosition.EMPTY));
+        }
+    }
+
+    private static void markAllRestored(Path groupsDirectory) throws IOException {
+        LOG.warn("The data directory is a copy that lacks later writes. The replicas will catch up from their peers.");
+        for (String groupId : listGroupDirectories(groupsDirectory)) {
+            new GroupDirectory(groupsDirectory.resolve(groupId)).markRestored();
         }
     }
 
@@ -237,6 +250,7 @@ public final class JRaftNode implements RaftNode {
     public void deleteGroup(String groupId) throws IOException {
         GroupDirectory directory = getDirectory(groupId);
         stopGroup(groupId);
+        context.runtimeRecord().clearUnfenced(groupId);
         try {
             runToCompletion(List.of(() -> deleteLog(groupId)));
         } catch (CompletionException e) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.proto.HeartbeatRequest;
 import org.mailrewind.raft.proto.HeartbeatResponse;
+import org.mailrewind.raft.proto.IndexesByNode;
 import org.mailrewind.rpc.NodeAddress;
 
 /**
@@ -67,6 +68,8 @@ final class Leadership {
     private final long term;
     private final HeartbeatRequest.Group heartbeat;
     private final Map<NodeAddress, FollowerState> followers = new ConcurrentHashMap<>();
+    private final Map<NodeAddress, Long> storedIndexes = new ConcurrentHashMap<>();
+    private final Map<NodeAddress, IndexesByNode> unsentIndexes = new ConcurrentHashMap<>();
     private final Deque<Round> unconfirmedRounds = new ArrayDeque<>();
     private final Deque<Round> unappliedRounds = new ArrayDeque<>();
 
@@ -101,12 +104,31 @@ final class Leadership {
                         || follower.lastLogIndex() + 1 < node.getLogManager().getFirstLogIndex());
         boolean catchingUp = behind || !node.getMembership().listAllVoters().contains(peer);
         boolean requiresEntries = requiresEntriesOn(peer);
-        return catchingUp || requiresEntries
+        HeartbeatRequest.Group group = catchingUp || requiresEntries
                 ? heartbeat.toBuilder()
                         .setCatchingUp(catchingUp)
                         .setRequiresEntries(requiresEntries)
                         .build()
                 : heartbeat;
+        IndexesByNode indexes = unsentIndexes.remove(peer);
+        return indexes == null
+                ? group
+                : group.toBuilder().setStoredIndexes(indexes).build();
+    }
+
+    /** Merges what the replicas have reported into {@code known}, and sends the result with the next heartbeats. */
+    void distributeStoredIndexes(StoredIndexes known) {
+        recordStoredIndex(context.address(), node.getLogManager().getStoredIndex());
+        List<NodeAddress> members = node.getMembership().listReplicas();
+        storedIndexes.keySet().retainAll(members);
+        known.mergeIndexes(members, storedIndexes);
+        excludeSelf(members).forEach(peer -> unsentIndexes.put(peer, known.getIndexes()));
+    }
+
+    private void recordStoredIndex(NodeAddress replica, long index) {
+        if (index > 0) {
+            storedIndexes.put(replica, index);
+        }
     }
 
     /** A critical disk is asked only for what lets this leader start to serve, or gain a voter with space. */
@@ -257,6 +279,9 @@ final class Leadership {
         if (response.getTerm() > term && node.getTerm() == term) {
             Workers.runBlocking(() -> node.stepDownTo(term, peer + " has seen a later term"));
         } else if (response.getAcknowledged()) {
+            if (!response.getFenced()) {
+                recordStoredIndex(peer, response.getStoredIndex());
+            }
             long lagEntries = Math.max(0, node.getLastIndex() - response.getLastLogIndex());
             followers.compute(peer, (_, old) -> {
                 long acknowledgedRound = old == null ? round : Math.max(round, old.acknowledgedRound());

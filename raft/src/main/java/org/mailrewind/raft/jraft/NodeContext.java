@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.mailrewind.raft.RaftSettings;
 import org.mailrewind.raft.wal.LogWriter;
+import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 
@@ -18,6 +19,7 @@ record NodeContext(
         RpcClient client,
         HeartbeatSender heartbeats,
         LogWriter logWriter,
+        RuntimeRecord runtimeRecord,
         DiskMonitor disk,
         SyncMonitor syncMonitor,
         DownloadLimiter downloadLimiter,

@@ -128,7 +128,7 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
         stateMachine.keepDiscardedState();
         directory.clearLossMarkers();
         discardAll(LogPosition.EMPTY);
-        directory.getCommitHistory().clearEntries();
+        directory.clearPositions();
         log.storeVote(0, "");
         directory.clearConflictingMarker();
     }

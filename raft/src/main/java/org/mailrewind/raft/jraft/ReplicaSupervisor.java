@@ -42,6 +42,7 @@ final class ReplicaSupervisor<A, R> {
     private final GroupLog log;
     private final GroupDirectory directory;
     private final ReplicaStorage storage;
+    private final Continuity continuity;
     private final AtomicReference<@Nullable RecoveryAction> neededAction = new AtomicReference<>();
     private final AtomicBoolean restartScheduled = new AtomicBoolean();
     private final AtomicBoolean verifying = new AtomicBoolean();
@@ -76,6 +77,7 @@ final class ReplicaSupervisor<A, R> {
         this.log = log;
         this.directory = directory;
         this.storage = new ReplicaStorage(stateMachine, log, directory);
+        this.continuity = new Continuity(context.runtimeRecord(), groupId);
     }
 
     /** Returns the current incarnation, unless it has failed or stopped. */
@@ -234,8 +236,13 @@ final class ReplicaSupervisor<A, R> {
             if (storage.isEmpty()) {
                 directory.markStartedEmpty();
             }
+            if (directory.isRestored()
+                    || ((directory.isRolledBack() || directory.hasStartedEmpty())
+                            && directory.readDiscardedEntry().index() == 0)) {
+                continuity.recordLoss();
+            }
             Incarnation<A, R> next =
-                    new Incarnation<>(context, groupId, log, directory, stateMachine, this::recordFailure);
+                    new Incarnation<>(context, groupId, log, directory, continuity, stateMachine, this::recordFailure);
             next.start(initialVoters);
             if (next.isInService()) {
                 lastMembership = next.node.getMembership();
@@ -262,7 +269,7 @@ final class ReplicaSupervisor<A, R> {
             current.stop();
             finalCommit = current.findFinalCommit().orElse(null);
             incarnation = null;
-            directory.getCommitHistory().closeFile();
+            directory.closePositionFiles();
         }
     }
 
@@ -295,6 +302,7 @@ final class ReplicaSupervisor<A, R> {
         if (pending != null && pending.isProven()) {
             // If the repair fails, the next attempt needs a new proof.
             pendingDiscard = null;
+            continuity.recordDiscard();
             pending.discardData();
         } else if (!repairLocally(action == null ? RecoveryAction.RESTART : action, action == null)) {
             return false;
@@ -324,6 +332,7 @@ final class ReplicaSupervisor<A, R> {
                 }
                 case REBUILD_FROM_PEERS -> throw new Checkpoint.DamagedException(failureReason, null);
                 case KEEP_CONFLICTING_HISTORY, ADOPT_NEW_HISTORY -> {
+                    continuity.recordLoss();
                     LogPosition lastEntry = storage.getLastEntry();
                     if (action == RecoveryAction.KEEP_CONFLICTING_HISTORY && lastEntry.index() > 0) {
                         conflictingEntry = lastEntry;
@@ -440,6 +449,7 @@ final class ReplicaSupervisor<A, R> {
         LOG.warn("Salvaging the damaged data of group {} on {}", groupId, context.address());
         try {
             stopIncarnation();
+            continuity.recordLoss();
             storage.salvage(context.address());
             pendingDiscard = null;
             neededAction.set(null);

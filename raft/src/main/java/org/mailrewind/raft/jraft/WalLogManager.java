@@ -63,6 +63,7 @@ final class WalLogManager implements LogManager {
     private ConfigurationManager configurations = new ConfigurationManager();
     private volatile long firstIndex;
     private volatile long lastIndex;
+    private volatile long durableIndex;
     private LogId checkpointId = new LogId(0, 0);
     private long appliedIndex;
     private long replicatedIndex;
@@ -186,6 +187,11 @@ final class WalLogManager implements LogManager {
         if (status.isOk()) {
             synchronized (this) {
                 tail.markDurable(entries);
+                LogId lastId = entries.isEmpty() ? null : entries.getLast().getId();
+                // A later truncation may have removed it.
+                if (lastId != null && getTerm(lastId.getIndex()) == lastId.getTerm()) {
+                    durableIndex = lastId.getIndex();
+                }
                 tail.evict(appliedIndex, replicatedIndex);
             }
         }
@@ -223,9 +229,16 @@ final class WalLogManager implements LogManager {
 
     private void truncateSuffix(long lastIndexKept) {
         lastIndex = lastIndexKept;
+        durableIndex = Math.min(durableIndex, lastIndexKept);
         tail.truncateSuffix(lastIndexKept);
         configurations.truncateSuffix(lastIndexKept);
         submit(() -> log.truncateSuffix(lastIndexKept), _ -> {});
+    }
+
+    /** Returns a lower bound on the last index that is both committed and synced. */
+    long getStoredIndex() {
+        long committedIndex = commitIndex.getAsLong();
+        return Math.min(committedIndex, durableIndex);
     }
 
     /** Returns the last index that the latest durable checkpoint includes, or 0. */
@@ -253,6 +266,7 @@ final class WalLogManager implements LogManager {
         if (!stopped) {
             firstIndex = nextIndex;
             lastIndex = nextIndex - 1;
+            durableIndex = Math.min(durableIndex, lastIndex);
             tail.truncateSuffix(0);
             configurations.truncatePrefix(nextIndex);
             configurations.truncateSuffix(nextIndex - 1);

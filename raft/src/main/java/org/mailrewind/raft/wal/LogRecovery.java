@@ -25,6 +25,11 @@ final class LogRecovery {
     final Deque<Segment> segments = new ArrayDeque<>();
     final Map<String, GroupIndex> groups = new HashMap<>();
 
+    /** The highest position that the segments or the synced position show. */
+    SyncedPosition logEnd = new SyncedPosition(0, 0);
+    /** Whether synced records were lost. */
+    boolean damaged;
+
     private enum Ending {
         SEALED,
         TORN,
@@ -47,9 +52,11 @@ final class LogRecovery {
         while (ending == Ending.SEALED && sequences.contains(sequence + 1)) {
             ending = readSegment(++sequence);
         }
-        if (ending == Ending.DAMAGED
+        logEnd = synced.isAfter(sequence, endOffset) ? synced : new SyncedPosition(sequence, endOffset);
+        damaged = ending == Ending.DAMAGED
                 || (!sequences.isEmpty() && sequence != sequences.getLast())
-                || synced.isAfter(sequence, endOffset)) {
+                || synced.isAfter(sequence, endOffset);
+        if (damaged) {
             damageListener.onDamage(
                     files.getPath(sequence) + " is damaged or lacks its successor, at offset " + endOffset,
                     findLostEntries(sequences, sequence));

@@ -4,17 +4,22 @@ import java.nio.ByteBuffer;
 
 /** The end of the durable records: {@code offset} in the segment {@code sequence}. */
 record SyncedPosition(long sequence, int offset) {
+    static final int SIZE_BYTES = Long.BYTES + Integer.BYTES;
+
+    static SyncedPosition decode(ByteBuffer input) {
+        return new SyncedPosition(input.getLong(), input.getInt());
+    }
+
+    ByteBuffer encode(ByteBuffer output) {
+        return output.putLong(sequence).putInt(offset);
+    }
+
     static SyncedPosition readFrom(PositionFile file) {
-        return file.readContent()
-                .map(content -> new SyncedPosition(content.getLong(), content.getInt()))
-                .orElse(new SyncedPosition(0, 0));
+        return file.readContent().map(SyncedPosition::decode).orElse(new SyncedPosition(0, 0));
     }
 
     void writeTo(PositionFile file) {
-        file.writeContent(ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
-                .putLong(sequence)
-                .putInt(offset)
-                .array());
+        file.writeContent(encode(ByteBuffer.allocate(SIZE_BYTES)).array());
     }
 
     boolean isAfter(long otherSequence, int otherOffset) {

@@ -49,6 +49,7 @@ public final class WriteAheadLog implements Closeable {
 
     private final SegmentFiles files;
     private final PositionFile syncedFile;
+    private final RuntimeRecord runtimeRecord;
     private final int segmentBytes;
     private final Timer syncTimer;
     private final Map<String, GroupIndex> groups;
@@ -70,10 +71,12 @@ public final class WriteAheadLog implements Closeable {
     private WriteAheadLog(
             SegmentFiles files,
             PositionFile syncedFile,
+            RuntimeRecord runtimeRecord,
             int segmentBytes,
             LogRecovery recovery,
             MeterRegistry registry) {
         this.syncedFile = syncedFile;
+        this.runtimeRecord = runtimeRecord;
         this.files = files;
         this.segmentBytes = segmentBytes;
         this.groups = new ConcurrentHashMap<>(recovery.groups);
@@ -86,15 +89,24 @@ public final class WriteAheadLog implements Closeable {
         }
     }
 
-    /** Recovers the log in {@code directory}, or creates it. */
+    /** Recovers the log in {@code directory}, or creates it. Closing the log closes {@code runtimeRecord}. */
     public static WriteAheadLog open(
-            Path directory, int segmentBytes, DamageListener damageListener, MeterRegistry registry)
+            Path directory,
+            int segmentBytes,
+            RuntimeRecord runtimeRecord,
+            RuntimeRecord.RestoreListener restoreListener,
+            DamageListener damageListener,
+            MeterRegistry registry)
             throws IOException {
         SegmentFiles files = new SegmentFiles(directory, segmentBytes);
         LogRecovery recovery = new LogRecovery(files, damageListener);
         PositionFile syncedFile = new PositionFile(directory.resolve("synced"));
         recovery.run(SyncedPosition.readFrom(syncedFile));
-        WriteAheadLog log = new WriteAheadLog(files, syncedFile, segmentBytes, recovery, registry);
+        boolean intact = !recovery.damaged
+                && recovery.groups.values().stream()
+                        .allMatch(group -> group.getLastContiguousIndex() == group.getLastIndex());
+        runtimeRecord.attachLog(directory, recovery.logEnd, intact, restoreListener);
+        WriteAheadLog log = new WriteAheadLog(files, syncedFile, runtimeRecord, segmentBytes, recovery, registry);
         files.fillSpare();
         log.lock.lock();
         try {
@@ -217,7 +229,7 @@ public final class WriteAheadLog implements Closeable {
         segments.add(segment);
         writtenOffset = Segment.HEADER_BYTES;
         syncedOffset = Segment.HEADER_BYTES;
-        new SyncedPosition(segment.sequence, syncedOffset).writeTo(syncedFile);
+        recordSyncedPosition(new SyncedPosition(segment.sequence, syncedOffset));
         for (GroupIndex index : groups.values()) {
             append(index.createStateRecord());
         }
@@ -300,13 +312,18 @@ public final class WriteAheadLog implements Closeable {
             long startNanos = System.nanoTime();
             segment.sync();
             syncTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-            new SyncedPosition(segment.sequence, endOffset).writeTo(syncedFile);
+            recordSyncedPosition(new SyncedPosition(segment.sequence, endOffset));
             return null;
         } catch (IOException e) {
             return e;
         } finally {
             lock.lock();
         }
+    }
+
+    private void recordSyncedPosition(SyncedPosition position) {
+        runtimeRecord.recordPosition(position);
+        position.writeTo(syncedFile);
     }
 
     private IOException recordFailure(IOException cause) {
@@ -425,5 +442,6 @@ public final class WriteAheadLog implements Closeable {
             segment.close();
         }
         syncedFile.close();
+        runtimeRecord.close();
     }
 }

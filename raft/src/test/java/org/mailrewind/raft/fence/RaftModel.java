@@ -3,6 +3,7 @@ package org.mailrewind.raft.fence;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,8 +16,14 @@ import org.mailrewind.rpc.NodeAddress;
  * reports) for any number of steps, which covers delayed responses. Replica 2 is the one that can be demoted.
  *
  * @param maxRestartCount bounds restarts and damage together
+ * @param continuity whether a replica that has been unfenced stays continuous after a discard, and after a restart from
+ *     its current disk
  */
-record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount) {
+record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount, boolean continuity) {
+    RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount) {
+        this(scenario, rule, maxTerm, maxRestartCount, false);
+    }
+
     enum Scenario {
         /** A fixed configuration, and restarts from a current, old or empty disk. */
         RESTORED_DISK,
@@ -37,7 +44,8 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
         NO_TERM_FLOOR,
         DISCARD_FOR_ANY_PEER,
         NO_DISCARDED_POSITION,
-        NO_COMMITTED_POSITION
+        NO_COMMITTED_POSITION,
+        ANY_DISK_IS_CONTINUOUS
     }
 
     private static final List<NodeAddress> VOTERS = IntStream.rangeClosed(1, 3)
@@ -256,10 +264,16 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
         }
     }
 
+    private RecoveryFence raiseFence(Replica replica) {
+        RecoveryFence fence = replica.fence();
+        boolean reachedFloors = fence.lifted() && replica.disk().term() >= fence.getTermFloor();
+        return RecoveryFence.raise(fence.self(), continuity && (fence.continuous() || reachedFloors));
+    }
+
     private void damageData(State state, int id, List<State> successors) {
         Replica replica = state.get(id);
         if (state.restartCount() < maxRestartCount && !replica.disk().log().isEmpty()) {
-            Step step = new Step(state).set(id, replica.disk(), Role.DAMAGED, RecoveryFence.raise(VOTERS.get(id)));
+            Step step = new Step(state).set(id, replica.disk(), Role.DAMAGED, raiseFence(replica));
             step.restartCount++;
             successors.add(step.finish());
         }
@@ -284,7 +298,7 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
                         id,
                         disk.withLog(List.of()).withDiscardedEntry(discarded),
                         Role.FOLLOWER,
-                        RecoveryFence.raise(VOTERS.get(id)));
+                        state.get(id).fence());
         if (isPrefix(state.committed(), disk.log())
                 && peerIds.stream()
                         .map(state::get)
@@ -390,8 +404,10 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
             return;
         }
         Disk current = state.get(id).disk();
-        RecoveryFence fence = RecoveryFence.raise(VOTERS.get(id));
         for (Disk disk : id == UNRELIABLE ? List.of(current, state.backup(), EMPTY_DISK) : List.of(current)) {
+            RecoveryFence fence = disk.equals(current) || rule == Rule.ANY_DISK_IS_CONTINUOUS
+                    ? raiseFence(state.get(id))
+                    : RecoveryFence.raise(VOTERS.get(id));
             Step step = new Step(state).set(id, disk, Role.FOLLOWER, rule == Rule.NO_FENCE ? fence.override() : fence);
             step.restartCount++;
             if (step.restartCount == maxRestartCount) {
@@ -420,7 +436,9 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount)
                 reported.discardedEntry(),
                 reported.committedEntry(),
                 reported.startedEmpty(),
-                reported.hosts());
+                reported.hosts(),
+                continuity && state.get(peer).fence().lifted(),
+                Map.of());
         RecoveryFence fence = replica.fence().withReport(VOTERS.get(peer), report, createReport(replica.disk()));
         if (rule == Rule.ONE_REPORT_SUFFICES) {
             int thirdId = 3 - id - peer;

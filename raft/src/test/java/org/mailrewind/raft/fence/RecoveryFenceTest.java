@@ -96,6 +96,19 @@ class RecoveryFenceTest {
                 .matches(violation -> violation.isEmpty() == expectedSafe);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "RESTORED_DISK, COMPLETE, true",
+        "RESTORED_DISK, ANY_DISK_IS_CONTINUOUS, false",
+        "DAMAGE_AND_DEMOTION, COMPLETE, true",
+        "DAMAGE_AND_DEMOTION, NO_DISCARDED_POSITION, false"
+    })
+    void continuousReplicaNeedsOnlyAMajority(Scenario scenario, Rule rule, boolean expectedSafe) {
+        Exploration exploration = explore(new RaftModel(scenario, rule, 2, MAX_RESTART_COUNT, true));
+        System.out.println(rule + " with continuity in " + scenario + " " + exploration);
+        assertThat(exploration.violation().isEmpty()).as("%s", exploration).isEqualTo(expectedSafe);
+    }
+
     @Test
     void resumingFromAnIntactMajorityIsSafe() {
         Exploration exploration = explore(new RaftModel(

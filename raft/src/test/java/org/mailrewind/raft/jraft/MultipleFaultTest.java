@@ -134,6 +134,25 @@ class MultipleFaultTest {
         assertThat(second.state.copyValues()).containsExactly("old", "acknowledged");
     }
 
+    @ParameterizedTest(name = "the damaged replica leads: {0}")
+    @ValueSource(booleans = {false, true})
+    void damagedReplicaIsRebuiltWhileAnotherVoterIsDown(boolean leads) throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        Node leader = cluster.waitForLeader();
+        Node damaged = leads ? leader : cluster.listOthers(leader).getFirst();
+        damaged.waitUntilContinuous();
+        damaged.group.writeCheckpoint().join();
+        damageFile(damaged.findFile("state.values"), "old");
+        cluster.listOthers(leader).getLast().kill();
+        cluster.append("acknowledged");
+        cluster.waitForValues("old", "acknowledged");
+
+        damaged.group.reportCorruption(new IOException("a read failed"));
+        cluster.append("new");
+        cluster.waitForValues("old", "acknowledged", "new");
+        assertThat(damaged.state.resetCount).hasPositiveValue();
+    }
+
     @Test
     void majorityResumesFromItsMostCurrentLog() throws IOException {
         startCluster(TestCluster.NO_DEMOTION);
@@ -154,7 +173,7 @@ class MultipleFaultTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"rolled-back", "started-empty"})
+    @ValueSource(strings = {"rolled-back", "started-empty", "restored"})
     void replicaWithAMarkerIsNoPartOfAMajority(String marker) throws IOException {
         startCluster(TestCluster.NO_DEMOTION);
         cluster.nodes.forEach(Node::kill);
@@ -164,7 +183,7 @@ class MultipleFaultTest {
         waitForReports(third);
 
         assertThat(first.group.resumeFromMajority().orElseThrow()).contains("no intact majority");
-        assertThat(second.group.resumeFromMajority()).hasValue("it is empty or has lost data");
+        assertThat(second.group.resumeFromMajority()).hasValue("it is empty, has lost data or was restored from a copy");
         assertNoLeader(List.of(first, second));
     }
 

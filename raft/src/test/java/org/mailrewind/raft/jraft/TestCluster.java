@@ -21,6 +21,7 @@ import org.apache.commons.io.FileUtils;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftSettings;
+import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
@@ -161,6 +162,9 @@ final class TestCluster implements AutoCloseable {
         /** The placement that this node knows at its next start. */
         List<Node> hosts = List.of();
 
+        /** Unless set, each start is like the first after a boot of the machine. */
+        boolean keepsRuntimeRecord;
+
         String installationId = "installation";
         int logBytes = LOG_BYTES;
         Duration electionTimeout = Duration.ofMillis(500);
@@ -174,6 +178,17 @@ final class TestCluster implements AutoCloseable {
         private Node(NodeAddress address) {
             this.address = address;
             this.directory = root.resolve("replica-" + address.port());
+        }
+
+        Path getRuntimeDirectory() {
+            return root.resolve("runtime-" + address.port());
+        }
+
+        /** Waits until the runtime record shows that the replica is unfenced. */
+        void waitUntilContinuous() {
+            waitUntil(
+                    "the runtime record of " + address,
+                    () -> Files.exists(getRuntimeDirectory().resolve(address + "/unfenced/" + GROUP)));
         }
 
         boolean isRunning() {
@@ -197,8 +212,13 @@ final class TestCluster implements AutoCloseable {
             state = initialState;
             server = network.newServer(address);
             client = network.newClient(address);
+            Path runtimeDirectory = getRuntimeDirectory();
+            if (!keepsRuntimeRecord) {
+                FileUtils.deleteDirectory(runtimeDirectory.toFile());
+            }
+            Files.createDirectories(runtimeDirectory);
             raft = JRaftNode.open(
-                    settings, server, client, new SimpleMeterRegistry(), () -> freeBytes - usedBytes.getAsLong());
+                    settings, server, client, new SimpleMeterRegistry(), () -> freeBytes - usedBytes.getAsLong(), new RuntimeRecord(runtimeDirectory, address));
             raft.setInstallationId(installationId);
             raft.setHosts(GROUP, listAddresses(hosts));
             group = raft.startGroup(GROUP, initialVoters.contains(address) ? initialVoters : List.of(), state);
@@ -218,6 +238,18 @@ final class TestCluster implements AutoCloseable {
             server.close();
             client.close();
             raft = null;
+        }
+
+        /** Returns a copy of the directory, for {@link #restoreDisk}. */
+        Path copyDisk() throws IOException {
+            Path copy = Files.createTempDirectory(root, "backup");
+            FileUtils.copyDirectory(directory.toFile(), copy.toFile());
+            return copy;
+        }
+
+        void restoreDisk(Path copy) throws IOException {
+            wipeDisk();
+            Files.move(copy, directory);
         }
 
         void wipeDisk() throws IOException {

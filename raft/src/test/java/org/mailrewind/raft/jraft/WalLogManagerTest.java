@@ -26,7 +26,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.raft.wal.LogWriter;
+import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.raft.wal.WriteAheadLog;
+import org.mailrewind.rpc.NodeAddress;
 
 class WalLogManagerTest implements WalLogManager.Listener {
     static {
@@ -47,7 +49,7 @@ class WalLogManagerTest implements WalLogManager.Listener {
 
     @BeforeEach
     void openManager() throws IOException {
-        log = WriteAheadLog.open(directory, 64 << 10, (_, _) -> {}, registry);
+        log = WriteAheadLog.open(directory, 64 << 10, new RuntimeRecord(null, new NodeAddress("node", 1)), () -> {}, (_, _) -> {}, registry);
         writer = new LogWriter(log);
         GroupLog group = log.openGroup("group");
         RecoveryAction.Trigger trigger = (repair, _) -> repairs.add(repair);

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.rpc.NodeAddress;
 
 class WriteAheadLogTest {
     private static final int SEGMENT_BYTES = 8 << 10;
@@ -41,6 +42,8 @@ class WriteAheadLogTest {
         log = WriteAheadLog.open(
                 directory,
                 SEGMENT_BYTES,
+                new RuntimeRecord(null, new NodeAddress("node", 1)),
+                () -> {},
                 (description, _) -> damageReports.add(description),
                 new SimpleMeterRegistry());
     }
