@@ -111,6 +111,8 @@ public final class JRaftNode implements RaftNode {
                 log::persistSyncedPosition, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         node.maintenanceThread.scheduleWithFixedDelay(
                 runtimeRecord::refreshTime, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        node.maintenanceThread.scheduleWithFixedDelay(
+                new LogRepairer(log)::repairIfDue, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         long expiryMillis = settings.checkpointInterval().toMillis();
         node.maintenanceThread.scheduleWithFixedDelay(
                 () -> node.maintainLog(node::expireSegments), expiryMillis, expiryMillis, TimeUnit.MILLISECONDS);

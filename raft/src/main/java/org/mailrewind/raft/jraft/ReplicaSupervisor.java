@@ -149,6 +149,9 @@ final class ReplicaSupervisor<A, R> {
         if (hasConflictingHistory() && !stopped) {
             return Optional.of(CONFLICT_DESCRIPTION);
         }
+        if (log.hasFailed() && !stopped) {
+            return Optional.of(WriteAheadLog.FAILURE_DESCRIPTION);
+        }
         String suffix = pendingDiscard == null
                 ? ""
                 : "; the damaged data is kept until another replica proves an intact copy that is as current";
@@ -187,9 +190,9 @@ final class ReplicaSupervisor<A, R> {
     /** Returns the leadership that needs a heartbeat, if any. Called by one thread. */
     @Nullable
     Leadership onTick() {
-        // A restart would succeed, and the replica would look healthy until its next write.
-        if (log.hasFailed() && neededAction.get() != RecoveryAction.HALT) {
-            fail(RecoveryAction.HALT, new HaltException(WriteAheadLog.FAILURE_DESCRIPTION));
+        // An idle replica would look healthy until its next write.
+        if (log.hasFailed() && neededAction.get() == null) {
+            fail(RecoveryAction.RESTART, new IOException(WriteAheadLog.FAILURE_DESCRIPTION));
         }
         Incarnation<A, R> running = getRunning();
         ticksInState++;
@@ -230,6 +233,10 @@ final class ReplicaSupervisor<A, R> {
             LogPosition lastEntry =
                     previous != null && fence != null && fence.lifted() ? previous.node.getLastEntry() : null;
             stopIncarnation();
+            if (!stopped && log.hasFailed()) {
+                recordFailure(RecoveryAction.RESTART, new IOException(WriteAheadLog.FAILURE_DESCRIPTION));
+                return;
+            }
             if (stopped || !repairStorage()) {
                 return;
             }

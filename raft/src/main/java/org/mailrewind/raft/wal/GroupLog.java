@@ -21,7 +21,7 @@ public final class GroupLog {
         this.index = index;
     }
 
-    /** Returns whether a write or sync of any group has failed, so that all later ones will. Does not block. */
+    /** Returns whether a write or sync of any group has failed, so that later ones will until its repair. Does not block. */
     public boolean hasFailed() {
         return log.hasFailed();
     }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +26,14 @@ import org.mailrewind.raft.wal.GroupIndex.Location;
  *
  * <p>Entries come from the {@link LogWriter}, votes from any thread. A writer that finds no sync in progress writes
  * and syncs the records of all waiting writers. After a failed write or sync the state of the file is unknown, so every
- * later write fails until the process restarts. A full disk is not such a failure, because it shows before a segment is
+ * later write fails until {@link #repairTail} succeeds. A full disk is not such a failure, because it shows before a segment is
  * started.
  *
  * <p>Callers must not be interrupted, since an interrupt closes the shared file channel.
  */
 public final class WriteAheadLog implements Closeable {
     public static final String FAILURE_DESCRIPTION =
-            "the write-ahead log is unusable; check the disk and restart the node";
+            "a write or sync of the Raft log has failed, and is being retried; check the disk";
 
     private static final int BUFFER_BYTES = 1 << 20;
     /** Entries are copied out of the oldest segment once the log exceeds twice its live size plus this many. */
@@ -47,6 +48,8 @@ public final class WriteAheadLog implements Closeable {
         void onDamage(String description, Map<String, LogPosition> lostEntries) throws IOException;
     }
 
+    private record UnsyncedWrite(int offset, ByteBuffer bytes) {}
+
     private final SegmentFiles files;
     private final PositionFile syncedFile;
     private final RuntimeRecord runtimeRecord;
@@ -59,6 +62,11 @@ public final class WriteAheadLog implements Closeable {
     private Condition currentSyncEnded = lock.newCondition();
     private Condition nextSyncEnded = lock.newCondition();
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    /** The last segment's bytes from its last successful sync on. */
+    private final Deque<UnsyncedWrite> unsyncedWrites = new ArrayDeque<>();
+    /** The last segment has its seal, and no successor yet. */
+    private boolean rolling;
+
     private int firstDataOffset;
     private int writtenOffset;
     private int syncedOffset;
@@ -143,8 +151,14 @@ public final class WriteAheadLog implements Closeable {
     /** Deletes a group durably. Its {@link GroupLog} must not be used again. */
     public void deleteGroup(String groupId) throws IOException {
         GroupIndex index = groups.remove(groupId);
-        if (index != null) {
+        if (index == null) {
+            return;
+        }
+        try {
             write(index, List.of(index.createRecord(LogRecord.Type.DELETE, 1)));
+        } catch (IOException e) {
+            groups.put(groupId, index);
+            throw e;
         }
     }
 
@@ -172,6 +186,7 @@ public final class WriteAheadLog implements Closeable {
             for (LogRecord record : records) {
                 ensureSpace(record.getSizeBytes());
                 index.apply(record, append(record));
+                checkUsable();
             }
         } finally {
             lock.unlock();
@@ -210,14 +225,49 @@ public final class WriteAheadLog implements Closeable {
     /** The caller holds the lock, and no sync is in progress. */
     private void rollSegment() throws IOException {
         files.reserveSpace();
+        rolling = true;
+        append(LogRecord.SEAL);
+        flushBuffer();
+        checkUsable();
         try {
-            append(LogRecord.SEAL);
-            flushBuffer();
-            segments.getLast().sync();
-            segments.getLast().markSealed(writtenOffset);
-            startSegment();
+            syncTail();
         } catch (IOException e) {
             throw recordFailure(e);
+        }
+    }
+
+    /** Syncs the last segment, and starts the next one if it is sealed. The caller holds the lock. */
+    private void syncTail() throws IOException {
+        segments.getLast().sync();
+        unsyncedWrites.clear();
+        if (rolling) {
+            segments.getLast().markSealed(writtenOffset);
+            startSegment();
+            rolling = false;
+        }
+    }
+
+    /**
+     * Makes a {@linkplain #hasFailed failed} log usable again, with every record that its index holds. A repeated sync
+     * alone could succeed although the kernel has dropped the failed pages, so all unsynced bytes are written again.
+     */
+    public void repairTail() throws IOException {
+        lock.lock();
+        try {
+            while (syncInProgress) {
+                currentSyncEnded.awaitUninterruptibly();
+            }
+            flushBuffer();
+            for (UnsyncedWrite write : unsyncedWrites) {
+                segments.getLast().write(write.bytes().duplicate(), write.offset());
+            }
+            if (rolling) {
+                files.reserveSpace();
+            }
+            syncTail();
+            failure = null;
+        } finally {
+            lock.unlock();
         }
     }
 
@@ -240,7 +290,8 @@ public final class WriteAheadLog implements Closeable {
         return writtenOffset + buffer.position();
     }
 
-    private Location append(LogRecord record) throws IOException {
+    /** Always adds the record to the log. The caller then checks for a failed write. */
+    private Location append(LogRecord record) {
         Segment segment = segments.getLast();
         Location location = new Location(segment, getEndOffset(), record);
         if (record.getSizeBytes() > buffer.remaining()) {
@@ -256,16 +307,20 @@ public final class WriteAheadLog implements Closeable {
         return location;
     }
 
-    private void flushBuffer() throws IOException {
+    private void flushBuffer() {
         writeToSegment(buffer);
         buffer.clear();
     }
 
-    private void writeToSegment(ByteBuffer bytes) throws IOException {
+    private void writeToSegment(ByteBuffer bytes) {
+        ByteBuffer copy = ByteBuffer.allocate(bytes.position()).put(bytes.flip());
+        unsyncedWrites.add(new UnsyncedWrite(writtenOffset, copy.flip()));
         try {
-            segments.getLast().write(bytes.flip(), writtenOffset);
+            if (failure == null) {
+                segments.getLast().write(bytes.rewind(), writtenOffset);
+            }
         } catch (IOException e) {
-            throw recordFailure(e);
+            recordFailure(e);
         }
         writtenOffset += bytes.limit();
     }
@@ -288,6 +343,7 @@ public final class WriteAheadLog implements Closeable {
 
     private void syncAppendedRecords() throws IOException {
         flushBuffer();
+        checkUsable();
         Segment segment = segments.getLast();
         int offset = writtenOffset;
         Condition coveredWriters = nextSyncEnded;
@@ -302,6 +358,7 @@ public final class WriteAheadLog implements Closeable {
         }
         syncedRecordCount = syncingRecordCount;
         syncedOffset = offset;
+        unsyncedWrites.removeIf(write -> write.offset() < offset);
         nextSyncEnded.signal(); // One of the later writers performs the next sync.
         currentSyncEnded.signalAll();
     }
@@ -333,7 +390,8 @@ public final class WriteAheadLog implements Closeable {
         return cause;
     }
 
-    boolean hasFailed() {
+    /** Returns whether a write or sync has failed since the last {@link #repairTail}. Does not block. */
+    public boolean hasFailed() {
         return failure != null;
     }
 
@@ -429,6 +487,7 @@ public final class WriteAheadLog implements Closeable {
             if (location.equals(index.find(entryIndex))) {
                 Location copy = append(record);
                 flushBuffer();
+                checkUsable();
                 index.apply(record, copy);
             }
         } finally {

@@ -320,19 +320,29 @@ class RecoveryTest {
     }
 
     @Test
-    void replicaStaysOutOfServiceAfterAFailedLogWrite() throws IOException {
+    void replicaStaysOutOfServiceUntilItsLogIsWritable() throws IOException {
         try (TestCluster cluster = startCluster(NO_DEMOTION)) {
             Node node = cluster.listOthers(cluster.waitForLeader()).getFirst();
             // The next segment cannot take this name.
-            Files.createDirectories(node.directory.resolve("log/0000000000000002.wal/obstacle"));
+            Path obstacle = node.directory.resolve("log/0000000000000002.wal");
+            Files.createDirectories(obstacle.resolve("obstacle"));
             for (int i = 0; node.group.findFailure().isEmpty(); i++) {
                 cluster.append(i + "x".repeat(10_000));
             }
-            waitUntil("the halt", () -> node.group.findFailure().orElse("").contains("restart the node"));
+            waitUntil("the failure", () -> node.group.findFailure().orElse("").contains("Raft log has failed"));
             assertThat(LeaderHandOver.waitUntil(
                             () -> node.group.getStatus().role() != GroupStatus.Role.RECOVERING, OBSERVATION_PERIOD))
                     .as("the replica has started again")
                     .isFalse();
+
+            FileUtils.deleteDirectory(obstacle.toFile());
+            cluster.append("after");
+            String[] values = cluster.waitForLeader().state.copyValues().toArray(String[]::new);
+            cluster.waitForValues(values);
+            node.kill();
+            node.start();
+            assertThat(node.group.isDamaged()).isFalse();
+            cluster.waitForValues(values);
         }
     }
 

@@ -35,13 +35,14 @@ class WriteAheadLogTest {
     Path directory;
 
     private final List<String> damageReports = new ArrayList<>();
+    private int segmentBytes = SEGMENT_BYTES;
     private WriteAheadLog log;
 
     @BeforeEach
     void openLog() throws IOException {
         log = WriteAheadLog.open(
                 directory,
-                SEGMENT_BYTES,
+                segmentBytes,
                 new RuntimeRecord(null, new NodeAddress("node", 1)),
                 () -> {},
                 (description, _) -> damageReports.add(description),
@@ -96,6 +97,23 @@ class WriteAheadLogTest {
                 }
             }
         }
+    }
+
+    @Test
+    void repairWritesTheUnsyncedRecordsAgain() throws IOException {
+        append("a", "synced");
+        // It exceeds the log's buffer, so it is in the file before any sync.
+        String large = "dropped" + "x".repeat(2 << 20);
+        log.close();
+        segmentBytes = 4 << 20;
+        openLog();
+        log.openGroup("a").append(List.of(new WalEntry(2, 1, true, StandardCharsets.UTF_8.encode(large))));
+        damageValue("dropped");
+        log.repairTail();
+        append("a", "next");
+        reopenLog();
+        assertThat(readAll("a")).containsExactly("synced", large, "next");
+        assertThat(damageReports).isEmpty();
     }
 
     @Test
