@@ -1,5 +1,9 @@
 package org.mailrewind.shard;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -8,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.mailrewind.store.kv.ChecksumScan;
 import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.kv.RangeDigest;
 import org.mailrewind.store.kv.StorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * or in old mail, is repaired while the other copies are intact. One thread at a time uses an instance.
  *
  * <p>A replica that has just started, or whose rows have been replaced, goes first, and faster: its files have been
- * through a crash, an outage or a rebuild, and the cluster counts on it as soon as it votes.
+ * through a crash, an outage or a rebuild, and the cluster counts on it as soon as it votes. It first
+ * finishes the pass that its stop interrupted, since a pass can take longer than a process runs.
  */
 final class Scrubber {
     static final Duration SLICE_INTERVAL = Duration.ofMillis(200);
@@ -26,6 +32,8 @@ final class Scrubber {
 
     /** Bounds the higher rate, because a first pass over a full disk takes days. */
     static final long START_DURATION_SLICES = Duration.ofMinutes(2).dividedBy(SLICE_INTERVAL);
+
+    static final long SAVE_INTERVAL_SLICES = Duration.ofSeconds(10).dividedBy(SLICE_INTERVAL);
 
     private static final long RETRY_DELAY_SLICES = Duration.ofMinutes(1).dividedBy(SLICE_INTERVAL);
     private static final long REPAIR_DELAY_SLICES = Duration.ofSeconds(3).dividedBy(SLICE_INTERVAL);
@@ -44,14 +52,43 @@ final class Scrubber {
     private static final class Progress {
         final Path generationDirectory;
         final long startSlice;
-        ChecksumScan scan = new ChecksumScan();
+        ChecksumScan scan;
+        /** The scan began after the first row, so a whole pass follows at once. */
+        boolean resumed;
+
         long dueSlice;
+        long savedSlice;
         boolean firstPass = true;
 
         Progress(Path generationDirectory, long startSlice) {
             this.generationDirectory = generationDirectory;
             this.startSlice = startSlice;
             dueSlice = startSlice;
+            savedSlice = startSlice;
+            RangeDigest.Start start = readPosition();
+            scan = new ChecksumScan(start);
+            resumed = !start.equals(RangeDigest.Start.FIRST);
+        }
+
+        private Path getPositionFile() {
+            return generationDirectory.resolve("scrub-position");
+        }
+
+        private RangeDigest.Start readPosition() {
+            try {
+                return RangeDigest.Start.parse(Files.readString(getPositionFile(), ISO_8859_1));
+            } catch (IOException _) {
+                return RangeDigest.Start.FIRST;
+            }
+        }
+
+        void savePosition(long slice) {
+            savedSlice = slice;
+            try {
+                Files.writeString(getPositionFile(), scan.getPosition().toString(), ISO_8859_1);
+            } catch (IOException e) {
+                LOG.debug("Cannot save the scrub's position in {}", generationDirectory, e);
+            }
         }
     }
 
@@ -87,6 +124,9 @@ final class Scrubber {
         boolean starting = progress.firstPass && slice - progress.startSlice < START_DURATION_SLICES;
         try {
             if (!progress.scan.advance(replica.getDatabase(), starting ? START_RATE_FACTOR * sliceBytes : sliceBytes)) {
+                if (slice - progress.savedSlice >= SAVE_INTERVAL_SLICES) {
+                    progress.savePosition(slice);
+                }
                 return;
             }
         } catch (StorageException e) {
@@ -103,6 +143,11 @@ final class Scrubber {
             }
         }
         progress.scan = new ChecksumScan();
+        progress.savePosition(slice);
+        if (progress.resumed) {
+            progress.resumed = false;
+            return;
+        }
         progress.firstPass = false;
         progress.dueSlice = slice + PASS_INTERVAL_SLICES;
     }

@@ -298,6 +298,9 @@ class ReplicatedShardTest {
         copyRows(nodes.getFirst(), nodes.get(1), directory.resolve("checkpoint"));
         CopyMarker marker = accessDatabase(nodes.get(1), database -> new CopyMarker(database.getGenerationDirectory()));
         assertThat(marker.isConfirmed(null)).isFalse();
+        // Release 0.2.0 wrote no marker.
+        Files.delete(marker.directory().resolve("copied"));
+        assertThat(marker.isConfirmed(null)).isFalse();
         for (Node node : nodes) {
             waitUntilServing(node);
         }

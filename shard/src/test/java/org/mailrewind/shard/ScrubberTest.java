@@ -64,6 +64,21 @@ class ScrubberTest {
     }
 
     @Test
+    void restartedScrubFinishesItsInterruptedPassFirst() throws IOException {
+        Replica replica = startReplica(120);
+        replica.damageLastRow();
+        // Two rows per slice at the start rate, so each process reads five sixths of the rows.
+        for (int startCount = 0; startCount < 2; startCount++) {
+            assertThat(replica.corrupt).isFalse();
+            Scrubber restarted = new Scrubber(replicas, 2 * BYTES_PER_SECOND / Scrubber.START_RATE_FACTOR);
+            for (long slice = 0; slice <= Scrubber.SAVE_INTERVAL_SLICES; slice++) {
+                restarted.verifyNextSlice();
+            }
+        }
+        assertThat(replica.corrupt).isTrue();
+    }
+
+    @Test
     void installedCheckpointIsVerifiedAtOnce() throws IOException {
         Replica source = startReplica(2);
         Replica rebuilt = startReplica(0);

@@ -1,5 +1,6 @@
 package org.mailrewind.store.kv;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,21 @@ public final class ChecksumScan {
     private byte[] nextKey = new byte[0];
     /** Negative while later calls must make up for a row that exceeded the budget. */
     private long remainingBytes;
+
+    public ChecksumScan() {}
+
+    /** Creates a pass that leaves out the rows before {@code start}. */
+    public ChecksumScan(RangeDigest.Start start) {
+        families.removeIf(family -> family.compareTo(start.family()) < 0);
+        nextKey = start.key().toByteArray();
+    }
+
+    /** Returns the next row to read, or the first if the pass is complete. */
+    public RangeDigest.Start getPosition() {
+        return families.isEmpty()
+                ? RangeDigest.Start.FIRST
+                : new RangeDigest.Start(families.element(), ByteString.copyFrom(nextKey));
+    }
 
     private static byte[] createLastKey() {
         byte[] key = new byte[16];

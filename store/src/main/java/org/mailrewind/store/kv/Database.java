@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Database implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
+    static final long FIRST_GENERATION_NUMBER = 1;
+
     private static final long CLOSE_TIMEOUT_SECONDS = 30;
 
     private final StorageEngine engine;
@@ -46,7 +48,7 @@ public final class Database implements AutoCloseable {
                 .filter(name -> name.matches("\\d+"))
                 .mapToLong(Long::parseLong)
                 .max()
-                .orElse(1);
+                .orElse(FIRST_GENERATION_NUMBER);
         Path current = directory.resolve(Long.toString(generationNumber));
         for (Path entry : entries) {
             if (!entry.equals(current)) {
@@ -173,9 +175,7 @@ public final class Database implements AutoCloseable {
                 sync(Files.copy(file, temporary.resolve(name)));
             }
         }
-        if (!files.isEmpty()) {
-            new CopyMarker(temporary).createFile();
-        }
+        new CopyMarker(temporary).createFile(!files.isEmpty());
         sync(temporary);
         generationNumber++;
         Path next = Files.move(temporary, directory.resolve(Long.toString(generationNumber)));

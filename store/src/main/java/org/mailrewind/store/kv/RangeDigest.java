@@ -21,6 +21,20 @@ public record RangeDigest(ByteString digest, @Nullable Start next) {
     public record Start(Family family, ByteString key) {
         public static final Start FIRST = new Start(Family.META, ByteString.EMPTY);
 
+        /** Reads the result of {@link #toString}. Any other text stands for {@link #FIRST}. */
+        public static Start parse(String text) {
+            String[] fields = text.split(":", 2);
+            try {
+                return fields.length < 2
+                        ? FIRST
+                        : new Start(
+                                Family.valueOf(fields[0]),
+                                ByteString.copyFrom(HexFormat.of().parseHex(fields[1])));
+            } catch (IllegalArgumentException _) {
+                return FIRST;
+            }
+        }
+
         @Override
         public String toString() {
             return family + ":" + HexFormat.of().formatHex(key.toByteArray());
