@@ -196,7 +196,10 @@ final class NodeMonitor {
         }
         // A report from before the last change is about another membership.
         boolean settled = leader.replica().getMembershipSettled() && leader.epoch() >= placement.getChangedEpoch();
-        return settled ? GroupCondition.SETTLED : GroupCondition.CHANGING;
+        if (!settled) {
+            return GroupCondition.CHANGING;
+        }
+        return leader.replica().getMemberLacksConfiguration() ? GroupCondition.UNCONFIRMED : GroupCondition.SETTLED;
     }
 
     private Map<String, Node> indexNodes() {

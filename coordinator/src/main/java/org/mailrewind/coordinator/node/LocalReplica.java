@@ -94,6 +94,7 @@ final class LocalReplica {
                 .setLastLogTerm(status.lastLogTerm())
                 .setLastLogIndex(status.lastLogIndex())
                 .setMembershipSettled(leader && !changing && listMembers(status).equals(Set.copyOf(required)))
+                .setMemberLacksConfiguration(!status.followers().stream().allMatch(GroupStatus.Follower::hasConfiguration))
                 .setFollowersCurrent(
                         leader && required.stream().allMatch(node -> node.equals(self) || isCurrent(status, node)))
                 .build();

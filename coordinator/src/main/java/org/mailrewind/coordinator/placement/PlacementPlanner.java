@@ -44,6 +44,11 @@ public final class PlacementPlanner {
         LEADERLESS,
         /** It has a leader that has not reached the required membership. */
         CHANGING,
+        /**
+         * It has the required membership, but a member may not know that. The former replicas keep their data, since
+         * empty ones could elect that member in its outdated configuration.
+         */
+        UNCONFIRMED,
         SETTLED
     }
 
@@ -140,7 +145,9 @@ public final class PlacementPlanner {
             Placement placement = Topologies.getPlacement(topology, number);
             Group group = new Group(number, observations.conditions().apply(number));
             placement.getReplicasList().forEach(id -> addReplica(group, requireNonNull(hosts.get(id))));
-            if (placement.getDepartingCount() > 0 && group.condition != GroupCondition.SETTLED) {
+            if (placement.getDepartingCount() > 0
+                    && group.condition != GroupCondition.SETTLED
+                    && group.condition != GroupCondition.UNCONFIRMED) {
                 // The replica that a move adds stays last in the list until the move ends.
                 group.moving = true;
                 group.replicas.getLast().incomingCount++;
@@ -160,7 +167,7 @@ public final class PlacementPlanner {
         PlacementUpdate.Builder update = PlacementUpdate.newBuilder().setEpoch(topology.getEpoch());
         for (Group group : planner.groups) {
             Placement before = Topologies.getPlacement(topology, group.number);
-            Placement after = toPlacement(group, before, topology.getEpoch() + 1);
+            Placement after = toPlacement(group, before, topology.getEpoch() + 1, observations.deadNodes());
             if (!after.equals(before)) {
                 update.putPlacements(group.number, after);
             }
@@ -203,10 +210,17 @@ public final class PlacementPlanner {
         members.forEach(host -> addReplica(target, host));
     }
 
-    private static Placement toPlacement(Group group, Placement before, long nextEpoch) {
+    private static Placement toPlacement(Group group, Placement before, long nextEpoch, Set<Integer> deadNodes) {
         List<Integer> replicas = listIds(group);
-        List<Integer> formerHosts =
-                group.condition == GroupCondition.SETTLED ? before.getReplicasList() : Topologies.listHosts(before);
+        List<Integer> formerHosts = switch (group.condition) {
+            case SETTLED -> before.getReplicasList();
+            // A dead node must remain removable.
+            case UNCONFIRMED ->
+                Topologies.listHosts(before).stream()
+                        .filter(id -> before.getReplicasList().contains(id) || !deadNodes.contains(id))
+                        .toList();
+            case CHANGING, LEADERLESS -> Topologies.listHosts(before);
+        };
         boolean sameMembers = Set.copyOf(replicas).equals(Set.copyOf(before.getReplicasList()));
         return Placement.newBuilder()
                 .addAllReplicas(replicas)

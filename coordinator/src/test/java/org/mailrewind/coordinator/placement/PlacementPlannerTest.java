@@ -59,11 +59,22 @@ class PlacementPlannerTest {
         createCluster(4, 0, 4);
         drainNode(1);
         apply(plan(GroupCondition.SETTLED).orElseThrow());
-        for (GroupCondition condition : List.of(GroupCondition.CHANGING, GroupCondition.LEADERLESS)) {
+        for (GroupCondition condition : List.of(GroupCondition.CHANGING, GroupCondition.LEADERLESS, GroupCondition.UNCONFIRMED)) {
             plan(condition).ifPresent(this::apply);
             assertThat(topology.getCoordinator().getDepartingList()).containsExactly(1);
         }
         converge();
+        assertThat(Topologies.listHostedGroups(topology, 1)).isEmpty();
+    }
+
+    @Test
+    void unconfirmedGroupsHoldBackNeitherADeadNodeNorOtherMoves() {
+        createCluster(5, 0, 40);
+        downNodes.add(1);
+        deadNodes.add(1);
+        for (int round = 0; round < 40; round++) {
+            plan(GroupCondition.UNCONFIRMED).ifPresent(this::apply);
+        }
         assertThat(Topologies.listHostedGroups(topology, 1)).isEmpty();
     }
 

@@ -563,12 +563,14 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         return Optional.ofNullable(node.getLeaderTerm() != 0 ? context.address() : elector.getRemoteLeader());
     }
 
-    private static List<GroupStatus.Follower> describeFollowers(Leadership current, long lastIndex) {
+    private List<GroupStatus.Follower> describeFollowers(Leadership current, long lastIndex) {
+        long configurationIndex = node.getLogManager().getConfiguration(lastIndex).getId().getIndex();
         return current.listFollowerAddresses().stream()
                 .map(peer -> new GroupStatus.Follower(
                         peer,
                         Math.min(current.getFollower(peer).getBacklogEntries(), lastIndex),
-                        current.getFollower(peer).silentTicks() * NodeContext.TICK.toMillis()))
+                        current.getFollower(peer).silentTicks() * NodeContext.TICK.toMillis(),
+ current.getFollower(peer).lastLogIndex() >= configurationIndex))
                 .toList();
     }
 }
