@@ -50,6 +50,11 @@ public interface RaftNode extends AutoCloseable {
     /** Stops a replica and deletes its log, vote and checkpoints. The state machine's storage is the caller's. */
     void deleteGroup(String groupId) throws IOException;
 
+    /** Returns whether the log is known to be the one with which this node last ran, so no copy has replaced it. */
+    default boolean isDiskCurrent() {
+        return false;
+    }
+
     /** Returns the groups that have data on this node, running or not. */
     Set<String> listGroups();
 

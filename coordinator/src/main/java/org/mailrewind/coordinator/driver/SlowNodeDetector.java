@@ -37,7 +37,8 @@ final class SlowNodeDetector {
         // First, because a stalled process also measures long round trips and syncs.
         CPU(NodeDelays::getStalledPercent, 2, 15, "it is paused or waits for a CPU %d%% of the time, against %d%%"),
         NETWORK(NodeDelays::getRoundTripMs, 3, 15, "its network round trip takes %d ms, against %d ms"),
-        DISK(NodeDelays::getLogSyncMs, 3, 15, "a sync of its disk takes %d ms, against %d ms");
+        DISK(NodeDelays::getLogSyncMs, 3, 15, "a sync of its disk takes %d ms, against %d ms"),
+        READ(NodeDelays::getReadMs, 3, 15, "a read from its disk takes %d ms, against %d ms");
 
         @SuppressWarnings("ImmutableEnumChecker") // The getters have no state.
         private final ToDoubleFunction<NodeDelays> getter;

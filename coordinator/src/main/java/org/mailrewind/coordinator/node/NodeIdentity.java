@@ -34,6 +34,10 @@ final class NodeIdentity {
         this.address = address.toString();
     }
 
+    Path getFile() {
+        return file;
+    }
+
     /** Throws if the directory has replicas that were written under another address. Call it before the other methods. */
     synchronized void checkAddress(Topology storedTopology, boolean hasReplicas) throws IOException {
         Optional<String> storedAddress = Files.exists(file)

@@ -73,6 +73,8 @@ public final class StorageAgent implements AutoCloseable {
     private final ThreadScheduler discoveryThread = new ThreadScheduler("node-discovery");
     private final ThreadScheduler installationThread = new ThreadScheduler("node-installation");
     private final ThreadScheduler delayThread = new ThreadScheduler("node-delays");
+    private final ThreadScheduler readProbeThread = new ThreadScheduler("node-read-probe");
+    private final ReadProbe readProbe;
     private final RaftNode raft;
     private final DelayMeter delayMeter;
     private final SlowNodes slowNodes;
@@ -87,6 +89,8 @@ public final class StorageAgent implements AutoCloseable {
     private volatile ShardMap shardMap = ShardMap.getDefaultInstance();
     private volatile long clockOffsetMs;
     private volatile boolean clocksSampled;
+    /** The stored topology has one node, and may be a copy from before the cluster grew. */
+    private volatile boolean awaitsOffer;
 
     private StorageAgent(
             StorageAgentOptions options,
@@ -108,8 +112,8 @@ public final class StorageAgent implements AutoCloseable {
         this.slowNodes = slowNodes;
         delayMeter = new DelayMeter(delayThread, rpc, DelayMeter::getCollectionTime);
         coordinatorThread = new ThreadScheduler("coordinator", clock);
-        topologyStore = new TopologyStore(options.directory(), topology -> {
-            raft.setInstallationId(topology.getInstallationId());
+        topologyStore = new TopologyStore(options.directory(), raft.getAddress(), topology -> {
+            raft.setInstallationId(InstallationCheck.getEffectiveId(topology, raft.getAddress()));
             shardMap = Topologies.toShardMap(topology);
             shardClient.updateShardMap(shardMap);
             Topologies.findByAddress(topology, raft.getAddress().toString())
@@ -118,6 +122,7 @@ public final class StorageAgent implements AutoCloseable {
         });
         installationCheck = new InstallationCheck(rpc, raft.getAddress());
         identity = new NodeIdentity(options.directory(), raft.getAddress());
+        readProbe = new ReadProbe(() -> ReadProbe.readBlock(identity.getFile()), readProbeThread::getMonotonicMs);
         discovery = new TopologyDiscovery(rpc, options);
         coordinatorClient = new CoordinatorClient(rpc, topologyStore::get);
         groupHost = new GroupHost(
@@ -147,6 +152,7 @@ public final class StorageAgent implements AutoCloseable {
         agent.topologyStore.load();
         agent.identity.checkAddress(agent.getTopology(), !agent.groupHost.list().isEmpty());
         agent.identity.recordTopology(agent.getTopology());
+        agent.awaitsOffer = Topologies.listStorageNodes(agent.getTopology()).size() == 1 && !raft.isDiskCurrent();
         agent.registerMethods(server);
         CoordinatorMetrics.register(
                 registry,
@@ -170,6 +176,7 @@ public final class StorageAgent implements AutoCloseable {
         discoveryThread.repeat(
                 NodeMethods.HEARTBEAT_INTERVAL_MS, () -> discovery.offerTopology(raft.getAddress(), getTopology()));
         delayMeter.start();
+        readProbeThread.repeat(ReadProbe.INTERVAL_MS, readProbe::measureRead);
     }
 
     /** Returns whether every replica that belongs here has caught up and knows its leader. */
@@ -206,6 +213,7 @@ public final class StorageAgent implements AutoCloseable {
         discoveryThread.close();
         installationThread.close();
         delayThread.close();
+        readProbeThread.close();
         clockThread.close();
         replicaThread.close();
         groupHost.stopCoordinator();
@@ -283,6 +291,9 @@ public final class StorageAgent implements AutoCloseable {
 
     /** A replica may lead as soon as it starts, so it first waits for the time with which it would stamp entries. */
     private void reconcileReplicas() {
+        if (awaitsOffer && clockThread.getMonotonicMs() - startedMs < TopologyDiscovery.OFFER_TIMEOUT.toMillis()) {
+            return;
+        }
         boolean awaitsMajority =
                 clock.isDisputed() && clockThread.getMonotonicMs() - startedMs < CLOCK_DISPUTE_TIMEOUT_MS;
         if (clocksSampled && !awaitsMajority) {
@@ -321,7 +332,8 @@ public final class StorageAgent implements AutoCloseable {
     private void sendHeartbeat() {
         NodeReport.Builder report = createReport();
         double logSyncMs = raft.takeLogSyncDelay().toNanos() / 1e6;
-        delayMeter.takeDelays().ifPresent(delays -> report.setDelays(delays.setLogSyncMs(logSyncMs)));
+        long readMs = readProbe.takeDelayMs();
+        delayMeter.takeDelays().ifPresent(delays -> report.setDelays(delays.setLogSyncMs(logSyncMs).setReadMs((double) readMs)));
         long sentMs = heartbeatThread.getMonotonicMs();
         long sentTimeMs = clock.millis();
         Optional<HeartbeatResponse> response =

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.coordinator.placement.InitialTopology;
@@ -35,6 +36,7 @@ final class TopologyDiscovery {
     private final int shardCount;
     private final String initialClusterId;
     private final List<NodeAddress> silentSeeds;
+    private final AtomicBoolean offerQueried = new AtomicBoolean();
     private volatile @Nullable NodeAddress offeringNode;
     private int attemptCount;
 
@@ -114,14 +116,20 @@ final class TopologyDiscovery {
 
     /** Notes the offer in {@code request}, if it has one. Does not block. */
     void recordOffer(TopologyRequest request) {
-        if (!request.getOfferingNode().isEmpty()) {
-            offeringNode = NodeAddress.parse(request.getOfferingNode());
+        if (request.getOfferingNode().isEmpty()) {
+            return;
+        }
+        NodeAddress node = NodeAddress.parse(request.getOfferingNode());
+        offeringNode = node;
+        if (!seeds.contains(node) && offerQueried.compareAndSet(false, true)) {
+            silentSeeds.add(node);
         }
     }
 
     /**
      * Tells a random member that {@code self} has a topology, since all its seeds may have been removed. The
-     * coordinator's hosts also tell the removed seeds, which would otherwise create the cluster again. Does not block.
+     * coordinator's hosts also tell the removed seeds, which would otherwise create the cluster again, and the oldest
+     * member, which may have been restored to the time when it was alone. Does not block.
      */
     void offerTopology(NodeAddress self, Topology topology) {
         List<NodeAddress> members = Topologies.listStorageNodes(topology).stream()
@@ -135,6 +143,7 @@ final class TopologyDiscovery {
         if (Topologies.listAddresses(topology, Topologies.listHosts(topology.getCoordinator()))
                 .contains(self)) {
             seeds.stream().filter(seed -> !members.contains(seed)).forEach(receivers::add);
+            receivers.add(members.getFirst());
         }
         TopologyRequest offer = TopologyRequest.newBuilder()
                 .setKnownEpoch(Long.MAX_VALUE)
@@ -145,7 +154,7 @@ final class TopologyDiscovery {
         }
     }
 
-    /** Returns the seeds that have not answered {@link #querySilentSeeds}. Does not block. */
+    /** Returns the seeds, and the first other offering node, that have not answered {@link #querySilentSeeds}. */
     List<NodeAddress> listSilentSeeds() {
         return List.copyOf(silentSeeds);
     }

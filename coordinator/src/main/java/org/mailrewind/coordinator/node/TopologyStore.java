@@ -13,6 +13,7 @@ import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.raft.wal.DurableFiles;
+import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,14 +31,16 @@ final class TopologyStore {
 
     private final Path directory;
     private final Path file;
+    private final NodeAddress self;
     private final Consumer<Topology> listener;
     private volatile Topology topology = Topology.getDefaultInstance();
 
     /** {@code listener} receives every newer topology, starting with the stored one. */
-    TopologyStore(Path directory, Consumer<Topology> listener) throws IOException {
+    TopologyStore(Path directory, NodeAddress self, Consumer<Topology> listener) throws IOException {
         DurableFiles.createDirectories(directory);
         this.directory = directory;
         this.file = directory.resolve("topology.pb");
+        this.self = self;
         this.listener = listener;
     }
 
@@ -79,8 +82,7 @@ final class TopologyStore {
                     topology.getClusterId());
             return;
         }
-        if (!topology.getInstallationId().isEmpty()
-                && !candidate.getInstallationId().equals(topology.getInstallationId())) {
+        if (!InstallationCheck.fitsTopology(InstallationCheck.getEffectiveId(topology, self), candidate)) {
             LOG.debug("Ignoring the topology of installation '{}'", candidate.getInstallationId());
             return;
         }

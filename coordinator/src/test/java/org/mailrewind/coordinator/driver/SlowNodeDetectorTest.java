@@ -34,6 +34,12 @@ class SlowNodeDetectorTest {
     }
 
     @Test
+    void findsADiskThatOnlyReadsSlowly() {
+        runFor(2, node -> node == 3 ? HEALTHY.toBuilder().setReadMs(40).build() : HEALTHY);
+        assertThat(detector.findSlowness("3").orElseThrow().getCause()).contains("a read from its disk");
+    }
+
+    @Test
     void ignoresIsolatedPauses() {
         runFor(600, node -> node == 3 && nowMs % 10_000 < 1_000 ? createDelays(900, 90, 900) : HEALTHY);
         assertThat(episodeCount).isZero();

@@ -25,12 +25,26 @@ class InstallationCheckTest {
             InitialTopology.create(
                             NODES.stream().map(InitialNode::toDescription).toList(), 1)
                     .toBuilder()
+                    .setFeatureLevel(3)
                     .setInstallationId("own")
                     .build();
+    private static final Topology RELEASED_TOPOLOGY =
+            TOPOLOGY.toBuilder().setFeatureLevel(2).clearInstallationId().build();
 
     @ParameterizedTest
     @CsvSource({"own, own, CURRENT", "own, other, CURRENT", "'', other, UNDECIDED", "other, other, FOREIGN"})
     void nodeIsForeignOnlyIfItIsOutvoted(String secondId, String thirdId, InstallationCheck.Verdict expectedVerdict) {
+        assertThat(checkTopology(TOPOLOGY, secondId, thirdId)).isEqualTo(expectedVerdict);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', '', CURRENT", "other, other, FOREIGN"})
+    void dataOfAnEarlierReleaseIsForeignToAnUpgradedCluster(
+            String secondId, String thirdId, InstallationCheck.Verdict expectedVerdict) {
+        assertThat(checkTopology(RELEASED_TOPOLOGY, secondId, thirdId)).isEqualTo(expectedVerdict);
+    }
+
+    private static InstallationCheck.Verdict checkTopology(Topology topology, String secondId, String thirdId) {
         InMemoryNetwork network = new InMemoryNetwork();
         List<String> peerIds = List.of(secondId, thirdId);
         for (int index = 0; index < peerIds.size(); index++) {
@@ -42,13 +56,26 @@ class InstallationCheckTest {
         }
         NodeAddress self = NODES.getFirst().rpcAddress();
         InstallationCheck check = new InstallationCheck(network.newClient(self), self);
-        check.checkTopology(TOPOLOGY);
-        assertThat(check.getVerdict()).isEqualTo(expectedVerdict);
+        check.checkTopology(topology);
+        return check.getVerdict();
+    }
+
+    @Test
+    void storeAdoptsAnIdOnlyAfterTheFirstStepOfTheUpgrade(@TempDir Path directory) throws IOException {
+        TopologyStore store = new TopologyStore(directory, NODES.getFirst().rpcAddress(), _ -> {});
+        Topology upgraded = TOPOLOGY.toBuilder().setEpoch(9).build();
+        store.adopt(RELEASED_TOPOLOGY);
+        store.adopt(upgraded);
+        assertThat(store.get()).isEqualTo(RELEASED_TOPOLOGY);
+
+        store.adopt(RELEASED_TOPOLOGY.toBuilder().setEpoch(7).setRequiredPeerLevel(3).build());
+        store.adopt(upgraded);
+        assertThat(store.get()).isEqualTo(upgraded);
     }
 
     @Test
     void storeIgnoresTheTopologyOfAnotherInstallation(@TempDir Path directory) throws IOException {
-        TopologyStore store = new TopologyStore(directory, _ -> {});
+        TopologyStore store = new TopologyStore(directory, NODES.getFirst().rpcAddress(), _ -> {});
         store.adopt(TOPOLOGY);
         store.adopt(TOPOLOGY.toBuilder().setEpoch(9).setInstallationId("other").build());
         store.adopt(TOPOLOGY.toBuilder().setEpoch(9).clearInstallationId().build());

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.coordinator.placement.InitialTopology;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.proto.TopologyRequest;
 import org.mailrewind.coordinator.proto.TopologyResponse;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.wal.ChecksummedFiles;
@@ -98,6 +99,29 @@ class TopologyDiscoveryTest {
     }
 
     @Test
+    void soleNodeAdoptsTheTopologyOfAnOfferingNode() throws Exception {
+        NodeAddress member = new NodeAddress("node", 4);
+        network.newServer(member)
+                .register(
+                        NodeMethods.GET_TOPOLOGY,
+                        _ -> completedFuture(TopologyResponse.newBuilder()
+                                .setTopology(createTopology(9))
+                                .build()));
+        TopologyStore store = loadStore();
+        store.adopt(createTopology(1));
+        TopologyDiscovery discovery = createDiscovery(4);
+        discovery.recordOffer(
+                TopologyRequest.newBuilder().setOfferingNode(member.toString()).build());
+        assertThat(discovery.listSilentSeeds()).contains(member);
+
+        discovery.querySilentSeeds(store);
+        while (discovery.listSilentSeeds().contains(member)) {
+            Thread.sleep(10);
+        }
+        assertThat(store.get().getEpoch()).isEqualTo(9);
+    }
+
+    @Test
     void removedInitialNodesTakeTheOfferedTopologyInsteadOfCreatingOne() throws Exception {
         NodeAddress member = new NodeAddress("node", 4);
         Topology topology = InitialTopology.create(List.of(new InitialNode("n4", member, "").toDescription()), 4);
@@ -144,7 +168,7 @@ class TopologyDiscoveryTest {
     }
 
     private TopologyStore loadStore() throws IOException {
-        TopologyStore store = new TopologyStore(directory, _ -> {});
+        TopologyStore store = new TopologyStore(directory, NODES.getFirst().rpcAddress(), _ -> {});
         store.load();
         return store;
     }

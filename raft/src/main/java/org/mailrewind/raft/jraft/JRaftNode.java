@@ -270,6 +270,11 @@ public final class JRaftNode implements RaftNode {
     }
 
     @Override
+    public boolean isDiskCurrent() {
+        return context.runtimeRecord().getVerdict() == RuntimeRecord.Verdict.CURRENT;
+    }
+
+    @Override
     public Set<String> listGroups() {
         Set<String> groupIds = new TreeSet<>(log.listGroups());
         try {
