@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -53,6 +54,14 @@ public interface StateMachine<A, R> {
      * state machine must then drop its unwritten changes and rethrow it, and is not {@linkplain #reset() reset}.
      */
     default void setWriteRetrier(Executor retrier) {}
+
+    /**
+     * Returns a directory that belongs to the present state and is removed with it. The caller keeps a small file there,
+     * so that the state's term is known if the Raft directory is lost.
+     */
+    default Optional<Path> findStateDirectory() {
+        return Optional.empty();
+    }
 
     /** This replica leads {@code term} and has applied every entry of earlier terms. */
     default void onLeaderStart(long term) {}

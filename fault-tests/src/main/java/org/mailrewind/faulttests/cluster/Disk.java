@@ -11,6 +11,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -57,6 +58,14 @@ public final class Disk {
         shutDownFileSystem();
         Programs.runProgram("umount", mountPoint);
         mountImage();
+        Path idFile = getDataDirectory().resolve("raft/log/id");
+        if (Files.exists(idFile) && Files.size(idFile) > Integer.BYTES) {
+            // Shared memory is lost too. The name of the node's record there follows the file's checksum.
+            String id = Files.readString(idFile, StandardCharsets.ISO_8859_1).substring(Integer.BYTES);
+            if (id.matches("[0-9a-f-]+")) {
+                Programs.runProgram("rm", "-rf", "/dev/shm/mailrewind-0/" + id);
+            }
+        }
     }
 
     public void eraseData() throws IOException {

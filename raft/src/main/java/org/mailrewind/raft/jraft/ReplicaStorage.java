@@ -11,6 +11,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.DiskFullException;
 import org.mailrewind.raft.StateMachine;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.GroupLog;
@@ -61,6 +62,23 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
             return checkpointTerm;
         }
         return Math.max(appliedTerm, recorded && index > getCheckpointIndex() ? checkpointTerm : upperBound);
+    }
+
+    /** For a replica without a log: takes the term of its state from the {@link AppliedTermFile}. */
+    void recoverAppliedTerm() {
+        new AppliedTermFile(stateMachine)
+                .readTermStart()
+                .ifPresent(start -> directory.getCommitHistory().recordEntry(start.term(), start.index(), _ -> 0));
+    }
+
+    /** Release 0.2.0 replaces a replica's history after a forced recovery, and leaves the files of this release behind. */
+    void clearAbandonedHistory() throws IOException {
+        long appliedTerm = directory.getCommitHistory().getLastEntry().term();
+        long loggedTerm = log.getEntryTerm(log.getLastIndex());
+        if (appliedTerm > 0 && Epochs.getEpoch(loggedTerm) > Epochs.getEpoch(appliedTerm)) {
+            directory.clearConflictingMarker();
+            directory.clearPositions();
+        }
     }
 
     /** Throws {@link Checkpoint.DamagedException} if the checkpoint's metadata is damaged. */

@@ -237,11 +237,16 @@ final class ReplicaSupervisor<A, R> {
                 recordFailure(RecoveryAction.RESTART, new IOException(WriteAheadLog.FAILURE_DESCRIPTION));
                 return;
             }
-            if (stopped || !repairStorage()) {
+            if (stopped) {
+                return;
+            }
+            storage.clearAbandonedHistory();
+            if (!repairStorage()) {
                 return;
             }
             if (storage.isEmpty()) {
                 directory.markStartedEmpty();
+                storage.recoverAppliedTerm();
             }
             if (directory.isRestored()
                     || ((directory.isRolledBack() || directory.hasStartedEmpty())

@@ -45,6 +45,7 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
     private final GroupLog log;
     private final GroupDirectory directory;
     private final Listener listener;
+    private final AppliedTermFile termFile;
     private final List<Proposals<A, R>.Proposal> appliedProposals = new ArrayList<>();
     private volatile long commandIndex;
     private boolean leading;
@@ -54,6 +55,7 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
         this.log = log;
         this.directory = directory;
         this.listener = listener;
+        this.termFile = new AppliedTermFile(stateMachine);
         this.commandIndex = stateMachine.getAppliedIndex();
     }
 
@@ -96,6 +98,7 @@ final class StateMachineDriver<A, R> extends StateMachineAdapter {
             stateMachine.endBatch(lastIndex);
             commandIndex = lastIndex;
         }
+        termFile.recordTerm(history.listTermStarts());
         appliedProposals.forEach(Proposals.Proposal::complete);
         appliedProposals.clear();
     }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,6 +29,8 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     /** While set, {@link #endBatch} finds no disk space. */
     volatile boolean diskFull;
 
+    volatile Path stateDirectory;
+
     private volatile long appliedIndex;
     private volatile Executor writeRetrier = Runnable::run;
 
@@ -43,6 +46,11 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     @Override
     public long getAppliedIndex() {
         return tracksAppliedIndex ? appliedIndex : 0;
+    }
+
+    @Override
+    public Optional<Path> findStateDirectory() {
+        return Optional.ofNullable(stateDirectory);
     }
 
     @Override

@@ -14,13 +14,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.raft.GroupStatus;
 import org.mailrewind.raft.jraft.TestCluster.Node;
+import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 
 /** Replicas whose log or configuration is outdated, beside replicas that have forgotten the current one. */
@@ -89,6 +92,24 @@ class OutdatedReplicaTest {
         currentNodes.forEach(Node::kill);
         cluster.append("new");
         cluster.waitForValues("old", "acknowledged", "new");
+    }
+
+    @Test
+    void leaderReportsAMemberThatMissedAMove() throws IOException {
+        startCluster(3, Duration.ofSeconds(2));
+        Node stale = cluster.nodes.getFirst();
+        stale.kill();
+        cluster.addNode().start();
+        Node departing = cluster.nodes.get(1);
+        waitUntil("the demotion", () -> cluster.waitForLeader().group.getStatus().learners().contains(stale.address));
+        cluster.waitForLeader().group.changeReplicas(TestCluster.listAddresses(cluster.listOthers(departing)));
+        Supplier<List<NodeAddress>> outdatedMembers = () -> cluster.waitForLeader().group.getStatus().followers().stream()
+                .filter(follower -> !follower.hasConfiguration())
+                .map(GroupStatus.Follower::address)
+                .toList();
+        waitUntil("one outdated member", () -> outdatedMembers.get().equals(List.of(stale.address)));
+        stale.start();
+        waitUntil("no outdated member", () -> outdatedMembers.get().isEmpty());
     }
 
     @Test
@@ -168,6 +189,49 @@ class OutdatedReplicaTest {
         damaged.group.forceRecover().join();
         cluster.append("new");
         cluster.waitForValues("old", "acknowledged", "last", "new");
+    }
+
+    @Test
+    void stateKeepsItsTermWithoutTheRaftDirectory() throws IOException {
+        startCluster(3);
+        Node current = cluster.nodes.getFirst();
+        current.state.stateDirectory = Files.createDirectory(root.resolve("state"));
+        cluster.append("acknowledged");
+        cluster.waitForValues("old", "acknowledged");
+        long term = new CommitHistory(current.findFile("committed")).getLastEntry().term();
+        waitUntil("the term's file", () -> new AppliedTermFile(current.state).readTermStart().isPresent());
+        cluster.nodes.forEach(Node::kill);
+        current.wipeDisk();
+        current.startWith(current.state);
+
+        assertThat(current.group.getStatus().lastLogTerm()).isPositive().isEqualTo(term);
+    }
+
+    @Test
+    void positionsOfAHistoryThatAnEarlierReleaseReplacedAreNoConflict() throws IOException {
+        startCluster(3);
+        Node survivor = cluster.nodes.getFirst();
+        Node returning = cluster.nodes.getLast();
+        survivor.kill();
+        cluster.append("lost1", "lost2", "lost3");
+        cluster.waitForValues("old", "lost1", "lost2", "lost3");
+        cluster.nodes.forEach(Node::kill);
+        Path committedFile = returning.findFile("committed");
+        byte[] committed = Files.readAllBytes(committedFile);
+        survivor.start();
+        survivor.group.forceRecover().join();
+        returning.wipeDisk();
+        returning.start();
+        cluster.changeReplicas(List.of(survivor, returning));
+        cluster.waitForValues("old");
+        returning.kill();
+        Files.write(committedFile, committed);
+        Files.createFile(committedFile.resolveSibling("conflicting"));
+
+        returning.start();
+        assertThat(returning.group.hasConflictingHistory()).isFalse();
+        cluster.append("new");
+        cluster.waitForValues("old", "new");
     }
 
     @Test

@@ -226,6 +226,11 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     }
 
     @Override
+    public Optional<Path> findStateDirectory() {
+        return Optional.of(database.getGenerationDirectory());
+    }
+
+    @Override
     public void onLeaderStart(long term) {
         listener.onLeaderStart(shard, term);
     }
