@@ -108,8 +108,6 @@ public final class JRaftNode implements RaftNode {
         node.maintenanceThread.scheduleWithFixedDelay(
                 () -> node.maintainLog(node::reclaimSegments), 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         node.maintenanceThread.scheduleWithFixedDelay(
-                log::persistSyncedPosition, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        node.maintenanceThread.scheduleWithFixedDelay(
                 runtimeRecord::refreshTime, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         node.maintenanceThread.scheduleWithFixedDelay(
                 new LogRepairer(log)::repairIfDue, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -43,10 +43,7 @@ public final class PositionFile implements Closeable {
     /** The content then survives the end of the process, and after {@link #syncContent} a power loss. */
     public synchronized void writeContent(byte[] content) {
         try {
-            if (channel == null || !channel.isOpen()) {
-                channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-            }
-            channel.write(ChecksummedFiles.prependChecksum(content), 0);
+            writeToChannel(content);
             unsynced.set(true);
             writeFailing = false;
         } catch (IOException e) {
@@ -55,6 +52,23 @@ public final class PositionFile implements Closeable {
             }
             writeFailing = true;
         }
+    }
+
+    /** Writes and syncs the content. Unlike the other methods, it throws on a failure. */
+    synchronized void storeContent(byte[] content) throws IOException {
+        writeToChannel(content).force(false);
+        if (!directorySynced) {
+            DurableFiles.sync(file.resolveSibling("."));
+            directorySynced = true;
+        }
+    }
+
+    private FileChannel writeToChannel(byte[] content) throws IOException {
+        if (channel == null || !channel.isOpen()) {
+            channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        }
+        channel.write(ChecksummedFiles.prependChecksum(content), 0);
+        return channel;
     }
 
     /** Does nothing if there was no write since the previous call. Does not delay concurrent writes. */

@@ -1,5 +1,6 @@
 package org.mailrewind.raft.wal;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** The end of the durable records: {@code offset} in the segment {@code sequence}. */
@@ -18,8 +19,8 @@ record SyncedPosition(long sequence, int offset) {
         return file.readContent().map(SyncedPosition::decode).orElse(new SyncedPosition(0, 0));
     }
 
-    void writeTo(PositionFile file) {
-        file.writeContent(encode(ByteBuffer.allocate(SIZE_BYTES)).array());
+    void writeTo(PositionFile file) throws IOException {
+        file.storeContent(encode(ByteBuffer.allocate(SIZE_BYTES)).array());
     }
 
     boolean isAfter(long otherSequence, int otherOffset) {

@@ -122,7 +122,12 @@ public final class WriteAheadLog implements Closeable {
         } finally {
             log.lock.unlock();
         }
-        log.persistSyncedPosition();
+        try {
+            // The previous position lies beyond a log that was cut.
+            new SyncedPosition(log.segments.getLast().sequence, Segment.HEADER_BYTES).writeTo(syncedFile);
+        } catch (IOException e) {
+            log.failure = e;
+        }
         for (Map.Entry<String, GroupIndex> group : log.groups.entrySet()) {
             long lastIndex = group.getValue().getLastContiguousIndex();
             if (lastIndex != group.getValue().getLastIndex()) {
@@ -203,11 +208,6 @@ public final class WriteAheadLog implements Closeable {
         }
     }
 
-    /** Makes the loss of the records synced so far detectable even after a power loss. Call it periodically. */
-    public void persistSyncedPosition() {
-        syncedFile.syncContent();
-    }
-
     /** May release the lock while it waits. A record larger than a segment gets one of its own. */
     private void ensureSpace(int recordBytes) throws IOException {
         checkUsable();
@@ -279,7 +279,7 @@ public final class WriteAheadLog implements Closeable {
         segments.add(segment);
         writtenOffset = Segment.HEADER_BYTES;
         syncedOffset = Segment.HEADER_BYTES;
-        recordSyncedPosition(new SyncedPosition(segment.sequence, syncedOffset));
+        runtimeRecord.recordPosition(new SyncedPosition(segment.sequence, syncedOffset));
         for (GroupIndex index : groups.values()) {
             append(index.createStateRecord());
         }
@@ -368,19 +368,17 @@ public final class WriteAheadLog implements Closeable {
         try {
             long startNanos = System.nanoTime();
             segment.sync();
+            SyncedPosition position = new SyncedPosition(segment.sequence, endOffset);
+            runtimeRecord.recordPosition(position);
+            // A second sync, so that damage to these records cannot pass for a torn tail even after a power loss.
+            position.writeTo(syncedFile);
             syncTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-            recordSyncedPosition(new SyncedPosition(segment.sequence, endOffset));
             return null;
         } catch (IOException e) {
             return e;
         } finally {
             lock.lock();
         }
-    }
-
-    private void recordSyncedPosition(SyncedPosition position) {
-        runtimeRecord.recordPosition(position);
-        position.writeTo(syncedFile);
     }
 
     private IOException recordFailure(IOException cause) {

@@ -117,6 +117,24 @@ class WriteAheadLogTest {
     }
 
     @Test
+    void acknowledgesNothingUntilItsPositionIsStored() throws IOException {
+        log.close();
+        Path positionFile = directory.resolve("synced");
+        Files.deleteIfExists(positionFile);
+        Files.createDirectory(positionFile);
+        openLog();
+        assertThatThrownBy(() -> append("a", "first")).isInstanceOf(IOException.class);
+
+        Files.delete(positionFile);
+        log.repairTail();
+        append("a", "second");
+        damageValue("second");
+        reopenLog();
+        assertThat(readAll("a")).containsExactly("first");
+        assertThat(damageReports).hasSize(1);
+    }
+
+    @Test
     void cutsATornTailEvenWhenLaterSectorsReachedTheDisk() throws IOException {
         append("a", "synced");
         byte[] syncedPosition = Files.readAllBytes(directory.resolve("synced"));
