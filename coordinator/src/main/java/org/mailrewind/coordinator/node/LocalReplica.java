@@ -94,7 +94,8 @@ final class LocalReplica {
                 .setLastLogTerm(status.lastLogTerm())
                 .setLastLogIndex(status.lastLogIndex())
                 .setMembershipSettled(leader && !changing && listMembers(status).equals(Set.copyOf(required)))
-                .setMemberLacksConfiguration(!status.followers().stream().allMatch(GroupStatus.Follower::hasConfiguration))
+                .setMemberLacksConfiguration(
+                        !status.followers().stream().allMatch(GroupStatus.Follower::hasConfiguration))
                 .setFollowersCurrent(
                         leader && required.stream().allMatch(node -> node.equals(self) || isCurrent(status, node)))
                 .build();

@@ -41,7 +41,9 @@ final class ReadProbe {
 
     /** Naming the option's class causes a compiler warning that cannot be suppressed. */
     private static OpenOption getDirectOption() throws ReflectiveOperationException {
-        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                .getField("DIRECT")
+                .get(null);
     }
 
     /** Blocks. Call it once per {@link #INTERVAL_MS}, from one thread. */

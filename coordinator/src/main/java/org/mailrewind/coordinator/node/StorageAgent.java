@@ -333,7 +333,10 @@ public final class StorageAgent implements AutoCloseable {
         NodeReport.Builder report = createReport();
         double logSyncMs = raft.takeLogSyncDelay().toNanos() / 1e6;
         long readMs = readProbe.takeDelayMs();
-        delayMeter.takeDelays().ifPresent(delays -> report.setDelays(delays.setLogSyncMs(logSyncMs).setReadMs((double) readMs)));
+        delayMeter
+                .takeDelays()
+                .ifPresent(delays ->
+                        report.setDelays(delays.setLogSyncMs(logSyncMs).setReadMs((double) readMs)));
         long sentMs = heartbeatThread.getMonotonicMs();
         long sentTimeMs = clock.millis();
         Optional<HeartbeatResponse> response =

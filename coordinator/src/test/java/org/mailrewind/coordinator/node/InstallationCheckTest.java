@@ -68,7 +68,10 @@ class InstallationCheckTest {
         store.adopt(upgraded);
         assertThat(store.get()).isEqualTo(RELEASED_TOPOLOGY);
 
-        store.adopt(RELEASED_TOPOLOGY.toBuilder().setEpoch(7).setRequiredPeerLevel(3).build());
+        store.adopt(RELEASED_TOPOLOGY.toBuilder()
+                .setEpoch(7)
+                .setRequiredPeerLevel(3)
+                .build());
         store.adopt(upgraded);
         assertThat(store.get()).isEqualTo(upgraded);
     }

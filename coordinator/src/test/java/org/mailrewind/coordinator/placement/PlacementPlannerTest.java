@@ -59,7 +59,8 @@ class PlacementPlannerTest {
         createCluster(4, 0, 4);
         drainNode(1);
         apply(plan(GroupCondition.SETTLED).orElseThrow());
-        for (GroupCondition condition : List.of(GroupCondition.CHANGING, GroupCondition.LEADERLESS, GroupCondition.UNCONFIRMED)) {
+        for (GroupCondition condition :
+                List.of(GroupCondition.CHANGING, GroupCondition.LEADERLESS, GroupCondition.UNCONFIRMED)) {
             plan(condition).ifPresent(this::apply);
             assertThat(topology.getCoordinator().getDepartingList()).containsExactly(1);
         }

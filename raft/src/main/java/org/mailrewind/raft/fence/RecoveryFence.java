@@ -68,7 +68,8 @@ public record RecoveryFence(
         }
         Map<NodeAddress, ReplicaReport> newReports = new HashMap<>(reports);
         newReports.put(peer, report);
-        return new RecoveryFence(self, Map.copyOf(newReports), floors, false, majoritySuffices, continuous).withOwnState(own);
+        return new RecoveryFence(self, Map.copyOf(newReports), floors, false, majoritySuffices, continuous)
+                .withOwnState(own);
     }
 
     /** Returns the fence given the replica's current state. */

@@ -68,7 +68,11 @@ final class Elector {
 
     /** The fields of a {@link ReplicaReport} that the library does not know. */
     record StorageState(
-            boolean incomplete, LogPosition discardedEntry, LogPosition committedEntry, boolean startedEmpty, IndexesByNode storedIndexes) {}
+            boolean incomplete,
+            LogPosition discardedEntry,
+            LogPosition committedEntry,
+            boolean startedEmpty,
+            IndexesByNode storedIndexes) {}
 
     private final NodeContext context;
     private final PatchedNodeImpl node;
@@ -107,7 +111,8 @@ final class Elector {
             PatchedNodeImpl node,
             BooleanSupplier storageAllowsCampaign,
             Supplier<StorageState> storageState,
-            HistoryGuard historyGuard, boolean continuous) {
+            HistoryGuard historyGuard,
+            boolean continuous) {
         this.historyGuard = historyGuard;
         this.storageState = storageState;
         this.context = context;

@@ -243,8 +243,9 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
 
     private Optional<String> findRestoreObstacle() {
         return restored && isSoleVoter()
-                ? Optional.of("its data directory is a copy that lacks later writes, and no other replica supplies them;"
-                        + " put the original back, or see `cluster force-recover`")
+                ? Optional.of(
+                        "its data directory is a copy that lacks later writes, and no other replica supplies them;"
+                                + " put the original back, or see `cluster force-recover`")
                 : Optional.empty();
     }
 
@@ -564,13 +565,14 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     }
 
     private List<GroupStatus.Follower> describeFollowers(Leadership current, long lastIndex) {
-        long configurationIndex = node.getLogManager().getConfiguration(lastIndex).getId().getIndex();
+        long configurationIndex =
+                node.getLogManager().getConfiguration(lastIndex).getId().getIndex();
         return current.listFollowerAddresses().stream()
                 .map(peer -> new GroupStatus.Follower(
                         peer,
                         Math.min(current.getFollower(peer).getBacklogEntries(), lastIndex),
                         current.getFollower(peer).silentTicks() * NodeContext.TICK.toMillis(),
- current.getFollower(peer).lastLogIndex() >= configurationIndex))
+                        current.getFollower(peer).lastLogIndex() >= configurationIndex))
                 .toList();
     }
 }

@@ -67,11 +67,22 @@ public final class JRaftNode implements RaftNode {
      */
     public static JRaftNode open(RaftSettings settings, RpcServer server, RpcClient client, MeterRegistry registry)
             throws IOException {
-        return open(settings, server, client, registry, settings.directory().toFile()::getUsableSpace, RuntimeRecord.createInSharedMemory(server.getAddress()));
+        return open(
+                settings,
+                server,
+                client,
+                registry,
+                settings.directory().toFile()::getUsableSpace,
+                RuntimeRecord.createInSharedMemory(server.getAddress()));
     }
 
     static JRaftNode open(
-            RaftSettings settings, RpcServer server, RpcClient client, MeterRegistry registry, LongSupplier freeBytes, RuntimeRecord runtimeRecord)
+            RaftSettings settings,
+            RpcServer server,
+            RpcClient client,
+            MeterRegistry registry,
+            LongSupplier freeBytes,
+            RuntimeRecord runtimeRecord)
             throws IOException {
         Path groupsDirectory = settings.directory().resolve("groups");
         DurableFiles.createDirectories(groupsDirectory);

@@ -100,8 +100,8 @@ public final class RuntimeRecord implements Closeable {
         // It names the last log that has run at this address, whose promises any other log lacks.
         Path nodeLink = root.resolve(nodeName);
         if (previous.isPresent()) {
-            boolean ranLast =
-                    Files.isSymbolicLink(nodeLink) && Files.readSymbolicLink(nodeLink).equals(previous.get());
+            boolean ranLast = Files.isSymbolicLink(nodeLink)
+                    && Files.readSymbolicLink(nodeLink).equals(previous.get());
             verdict = judgeLog(previous.get(), logEnd, intact && ranLast);
         }
         Files.deleteIfExists(nodeLink);

@@ -183,7 +183,8 @@ class MultipleFaultTest {
         waitForReports(third);
 
         assertThat(first.group.resumeFromMajority().orElseThrow()).contains("no intact majority");
-        assertThat(second.group.resumeFromMajority()).hasValue("it is empty, has lost data or was restored from a copy");
+        assertThat(second.group.resumeFromMajority())
+                .hasValue("it is empty, has lost data or was restored from a copy");
         assertNoLeader(List.of(first, second));
     }
 

@@ -101,12 +101,15 @@ class OutdatedReplicaTest {
         stale.kill();
         cluster.addNode().start();
         Node departing = cluster.nodes.get(1);
-        waitUntil("the demotion", () -> cluster.waitForLeader().group.getStatus().learners().contains(stale.address));
+        waitUntil(
+                "the demotion",
+                () -> cluster.waitForLeader().group.getStatus().learners().contains(stale.address));
         cluster.waitForLeader().group.changeReplicas(TestCluster.listAddresses(cluster.listOthers(departing)));
-        Supplier<List<NodeAddress>> outdatedMembers = () -> cluster.waitForLeader().group.getStatus().followers().stream()
-                .filter(follower -> !follower.hasConfiguration())
-                .map(GroupStatus.Follower::address)
-                .toList();
+        Supplier<List<NodeAddress>> outdatedMembers =
+                () -> cluster.waitForLeader().group.getStatus().followers().stream()
+                        .filter(follower -> !follower.hasConfiguration())
+                        .map(GroupStatus.Follower::address)
+                        .toList();
         waitUntil("one outdated member", () -> outdatedMembers.get().equals(List.of(stale.address)));
         stale.start();
         waitUntil("no outdated member", () -> outdatedMembers.get().isEmpty());
@@ -198,8 +201,11 @@ class OutdatedReplicaTest {
         current.state.stateDirectory = Files.createDirectory(root.resolve("state"));
         cluster.append("acknowledged");
         cluster.waitForValues("old", "acknowledged");
-        long term = new CommitHistory(current.findFile("committed")).getLastEntry().term();
-        waitUntil("the term's file", () -> new AppliedTermFile(current.state).readTermStart().isPresent());
+        long term =
+                new CommitHistory(current.findFile("committed")).getLastEntry().term();
+        waitUntil(
+                "the term's file",
+                () -> new AppliedTermFile(current.state).readTermStart().isPresent());
         cluster.nodes.forEach(Node::kill);
         current.wipeDisk();
         current.startWith(current.state);

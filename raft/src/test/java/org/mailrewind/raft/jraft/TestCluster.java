@@ -218,7 +218,12 @@ final class TestCluster implements AutoCloseable {
             }
             Files.createDirectories(runtimeDirectory);
             raft = JRaftNode.open(
-                    settings, server, client, new SimpleMeterRegistry(), () -> freeBytes - usedBytes.getAsLong(), new RuntimeRecord(runtimeDirectory, address));
+                    settings,
+                    server,
+                    client,
+                    new SimpleMeterRegistry(),
+                    () -> freeBytes - usedBytes.getAsLong(),
+                    new RuntimeRecord(runtimeDirectory, address));
             raft.setInstallationId(installationId);
             raft.setHosts(GROUP, listAddresses(hosts));
             group = raft.startGroup(GROUP, initialVoters.contains(address) ? initialVoters : List.of(), state);

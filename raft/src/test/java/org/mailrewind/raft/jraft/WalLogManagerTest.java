@@ -49,7 +49,13 @@ class WalLogManagerTest implements WalLogManager.Listener {
 
     @BeforeEach
     void openManager() throws IOException {
-        log = WriteAheadLog.open(directory, 64 << 10, new RuntimeRecord(null, new NodeAddress("node", 1)), () -> {}, (_, _) -> {}, registry);
+        log = WriteAheadLog.open(
+                directory,
+                64 << 10,
+                new RuntimeRecord(null, new NodeAddress("node", 1)),
+                () -> {},
+                (_, _) -> {},
+                registry);
         writer = new LogWriter(log);
         GroupLog group = log.openGroup("group");
         RecoveryAction.Trigger trigger = (repair, _) -> repairs.add(repair);

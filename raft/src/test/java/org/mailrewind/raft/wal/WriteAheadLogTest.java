@@ -123,6 +123,7 @@ class WriteAheadLogTest {
         Files.deleteIfExists(positionFile);
         Files.createDirectory(positionFile);
         openLog();
+        log.repairTail();
         assertThatThrownBy(() -> append("a", "first")).isInstanceOf(IOException.class);
 
         Files.delete(positionFile);
