@@ -6,14 +6,8 @@ trigger, on a loaded machine, and exited with 1. The controls were not run.
 | Id | What showed | Cause | Script in `bug-tests` |
 | --- | --- | --- | --- |
 | B2 | 45 MB to 100 recipients took 9.5 s with an undo open | Each step of a delivery has a time limit, but the transaction has none | `history/large_delivery_exceeds_write_limit` |
-| B8 | One user's expunge made another's discarded email unrecoverable after 2 minutes | The budget shortens the whole shard's window | `history/budget_shortens_undo_window` |
-| H4 | 262,144 changes on 256 MiB of heap aborted the undo | A mailbox's replay is held in memory | `limits/large_mailbox_aborts_undo` |
-| H14 | An open undo kept 10 MB under a budget of 4 MiB | The undo needs that history, and nothing aborts it | `history/open_undo_disables_retention_budget` |
 | H16 | A dead front-end kept undos refused | The level rises only when every node supports it | `operator/dead_frontend_blocks_upgrade` |
 | S6 | A sender's email had the header field of a notice | Mail is stored verbatim | `history/sender_imitates_notice` |
-
-B8 and H14 pull against each other: history is either dropped or kept when the budget is reached. A fix of both would have to refuse
-the heavy user's writes instead.
 
 H3, a phase that exceeds 2 minutes on an overloaded machine, has no script. It needs every core saturated, which would disturb the
 tests beside it.

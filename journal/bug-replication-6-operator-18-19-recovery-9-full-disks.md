@@ -22,6 +22,6 @@ Below that last limit a first fetch is still refused: an undo must know what was
 
 **Tests.** `ClusterDiagnosisTest.clusterIsUnhealthyWhileANodeIsBelowItsDiskReserve`, `FullNodePlacementTest`, and in
 `RecoveryTest`: `voterIsNotDemotedInFavourOfOneWithAFullDisk`, `newLeaderServesReadsAlthoughItsOnlyFollowerIsFull`.
-Each failed without its fix, and so did `FullDiskTest.exhaustedDisksCommitOnlyCriticalCommands`. The second round also added
+Each failed without its fix, and so did `FullDiskTest.exhaustedDisksCommitOnlyCriticalCommands`. So did
 `ProposerTest.exhaustedDiskAcceptsOnlyTheCommandsOfReads` and `FullNodePlacementTest.moveIsRedirectedWhenItsDestinationFillsUp`.
 The scripts of all four bugs exit with 0.

@@ -770,6 +770,10 @@ components:
         blocked_shards: {type: array, items: {type: integer}, description: "Unreachable, or with only failed mailboxes left"}
         failed_mailboxes: {type: array, items: {properties: {address: {type: string}, error: {type: string}}}}
         skipped_mailboxes: {type: array, items: {type: string}}
+        oversized_mailboxes:
+          type: array
+          description: Skipped without a request, because their replay exceeds a limit of size or memory
+          items: {properties: {address: {type: string}, error: {type: string}}}
         nodes:
           type: array
           items:
@@ -799,6 +803,10 @@ components:
         changes_total: {type: integer}
         compensations: {type: integer}
         folder_changes: {type: integer}
+        oversized_mailboxes:
+          type: array
+          description: Skipped without a request, because their replay exceeds a limit of size or memory
+          items: {properties: {address: {type: string}, error: {type: string}}}
         totals:
           type: array
           items:

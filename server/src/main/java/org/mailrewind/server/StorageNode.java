@@ -162,7 +162,7 @@ final class StorageNode {
 
         @Override
         public List<String> listWarnings() {
-            return host.listRecentAlerts();
+            return host.listWarnings();
         }
     }
 }

@@ -33,6 +33,8 @@ final class Maintenance {
     /** Lets the other steps run while this node's own clock is behind. */
     private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofSeconds(2);
 
+    private static final Duration WARNING_CHECK_INTERVAL = Duration.ofSeconds(5);
+
     private final ShardReplica replica;
     private final NodeResources resources;
     private final BodySegmentCompactor compactor;
@@ -40,6 +42,8 @@ final class Maintenance {
     private volatile @Nullable RetentionSchedule retention;
     private volatile boolean overBudget;
     private volatile long retainedBytes;
+    private volatile List<String> warnings = List.of();
+    private volatile long nextWarningCheckMs = Long.MIN_VALUE;
     private volatile long nextClockCheckNanos = System.nanoTime();
 
     Maintenance(ShardReplica replica, NodeResources resources) {
@@ -51,6 +55,11 @@ final class Maintenance {
     /** Returns the size of the history and of removed mail, or zero unless this replica leads. */
     long getRetainedBytes() {
         return replica.isLeading() ? retainedBytes : 0;
+    }
+
+    /** Returns, on the leader, what an operator should know about the retention window. */
+    List<String> listWarnings() {
+        return replica.isLeading() ? warnings : List.of();
     }
 
     boolean isOverBudget() {
@@ -155,15 +164,6 @@ final class Maintenance {
     }
 
     private CompletableFuture<Boolean> startRetentionStep(ShardView view) {
-        if (view.isOverBudget() && !overBudget) {
-            LOG.warn(
-                    "Shard {} retains {} bytes of history and removed mail; its budget of {} bytes shortens the undo window",
-                    replica.getShard(),
-                    view.getRetainedBytes(),
-                    resources.options.retentionBudgetBytes());
-        }
-        overBudget = view.isOverBudget();
-        retainedBytes = view.getRetainedBytes();
         long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
         RetentionSchedule schedule = retention;
         if (schedule == null) {
@@ -171,6 +171,7 @@ final class Maintenance {
                     resources.options.retentionWindow(), resources.options.retentionBudgetBytes(), nowMs);
             retention = schedule;
         }
+        recordRetention(view, schedule.getRetainedBytes(view), nowMs);
         Command.Builder command = schedule.planNextCommand(view, nowMs);
         if (command != null) {
             return submit(command, schedule.isSweeping());
@@ -179,6 +180,23 @@ final class Maintenance {
         return compaction == null
                 ? completedFuture(schedule.isSweeping())
                 : replica.getProposer().submit(compaction).thenApply(result -> result.equals(true));
+    }
+
+    private void recordRetention(ShardView view, long sizeBytes, long nowMs) {
+        if (view.isOverBudget() && !overBudget) {
+            LOG.warn(
+                    "Shard {} retains {} bytes of history and removed mail; its budget of {} bytes shortens the undo window",
+                    replica.getShard(),
+                    sizeBytes,
+                    resources.options.retentionBudgetBytes());
+        }
+        boolean isDue = view.isOverBudget() != overBudget || nowMs >= nextWarningCheckMs;
+        overBudget = view.isOverBudget();
+        retainedBytes = sizeBytes;
+        if (isDue) {
+            warnings = RetentionWarnings.listWarnings(view, replica.getShard(), resources.options, sizeBytes);
+            nextWarningCheckMs = nowMs + WARNING_CHECK_INTERVAL.toMillis();
+        }
     }
 
     private CompletableFuture<Boolean> submit(Command.Builder command, boolean hasMore) {

@@ -1,5 +1,6 @@
 package org.mailrewind.shard;
 
+import org.mailrewind.store.OperatorChanges;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.shard.proto.AdvanceHorizon;
@@ -16,6 +17,11 @@ final class RetentionSchedule {
     /** However full the budget is, this much history stays. */
     private static final long MIN_WINDOW_MS = Duration.ofMinutes(1).toMillis();
 
+    /** However full the budget is, an operator has this long to undo a filter change, a purge or a mailbox deletion. */
+    private static final long MIN_OPERATOR_WINDOW_MS = Duration.ofDays(1).toMillis();
+
+    private static final long MEASUREMENT_INTERVAL_MS = Duration.ofMinutes(1).toMillis();
+
     private final long windowMs;
     private final long budgetBytes;
     private final long advanceIntervalMs;
@@ -23,6 +29,8 @@ final class RetentionSchedule {
     private long lastAdvanceMs;
     private long nextSweepMs;
     private long sweptHorizonPosition;
+    private long nextMeasurementMs;
+    private long deletedMailboxBytes;
     private @Nullable RetentionSweep sweep;
 
     /** Every {@code nowMs} is a reading of a monotonic clock. */
@@ -33,6 +41,7 @@ final class RetentionSchedule {
                 Math.clamp(windowMs / 100, 100, Duration.ofMinutes(1).toMillis());
         sweepIntervalMs = Math.clamp(windowMs / 24, 500, Duration.ofHours(6).toMillis());
         lastAdvanceMs = nowMs;
+        nextMeasurementMs = nowMs;
         // Early, so that a shard whose leaders change often is still swept.
         nextSweepMs = nowMs + Math.min(sweepIntervalMs, 15 * advanceIntervalMs);
     }
@@ -41,11 +50,16 @@ final class RetentionSchedule {
         return sweep != null;
     }
 
+    /** Returns the size that counts against the budget: history, removed mail and deleted mailboxes. */
+    long getRetainedBytes(ShardReader shard) {
+        return shard.getRetainedBytes() + deletedMailboxBytes;
+    }
+
     /** Returns the next command to log, or null if this step has none. The view must hold the previous command. */
     Command.@Nullable Builder planNextCommand(ShardReader shard, long nowMs) {
         // The budget is judged only after a sweep, because expired rows count until they are deleted.
         boolean budgetNeedsSweep =
-                shard.getRetainedBytes() > budgetBytes && shard.getHorizonPosition() > sweptHorizonPosition;
+                getRetainedBytes(shard) > budgetBytes && shard.getHorizonPosition() > sweptHorizonPosition;
         if (sweep == null && (nowMs >= nextSweepMs || budgetNeedsSweep)) {
             sweep = new RetentionSweep(windowMs);
             sweptHorizonPosition = shard.getHorizonPosition();
@@ -64,6 +78,11 @@ final class RetentionSchedule {
         if (nowMs - lastAdvanceMs < advanceIntervalMs) {
             return null;
         }
+        // A size from before an undo of the deletion, or before its expiry, must not shorten the window.
+        if (nowMs >= nextMeasurementMs || getRetainedBytes(shard) > budgetBytes) {
+            deletedMailboxBytes = OperatorChanges.measureDeletedMailboxes(shard);
+            nextMeasurementMs = nowMs + MEASUREMENT_INTERVAL_MS;
+        }
         long elapsedMs = (long) (CATCH_UP_FACTOR * (double) (nowMs - lastAdvanceMs));
         lastAdvanceMs = nowMs;
         return Command.newBuilder().setAdvanceHorizon(planAdvance(shard, elapsedMs));
@@ -71,12 +90,12 @@ final class RetentionSchedule {
 
     private AdvanceHorizon.Builder planAdvance(ShardReader shard, long elapsedMs) {
         AdvanceHorizon.Builder advance = AdvanceHorizon.newBuilder().setElapsedMs(elapsedMs);
-        if (shard.getRetainedBytes() <= budgetBytes) {
+        if (getRetainedBytes(shard) <= budgetBytes) {
             boolean stillShortened = shard.getRetentionClockMs() - shard.getHorizonMs() < windowMs;
             return advance.setWindowMs(windowMs).setOverBudget(shard.isOverBudget() && stillShortened);
         }
         long minWindowMs = Math.min(MIN_WINDOW_MS, windowMs);
-        long horizonMs = findAffordableHorizonMs(shard);
+        long horizonMs = Math.min(findAffordableHorizonMs(shard), findOperatorLimitMs(shard));
         // The horizon cannot pass the retention clock, which lags after an outage, so that catches up as far as needed.
         // Otherwise it stops at the shard's last known time: any more would take the horizon beyond its target.
         long advanceMs = Math.max(
@@ -88,9 +107,17 @@ final class RetentionSchedule {
                 .setOverBudget(true);
     }
 
+    /** Returns the latest horizon that keeps the operator's recent changes, whatever users have removed since. */
+    private static long findOperatorLimitMs(ShardReader shard) {
+        // Unlike the shard's time, the retention clock does not follow a jump of the wall clock or an outage.
+        long oldestMs = Math.max(shard.getHorizonMs(), shard.getRetentionClockMs() - MIN_OPERATOR_WINDOW_MS);
+        long position = OperatorChanges.findFirstPosition(shard, shard.getPositionBefore(oldestMs));
+        return position == Long.MAX_VALUE ? Long.MAX_VALUE : shard.findTimeAfter(position + 1) - 1;
+    }
+
     /** Assumes that the bytes are spread evenly over the retained verbs, and aims a tenth below the budget. */
     private long findAffordableHorizonMs(ShardReader shard) {
-        double affordableFraction = 0.9 * (double) budgetBytes / (double) shard.getRetainedBytes();
+        double affordableFraction = 0.9 * (double) budgetBytes / (double) getRetainedBytes(shard);
         long verbCount = shard.countVerbsAfter(shard.getHorizonPosition());
         long position = shard.findPositionBeforeLastVerbs((long) (affordableFraction * (double) verbCount));
         long horizonMs = shard.findTimeAfter(position);

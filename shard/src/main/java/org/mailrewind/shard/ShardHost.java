@@ -262,6 +262,13 @@ public final class ShardHost implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns the recent alerts, and the present warnings about retention. */
+    public List<String> listWarnings() {
+        Stream<String> retentionWarnings =
+                replicas.values().stream().flatMap(replica -> replica.getMaintenance().listWarnings().stream());
+        return Stream.concat(listRecentAlerts().stream(), retentionWarnings.distinct().sorted()).toList();
+    }
+
     private Path getDirectory(int shard) {
         return resources.options.dataDirectory().resolve(ShardReplica.getGroupId(shard));
     }

@@ -1,5 +1,7 @@
 package org.mailrewind.shard;
 
+import org.mailrewind.shard.machine.TestShardFiles;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
@@ -31,7 +33,7 @@ class RetentionScheduleTest {
     private static final long STEP_MS = 30_000;
     private static final Duration WINDOW = Duration.ofDays(1);
 
-    private final RetentionSchedule schedule = new RetentionSchedule(WINDOW, BUDGET_BYTES, 0);
+    private RetentionSchedule schedule = new RetentionSchedule(WINDOW, BUDGET_BYTES, 0);
     private long nowMs;
     private long totalOutageMs;
 
@@ -102,6 +104,74 @@ class RetentionScheduleTest {
             }
 
             assertThat(shard.getRetainedBytes()).isBetween(BUDGET_BYTES * 3 / 4, BUDGET_BYTES);
+        }
+    }
+
+    @Test
+    void fullBudgetKeepsAFilterChangeForADay(@TempDir Path directory) throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory);
+                ShardWriter shard = openShard(database)) {
+            schedule = new RetentionSchedule(Duration.ofDays(7), BUDGET_BYTES, 0);
+            logVerbs(shard, 10, 1);
+            shard.activateFilter(1, "discard;");
+            logVerbs(shard, 5, 9000);
+
+            runScheduleFor(shard, Duration.ofHours(23));
+
+            assertThat(shard.getHorizonPosition()).isEqualTo(10);
+            assertThat(listWarnings(shard)).singleElement().asString().contains("shard 3 has reached");
+            runScheduleFor(shard, Duration.ofHours(2));
+            assertThat(shard.getRetainedBytes()).isLessThan(BUDGET_BYTES);
+        }
+    }
+
+    @Test
+    void deletedMailboxCountsAgainstTheBudgetAndStaysForADay(@TempDir Path directory) throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2)) {
+            TestShardFiles.createDeletedMailbox(directory, 2 * BUDGET_BYTES);
+            try (Database database = new Database(engine, directory);
+                    ShardWriter shard = new ShardWriter(database.openWriteBuffer(), (_, _) -> {})) {
+                schedule = new RetentionSchedule(Duration.ofDays(7), BUDGET_BYTES, 0);
+
+                runScheduleFor(shard, Duration.ofHours(23));
+
+                assertThat(schedule.getRetainedBytes(shard)).isGreaterThan(2 * BUDGET_BYTES);
+                assertThat(shard.isOverBudget()).isTrue();
+                assertThat(shard.getMailboxCount()).isEqualTo(1);
+                runScheduleFor(shard, Duration.ofHours(2));
+                assertThat(shard.getMailboxCount()).isZero();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9000, 1, beyond storage.retention_budget", "1, 25, 'beyond storage.retention,'"})
+    void openUndoThatHoldsTheHorizonIsReported(int nameLength, int hours, String expected, @TempDir Path directory)
+            throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory);
+                ShardWriter shard = openShard(database)) {
+            logVerbs(shard, 10, 1);
+            shard.pinHistory(0, 5, Long.MAX_VALUE);
+            assertThat(listWarnings(shard)).isEmpty();
+            logVerbs(shard, 5, nameLength);
+
+            runScheduleFor(shard, Duration.ofHours(hours));
+
+            assertThat(shard.getHorizonPosition()).isEqualTo(5);
+            assertThat(listWarnings(shard)).first().asString().contains(expected);
+        }
+    }
+
+    private List<String> listWarnings(ShardWriter shard) {
+        ShardOptions options = ShardOptions.defaults(Path.of("unused")).withRetention(WINDOW, BUDGET_BYTES);
+        return RetentionWarnings.listWarnings(shard, 3, options, schedule.getRetainedBytes(shard));
+    }
+
+    private void runScheduleFor(ShardWriter shard, Duration duration) {
+        for (long endMs = nowMs + duration.toMillis(); nowMs < endMs; ) {
+            runSchedule(shard);
         }
     }
 

@@ -73,6 +73,10 @@ final class ChangePages {
         return (long) nextUnwrittenPage * pageSize < initialCount;
     }
 
+    int countPendingPages() {
+        return Math.ceilDiv(messageIds.size(), pageSize) - nextUnwrittenPage + dirtyPages.cardinality();
+    }
+
     /** Returns the next page to write, or -1. Rewriting comes last, because live writes may touch a page many times. */
     int takeNextPage() {
         if ((long) nextUnwrittenPage * pageSize < messageIds.size()) {

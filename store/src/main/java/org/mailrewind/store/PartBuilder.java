@@ -23,17 +23,12 @@ public final class PartBuilder {
     /** A change has 4 rows, unless it has keywords or is alone in its UID chunk. */
     private static final int MAX_ROWS_PER_CHANGE = 5;
 
-    /** Following live writes may take this many parts, and this many for each part of the first pass. */
-    private static final int INITIAL_REWORK_BUDGET = 16;
-
-    private static final int REWORK_BUDGET_PER_PART = 4;
-
     private final int maxDirectChangeCount;
+    private final WriteThrottle throttle = new WriteThrottle();
     private int pageChangeCount;
     private @Nullable CutoverDraft stage;
     private int stagedPartCount;
     private int stageCount;
-    private int reworkBudget = INITIAL_REWORK_BUDGET;
     private long lastVersion;
 
     /** @param maxDirectChangeCount a cutover with more changes is staged, in parts of half as many */
@@ -45,15 +40,23 @@ public final class PartBuilder {
     /** Fails a replay with a change record that is too large for a page, while its undo can still be aborted. */
     public static void checkChangeSize(int sizeBytes) {
         if (sizeBytes > MAX_PAGE_BYTES) {
-            throw new IllegalStateException(
-                    "the repair would give a message " + sizeBytes + " bytes of keywords; the limit is "
-                            + MAX_PAGE_BYTES + ", so choose a later rewind point or skip the mailbox");
+            throw new OversizedChangeException(sizeBytes);
         }
     }
 
-    /** Returns whether live writes invalidate rows so fast that the cutover ends only if they stop. */
+    /** One change record exceeds {@link #MAX_PAGE_BYTES}. */
+    public static final class OversizedChangeException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        OversizedChangeException(int sizeBytes) {
+            super("the repair would give a message " + sizeBytes + " bytes of keywords; the limit is "
+                    + MAX_PAGE_BYTES + ", so choose a later rewind point or skip the mailbox");
+        }
+    }
+
+    /** Returns whether the mailbox's writes must be refused for the next part, so that the cutover ends. */
     public boolean isOutpaced() {
-        return reworkBudget < 0;
+        return throttle.refusesWrites();
     }
 
     /** Returns whether the last part belongs to a stage. */
@@ -123,15 +126,16 @@ public final class PartBuilder {
 
     private EncodedPart buildStagedPart(CutoverDraft draft, StoredMailbox mailbox, CutoverSource source) {
         if (stageCount == 1 && draft.pages.isInFirstPass()) {
-            reworkBudget += REWORK_BUDGET_PER_PART;
+            throttle.onFirstPassPart();
         }
         CutoverSeal seal = draft.queue.exceedsPart() ? null : queueRows(draft, mailbox, source);
         return EncodedPart.encodeRows(mailbox, draft.stageId, stagedPartCount++, draft.queue.takePart(), seal);
     }
 
     private @Nullable CutoverSeal queueRows(CutoverDraft draft, StoredMailbox mailbox, CutoverSource source) {
-        reworkBudget -= mailbox.getVersion() == lastVersion ? 0 : 1;
+        CutoverSeal seal = draft.queueRows(mailbox, source);
+        throttle.onPart(mailbox.getVersion() != lastVersion, draft.pages.countPendingPages());
         lastVersion = mailbox.getVersion();
-        return draft.queueRows(mailbox, source);
+        return seal;
     }
 }

@@ -114,8 +114,7 @@ class LargeUndoIT {
                 .toArray(String[]::new));
 
         assertThat(result.exitStatus()).isEqualTo(1);
-        assertThat(CLUSTER.execute("undo", "status").stdout()).contains(address, "MiB of memory");
-        CLUSTER.run("undo", "abort");
+        assertThat(CLUSTER.execute("undo", "status").stdout()).contains("committed", address, "MiB of memory");
     }
 
     private static List<Long> listRunningPids() throws IOException {

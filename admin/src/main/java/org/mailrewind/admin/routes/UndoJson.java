@@ -1,5 +1,7 @@
 package org.mailrewind.admin.routes;
 
+import org.mailrewind.client.proto.MailboxError;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +78,7 @@ final class UndoJson {
         List<String> skipped = new ArrayList<>(undo.getSkippedAddressesList());
         skipped.removeAll(undo.getSummary().getLateSkipAddressesList());
         json.set("skipped_mailboxes", Json.toArray(skipped));
+        json.set("oversized_mailboxes", describeErrors(undo.getOversizedMailboxesList()));
         addProgress(json, undo);
         return json.set("verification", undo.hasVerification() ? describeVerification(undo) : null);
     }
@@ -97,6 +100,7 @@ final class UndoJson {
                 .put("folder_changes", totals.getFolderChanges());
         json.set("filter_after_commit", describeFilterForecast(undo));
         json.set("rescan", describeRescan(undo));
+        json.set("oversized_mailboxes", describeErrors(undo.getOversizedMailboxesList()));
         json.set("totals", Json.toArray(totals.getChangeTotalsList(), UndoJson::describeChangeTotal));
         json.set("unchanged_totals", Json.toArray(totals.getUnchangedTotalsList(), UnchangedVerdicts::describeTotal));
         json.set("verdict_changes", Json.toArray(totals.getVerdictChangesList(), MailJson::describeVerdictChange));
@@ -172,14 +176,13 @@ final class UndoJson {
                 .put("shards_done", summary.getShardsDone())
                 .put("shards_total", topology.getShardsCount());
         json.set("blocked_shards", Json.toArray(currentStep.getBlockedShardsList()));
-        json.set(
-                "failed_mailboxes",
-                Json.toArray(
-                        currentStep.getErrorsList(),
-                        error -> Json.createObject()
-                                .put("address", error.getAddress())
-                                .put("error", error.getMessage())));
+        json.set("failed_mailboxes", describeErrors(currentStep.getErrorsList()));
         json.set("nodes", Json.toArray(currentStep.getNodesList(), this::describeNode));
+    }
+
+    private static JsonNode describeErrors(List<MailboxError> errors) {
+        return Json.toArray(
+                errors, error -> Json.createObject().put("address", error.getAddress()).put("error", error.getMessage()));
     }
 
     /** Replay starts with the longest histories, so verbs predict the time better than mailboxes do. */

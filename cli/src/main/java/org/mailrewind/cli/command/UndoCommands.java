@@ -180,7 +180,16 @@ final class UndoCommands extends BaseCommand {
             }
             undo = watchUndo(getClient().post(Resource.of("undo", action).with("id", id), answer), true);
         }
-        return printOutcome(undo, "committed");
+        int exitCode = printOutcome(undo, "committed");
+        int oversizedCount = undo.path("oversized_mailboxes").size();
+        if (exitCode != ExitCode.OK || oversizedCount == 0) {
+            return exitCode;
+        }
+        getErrorOutput()
+                .println("mailrewind: the undo is committed, except for the mailboxes that are too large ("
+                        + oversizedCount + "). Give the storage nodes a larger heap or choose a later rewind point,"
+                        + " then repeat the command with --mailbox ADDRESS for each.");
+        return ExitCode.SOFTWARE;
     }
 
     @Command(name = "rewind", description = "Open an undo at a rewind point. Clients see no change.")

@@ -57,9 +57,14 @@ final class UndoText {
                         "verification",
                         "error")
                 + RescanText.formatSummary(undo.path("rescan"))
+                + formatOversizedMailboxes(undo)
                 + formatSection("Failed mailboxes", undo.path("failed_mailboxes"), "address", "error")
                 + formatSection("Differences", undo.path("verification").path("differences"), "address", "changes")
                 + describeNextStep(undo);
+    }
+
+    private static String formatOversizedMailboxes(JsonNode undo) {
+        return formatSection("Too large, and not repaired", undo.path("oversized_mailboxes"), "address", "error");
     }
 
     static void showProgress(ProgressBar progress, JsonNode undo) {
@@ -104,6 +109,7 @@ final class UndoText {
                         "folder_changes",
                         "compensations")
                 + RescanText.formatSummary(report.path("rescan"))
+                + formatOversizedMailboxes(report)
                 + formatSection(
                         "Changes",
                         report.path("totals"),

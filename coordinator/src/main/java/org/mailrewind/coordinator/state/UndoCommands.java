@@ -1,5 +1,7 @@
 package org.mailrewind.coordinator.state;
 
+import org.mailrewind.client.proto.MailboxError;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -175,6 +177,10 @@ final class UndoCommands {
         if (!result.getRefusal().isEmpty()) {
             // An abort would release the history, which a new undo may no longer reach.
             failStep(undo, result.getRefusal(), !undo.getRepairRevised());
+        } else if (canSkipFailedMailboxes(undo, result.getSummary())) {
+            List<MailboxError> errors = result.getSummary().getErrorsList();
+            addSkippedAddresses(undo.addAllOversizedMailboxes(errors), listAddresses(errors));
+            applyAction(undo, UndoAction.UNDO_ACTION_REPLAY, undo.getRepair());
         } else if (result.getSummary().getBlockedShardsCount() > 0) {
             failStep(undo, describeFailures(undo, result.getSummary()), undo.getGoal() != UndoGoal.UNDO_GOAL_MANUAL);
         } else if (result.getUnmatchedClientsCount() > 0) {
@@ -197,6 +203,29 @@ final class UndoCommands {
         store(undo);
     }
 
+    /** An undo that would otherwise abort repairs the other mailboxes if some are too large for its replay. */
+    private boolean canSkipFailedMailboxes(Undo.Builder undo, StepSummary summary) {
+        return States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)
+                && undo.getGoal() != UndoGoal.UNDO_GOAL_MANUAL
+                && undo.getState() == UndoState.UNDO_STATE_REPLAYING
+                && summary.getErrorsCount() > 0
+                && undo.getSkippedAddressesCount() + summary.getErrorsCount() <= MAX_SKIPPED_ADDRESS_COUNT
+                && summary.getErrorsList().stream()
+                        .allMatch(error -> error.getOversized()
+                                && !undo.getSkippedAddressesList().contains(error.getAddress()));
+    }
+
+    private static List<String> listAddresses(List<MailboxError> errors) {
+        return errors.stream().map(MailboxError::getAddress).toList();
+    }
+
+    /** Another repair may change fewer of these mailboxes' messages. */
+    private static void includeOversizedMailboxes(Undo.Builder undo) {
+        List<String> skipped = new ArrayList<>(undo.getSkippedAddressesList());
+        skipped.removeAll(listAddresses(undo.getOversizedMailboxesList()));
+        undo.clearOversizedMailboxes().clearSkippedAddresses().addAllSkippedAddresses(skipped);
+    }
+
     private void applyAction(Undo.Builder undo, UndoAction action, Repair repair) {
         UndoState before = undo.getState();
         UndoState after = UndoTransitions.getStateAfterAction(undo.build(), action);
@@ -205,6 +234,7 @@ final class UndoCommands {
             case UNDO_ACTION_REPAIR -> {
                 new RepairValidator(state, undo.getRewindPoint(), undo.getClockSkewMs()).validate(repair);
                 setRepair(undo, repair, undo.getRepairRevision());
+                includeOversizedMailboxes(undo);
                 undo.setRepairRevised(States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3));
                 // Nobody has seen the revised repair's report, so the undo no longer continues by itself.
                 startStep(undo.setGoal(UndoGoal.UNDO_GOAL_MANUAL).clearSummary());

@@ -60,6 +60,10 @@ class CommandsTest {
             .addErrors(MailboxError.newBuilder().setAddress("a@example.com").setMessage("unreadable"))
             .build();
 
+    private static final StepSummary OVERSIZED = BLOCKED.toBuilder()
+            .setErrors(0, BLOCKED.getErrors(0).toBuilder().setOversized(true))
+            .build();
+
     private CoordinatorState state = CoordinatorState.getDefaultInstance();
     private long timeMs = 10_000;
     private String actor = "alice";
@@ -204,6 +208,36 @@ class CommandsTest {
         assertThat(getStateName()).isEqualTo("aborted");
         assertThat(getUndo().getError()).contains("a@example.com: unreadable");
         assertThat(state.getFiltersList()).isEmpty();
+    }
+
+    @Test
+    void runCommitsWithoutAnOversizedMailbox() {
+        raiseFeatureLevel();
+        submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        endStep();
+
+        endStep(OVERSIZED);
+
+        assertThat(createDirective().getStep()).isEqualTo(UndoStep.UNDO_STEP_REPLAY);
+        assertThat(createDirective().getSkippedAddressesList()).containsExactly("a@example.com");
+        endAllSteps();
+        assertThat(getStateName()).isEqualTo("committed");
+        assertThat(getUndo().getOversizedMailboxesList()).isEqualTo(OVERSIZED.getErrorsList());
+    }
+
+    @Test
+    void revisedRepairIncludesAnOversizedMailboxAgain() {
+        raiseFeatureLevel();
+        submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        endStep();
+        endStep(OVERSIZED);
+
+        Command.Builder revision = createChange(UndoAction.UNDO_ACTION_REPAIR);
+        revision.getChangeUndoBuilder().setRepair(FILTER_REPAIR);
+        submit(revision);
+
+        assertThat(createDirective().getSkippedAddressesList()).isEmpty();
+        assertThat(getUndo().getOversizedMailboxesList()).isEmpty();
     }
 
     @Test

@@ -44,7 +44,12 @@ class CutoverProgressTest extends ShardFixture {
 
     private static final int DEFAULT_PART_CHANGE_COUNT = UndoOptions.defaults().maxInlineChangeCount();
 
-    private record Run(int partCount, boolean refusedWrites) {}
+    /** @param longestRefusalPartCount the most consecutive parts during which writes were refused */
+    private record Run(int partCount, int longestRefusalPartCount) {
+        boolean refusedWrites() {
+            return longestRefusalPartCount > 0;
+        }
+    }
 
     static Stream<Named<IntFunction<MailboxRequest.Builder>>> listLightUsers() {
         return Stream.of(
@@ -85,6 +90,22 @@ class CutoverProgressTest extends ShardFixture {
         assertThat(run.refusedWrites()).isTrue();
         assertThat(run.partCount()).isLessThan(60);
         assertThat(shard.getFolder("INBOX").getMessageCount()).isEqualTo(501);
+    }
+
+    @Test
+    void refusalOfWritesDoesNotLastForTheRestOfALargeCutover() throws IOException {
+        shard.deliverMany(2560, "Junk");
+        // Each write changes one message in each of 4 pages, and a part holds one page.
+        IntConsumer user = step -> {
+            UidSet.Builder uids = new UidSet.Builder();
+            IntStream.range(0, 4).forEach(index -> uids.add(1 + 128L * (step % 20) + 32L * index));
+            shard.write(Requests.storeFlags(select(JUNK, uids.build()), FlagOperation.FLAG_OPERATION_REPLACE, "k" + step));
+        };
+
+        Run run = runCommit(32, user, 1500);
+
+        assertThat(run.longestRefusalPartCount()).isBetween(1, 40);
+        assertThat(shard.getFolder("INBOX").getMessageCount()).isEqualTo(2561);
     }
 
     @Test
@@ -218,14 +239,22 @@ class CutoverProgressTest extends ShardFixture {
         }
     }
 
-    /** The user acts before each part is built, and before it applies unless the leader would hold the writes. */
     private Run runCommit(int maxInlineChangeCount, IntConsumer user) throws IOException {
+        return runCommit(maxInlineChangeCount, user, 500);
+    }
+
+    /** The user acts before each part is built, and before it applies unless the leader would hold the writes. */
+    private Run runCommit(int maxInlineChangeCount, IntConsumer user, int maxPartCount) throws IOException {
         ManualCommit commit = new ManualCommit(shard, "keep;", maxInlineChangeCount);
         int partCount = 0;
         int step = 0;
+        int refusalPartCount = 0;
+        int longestRefusalPartCount = 0;
         for (boolean isHeld = false; !commit.isCutOver(); partCount++) {
-            assertThat(partCount).isLessThan(500);
+            assertThat(partCount).isLessThan(maxPartCount);
             boolean mayWrite = !commit.needsExclusiveAccess();
+            refusalPartCount = mayWrite ? 0 : refusalPartCount + 1;
+            longestRefusalPartCount = Math.max(longestRefusalPartCount, refusalPartCount);
             if (mayWrite) {
                 user.accept(step++);
             }
@@ -238,6 +267,7 @@ class CutoverProgressTest extends ShardFixture {
         }
         while (!commit.isFinished()) {
             commit.applyPart(commit.buildPart());
+            assertThat(commit.needsExclusiveAccess()).isFalse();
         }
         shard.readMailbox(IndexChecker::check);
         HistoryRecord cutover = shard.listHistory().getLast();
@@ -246,6 +276,6 @@ class CutoverProgressTest extends ShardFixture {
                 new EmailId(cutover.getPosition()),
                 cutover.getVerb().getCutover().getDiff(),
                 new Random(1));
-        return new Run(partCount, commit.needsExclusiveAccess());
+        return new Run(partCount, longestRefusalPartCount);
     }
 }

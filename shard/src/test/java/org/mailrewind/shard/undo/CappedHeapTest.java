@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo;
 
+import org.mailrewind.client.proto.MailboxError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
@@ -203,7 +204,8 @@ class CappedHeapTest {
     private static void checkReplayFails(UndoRunner undo, String expectedMessage) {
         assertThat(undo.runStep(UndoStep.UNDO_STEP_REPLAY).getErrorsList())
                 .singleElement()
-                .satisfies(error -> assertThat(error.getMessage()).contains(expectedMessage));
+                .satisfies(error -> assertThat(error.getMessage()).contains(expectedMessage))
+                .matches(MailboxError::getOversized);
     }
 
     private static String[] createKeywords(int round) {

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.leader;
 
+import org.mailrewind.shard.undo.worker.MailboxResult;
 /** A mailbox's state within one step, on the leader. {@link #canBecome} has every legal transition. */
 sealed interface MailboxStatus {
     /** It waits in {@code queue} for a worker. */
@@ -18,7 +19,7 @@ sealed interface MailboxStatus {
     record Deferred() implements MailboxStatus {}
 
     /** It stays as it is until the operator retries or skips it. */
-    record Failed(String message) implements MailboxStatus {}
+    record Failed(MailboxResult.Failed failure) implements MailboxStatus {}
 
     /** It is replayed, cut over, dormant or skipped. */
     record Finished() implements MailboxStatus {}

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.leader;
 
+import org.mailrewind.shard.undo.worker.MailboxResult;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ final class MailboxTable {
     private final Long2IntMap indexesById;
     private final MailboxStatus[] statuses;
     private final Map<WorkQueue, BitSet> queues = new HashMap<>();
-    private final Map<MailboxId, String> failures = new LinkedHashMap<>();
+    private final Map<MailboxId, MailboxResult.Failed> failures = new LinkedHashMap<>();
     private int finishedCount;
 
     MailboxTable(List<MailboxId> ids, Function<MailboxId, WorkQueue> initialQueues) {
@@ -48,7 +49,7 @@ final class MailboxTable {
         }
         switch (next) {
             case MailboxStatus.Queued queued -> getMembers(queued.queue()).set(index);
-            case MailboxStatus.Failed failed -> failures.put(id, failed.message());
+            case MailboxStatus.Failed failed -> failures.put(id, failed.failure());
             case MailboxStatus.Finished _ -> finishedCount++;
             default -> {}
         }
@@ -85,8 +86,8 @@ final class MailboxTable {
         }
     }
 
-    /** Returns a view of the failed mailboxes' messages. */
-    Map<MailboxId, String> getFailures() {
+    /** Returns a view of the failed mailboxes. */
+    Map<MailboxId, MailboxResult.Failed> getFailures() {
         return Collections.unmodifiableMap(failures);
     }
 

@@ -97,7 +97,7 @@ final class StepDriver {
             StoredAccount account = view.findAccount(failure.getKey());
             progress.addErrorsBuilder()
                     .setAddress(account == null ? failure.getKey().toString() : account.address())
-                    .setMessage(failure.getValue());
+                    .setMessage(failure.getValue().message()).setOversized(failure.getValue().isOversized());
         });
         progress.setBlocked(progress.getErrorsCount() > 0 && table.isIdle());
     }
@@ -137,7 +137,7 @@ final class StepDriver {
                 }
                 case MailboxResult.Deferred _ when follower != null -> queueWithPriority(id);
                 case MailboxResult.Deferred _ -> deferMailbox(id);
-                case MailboxResult.Failed failed -> failMailbox(id, failed.message());
+                case MailboxResult.Failed failed -> failMailbox(id, failed);
             }
         }
     }
@@ -173,7 +173,7 @@ final class StepDriver {
             case MailboxResult.Finished _ -> endMailbox(id, new MailboxStatus.Finished());
             case MailboxResult.Built built -> logHeldPart(id, built);
             case MailboxResult.Deferred _ -> deferMailbox(id);
-            case MailboxResult.Failed failed -> failMailbox(id, failed.message());
+            case MailboxResult.Failed failed -> failMailbox(id, failed);
         }
     }
 
@@ -207,8 +207,8 @@ final class StepDriver {
         step.events().schedule(DEFERRAL_MS, () -> queueWithPriority(id));
     }
 
-    private void failMailbox(MailboxId id, String message) {
-        endMailbox(id, worker.isSkipped(id) ? new MailboxStatus.Finished() : new MailboxStatus.Failed(message));
+    private void failMailbox(MailboxId id, MailboxResult.Failed failure) {
+        endMailbox(id, worker.isSkipped(id) ? new MailboxStatus.Finished() : new MailboxStatus.Failed(failure));
     }
 
     private void endMailbox(MailboxId id, MailboxStatus status) {

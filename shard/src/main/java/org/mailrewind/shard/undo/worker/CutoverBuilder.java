@@ -19,6 +19,7 @@ public final class CutoverBuilder {
     private final MailboxReplayer replayer;
     private final PartBuilder parts;
     private boolean isSinglePart;
+    private boolean isPublished;
     private boolean awaitsFeatureLevel;
 
     /** @param maxInlineChangeCount a cutover with more changes is staged */
@@ -38,9 +39,9 @@ public final class CutoverBuilder {
         return isSinglePart;
     }
 
-    /** Returns whether the cutover can end only if the mailbox's writes are refused. */
+    /** Returns whether the mailbox's writes must be refused until the next part. None conflicts with the final folding. */
     public boolean needsExclusiveAccess() {
-        return parts.isOutpaced();
+        return !isPublished && parts.isOutpaced();
     }
 
     /**
@@ -50,6 +51,7 @@ public final class CutoverBuilder {
      */
     public @Nullable CutoverPart buildNextPart(StoredMailbox mailbox, long timeMs, BooleanSupplier isCancelled) {
         isSinglePart = false;
+        isPublished = mailbox.getLastUndo() >= undo;
         CutoverPart.Builder part =
                 CutoverPart.newBuilder().setMailbox(mailbox.getId().value());
         if (!mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {

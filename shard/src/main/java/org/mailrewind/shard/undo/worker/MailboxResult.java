@@ -13,5 +13,6 @@ public sealed interface MailboxResult {
     /** The mailbox waits for memory or a higher feature level, or is too large for a follower. */
     record Deferred() implements MailboxResult {}
 
-    record Failed(String message) implements MailboxResult {}
+    /** The mailbox waits for the operator. If it {@code isOversized}, it exceeds a limit of size or memory. */
+    record Failed(String message, boolean isOversized) implements MailboxResult {}
 }

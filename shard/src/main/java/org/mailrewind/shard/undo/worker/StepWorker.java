@@ -1,5 +1,7 @@
 package org.mailrewind.shard.undo.worker;
 
+import org.mailrewind.shard.undo.pacing.UndoMemory;
+import org.mailrewind.model.MemoryMeter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,10 +105,14 @@ public final class StepWorker {
     }
 
     /** Logs a mailbox's failure, and returns its description for the operator. */
-    public String reportFailure(MailboxId id, Throwable failure) {
+    public MailboxResult.Failed reportFailure(MailboxId id, Throwable failure) {
         LOG.error("Undo {} failed for mailbox {}", Diffs.formatUndoId(plan.getUndo()), id, failure);
         shard.reportIfCorrupt(failure);
-        return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+        return new MailboxResult.Failed(
+                Objects.requireNonNullElse(failure.getMessage(), failure.toString()),
+                failure instanceof UndoMemory.LimitExceededException
+                        || failure instanceof MemoryMeter.LimitExceededException
+                        || failure instanceof PartBuilder.OversizedChangeException);
     }
 
     private final class Task {
@@ -157,7 +163,7 @@ public final class StepWorker {
             } catch (CancellationException | OverloadedException e) {
                 return DEFERRED;
             } catch (RuntimeException e) {
-                return isStopped.getAsBoolean() ? DEFERRED : new MailboxResult.Failed(reportFailure(id, e));
+                return isStopped.getAsBoolean() ? DEFERRED : reportFailure(id, e);
             } finally {
                 if (ownedWork != null) {
                     ownedWork.close();

@@ -1,0 +1,21 @@
+# H4: one large mailbox aborted `undo run` for all
+
+**Found by** a model that read the project's records.
+
+**Symptom.** On a heap of 256 MiB, a mailbox with 262,144 changes failed its replay, and `undo run` aborted. No mailbox was repaired.
+
+**Cause.** A mailbox's replay is held in memory, and may take a tenth of the heap. The coordinator aborted `undo run` for any failed mailbox.
+
+**Fix.** A shard marks the failures that come from a limit of size or memory. From feature level 3, `undo run` skips those mailboxes
+and replays again. Its status and report list them as `oversized_mailboxes`, and the command exits with 1 and says how to repair them. A
+revised repair includes them again. Any other failure still aborts, since it may mean that the repair is wrong.
+
+**What remains.** The limit itself: such a mailbox needs a larger heap or a later rewind point. A mailbox that more than triples between
+the replay and the commit still makes the undo wait for `undo commit`, after all others have been cut over. Skipping it there would
+drop a repair that the operator has reviewed.
+
+**Cost.** The replay runs twice.
+
+**Tests.** `CommandsTest.runCommitsWithoutAnOversizedMailbox` and `revisedRepairIncludesAnOversizedMailboxAgain` failed with the skip
+disabled. `CappedHeapTest` checks the mark. `LargeUndoIT` expected the abort, and now expects the commit. `limits/large_mailbox_aborts_undo.py`
+now also demands that a second mailbox is repaired and that the large one is reported; it exits with 0.
