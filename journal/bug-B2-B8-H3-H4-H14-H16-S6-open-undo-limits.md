@@ -5,7 +5,6 @@ trigger, on a loaded machine, and exited with 1. The controls were not run.
 
 | Id | What showed | Cause | Script in `bug-tests` |
 | --- | --- | --- | --- |
-| B2 | 45 MB to 100 recipients took 9.5 s with an undo open | Each step of a delivery has a time limit, but the transaction has none | `history/large_delivery_exceeds_write_limit` |
 | H16 | A dead front-end kept undos refused | The level rises only when every node supports it | `operator/dead_frontend_blocks_upgrade` |
 | S6 | A sender's email had the header field of a notice | Mail is stored verbatim | `history/sender_imitates_notice` |
 

@@ -23,7 +23,10 @@ diverge. So:
   atomicity.
 - The leader has at most 8 such commands of one mailbox in flight, or one RENAME (`WriteLimiter`).
 
-**Not done.** A single command is still applied in the heap. The largest is a RENAME logged below level 3. Several shards that apply one each at the same moment add up.
+**RENAMEs that 0.2.0 logged** have no limit of their own, and several shards that applied one each at the same moment added up. A node
+now applies such entries one at a time. One RENAME is bounded by the limits of 20,000 folders and 1 KiB per name. Six shards that each
+renamed 18,900 folders with such names ran out of a heap of 400 MiB without the lock, and finished in it with the lock; the default
+settings need 1 GiB. `LargeEntryTest.shardsApplyTheirLargeRenamesInTurn` is a smaller case, which also failed without the lock.
 
 **Cost.** A mailbox completes at most 8 such commands per log round trip. A node that stopped within a large entry must run
 this release once more before it can be rolled back.

@@ -37,6 +37,11 @@ public interface MailboxClient {
         return 1;
     }
 
+    /** Returns whether an undo is running, or open and recently used, as far as this node knows. */
+    default boolean isUndoActive() {
+        return false;
+    }
+
     /** Returns the cluster's level as this node knows it. A later call executes at this level or a higher one. */
     default FeatureLevel getFeatureLevel() {
         return FeatureLevel.LATEST;

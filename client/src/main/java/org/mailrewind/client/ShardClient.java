@@ -56,6 +56,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("shard-client").daemon().factory());
     private volatile List<ShardRoute> routes = List.of();
+    private volatile boolean undoActive;
     private volatile FeatureLevel featureLevel = FeatureLevel.RELEASE_0_1;
     private long mapEpoch = -1;
 
@@ -92,6 +93,15 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     @Override
     public int getShardCount() {
         return routes.size();
+    }
+
+    @Override
+    public boolean isUndoActive() {
+        return undoActive;
+    }
+
+    public void setUndoActive(boolean active) {
+        undoActive = active;
     }
 
     @Override

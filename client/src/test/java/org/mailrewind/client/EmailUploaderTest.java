@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +18,28 @@ import org.mailrewind.client.proto.MailboxResponse;
 
 class EmailUploaderTest {
     private static final int PREFIX_SIZE_BYTES = 10;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void slowUploadIsRefusedOnlyDuringAnUndo(boolean isUndoActive) {
+        AtomicLong nowNanos = new AtomicLong();
+        MailboxClient slowClient = _ -> {
+            nowNanos.addAndGet(UploadDeadline.TIMEOUT.toNanos() / 2);
+            return CompletableFuture.completedFuture(MailboxResponse.getDefaultInstance());
+        };
+
+        CompletableFuture<EmailContent> upload = EmailUploader.upload(
+                new UploadDeadline(slowClient, () -> isUndoActive, nowNanos::get),
+                "a@example.org",
+                ByteBuffer.allocate(10 * EmailUploader.CHUNK_SIZE_BYTES));
+
+        if (isUndoActive) {
+            assertThat(upload.exceptionNow()).isInstanceOf(UnavailableException.class);
+            assertThat(nowNanos.get()).isLessThan(2 * UploadDeadline.TIMEOUT.toNanos());
+        } else {
+            assertThat(upload).isCompleted();
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {10, EmailUploader.CHUNK_SIZE_BYTES, EmailUploader.CHUNK_SIZE_BYTES + 1, 3_000_000})

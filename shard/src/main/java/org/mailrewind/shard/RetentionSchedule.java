@@ -1,11 +1,11 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.store.OperatorChanges;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Reclaim;
+import org.mailrewind.store.OperatorChanges;
 import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.ShardReader;
 

@@ -24,7 +24,9 @@ final class RetentionWarnings {
         if (shard.isOverBudget()) {
             warnings.add("shard " + shardNumber + " has reached storage.retention_budget and retains "
                     + (retainedBytes >> 20) + " MiB, so its undo window shrinks"
-                    + (shard.getHorizonMs() == 0 ? "" : " and now starts at " + Instant.ofEpochMilli(shard.getHorizonMs()))
+                    + (shard.getHorizonMs() == 0
+                            ? ""
+                            : " and now starts at " + Instant.ofEpochMilli(shard.getHorizonMs()))
                     + "; raise the budget to keep more");
         }
         return warnings;

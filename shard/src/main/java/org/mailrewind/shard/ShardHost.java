@@ -266,7 +266,10 @@ public final class ShardHost implements AutoCloseable {
     public List<String> listWarnings() {
         Stream<String> retentionWarnings =
                 replicas.values().stream().flatMap(replica -> replica.getMaintenance().listWarnings().stream());
-        return Stream.concat(listRecentAlerts().stream(), retentionWarnings.distinct().sorted()).toList();
+        return Stream.concat(
+                        listRecentAlerts().stream(),
+                        retentionWarnings.distinct().sorted())
+                .toList();
     }
 
     private Path getDirectory(int shard) {

@@ -1,13 +1,12 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.shard.machine.TestShardFiles;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +18,7 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.Subscribe;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.shard.machine.TestShardFiles;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.store.Reclaimer;

@@ -26,6 +26,7 @@ import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.UploadDeadline;
 import org.mailrewind.client.proto.CompleteDelivery;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
@@ -94,6 +95,7 @@ final class Delivery {
     }
 
     private final ServerContext server;
+    private final MailboxClient uploadClient;
     private final Channel channel;
     private final String clientAddress;
     private final String sender;
@@ -126,6 +128,7 @@ final class Delivery {
             MailTransaction transaction,
             BooleanSupplier inputExhausted) {
         this.server = server;
+        uploadClient = new UploadDeadline(server.client(), server.client()::isUndoActive);
         channel = connection.getChannel();
         clientAddress = NetUtil.toAddressString(connection.getClientAddress());
         sender = transaction.getSender();
@@ -175,7 +178,7 @@ final class Delivery {
     private CompletableFuture<?> storeGroup(List<Copy> group) {
         if (group.size() > 1 && !isAbandoned()) {
             CompletableFuture<EmailContent> upload = EmailUploader.uploadShared(
-                    server.client(), group.getFirst().recipient.mailbox(), content);
+                    uploadClient, group.getFirst().recipient.mailbox(), content);
             group.forEach(copy -> copy.sharedUpload = upload);
         }
         return runConcurrently(group, MAX_REQUESTS_IN_FLIGHT, this::storeCopy);
@@ -218,7 +221,7 @@ final class Delivery {
     private CompletableFuture<EmailContent> uploadContent(Copy copy) {
         ByteBuffer headers = traceHeaders.format(copy.recipient);
         return copy.sharedUpload == null
-                ? EmailUploader.upload(server.client(), copy.recipient.mailbox(), headers, content)
+                ? EmailUploader.upload(uploadClient, copy.recipient.mailbox(), headers, content)
                 : copy.sharedUpload.thenApply(
                         shared -> EmailUploader.addTraceHeaders(shared, ByteString.copyFrom(headers)));
     }

@@ -49,8 +49,8 @@ public final class PartBuilder {
         private static final long serialVersionUID = 1;
 
         OversizedChangeException(int sizeBytes) {
-            super("the repair would give a message " + sizeBytes + " bytes of keywords; the limit is "
-                    + MAX_PAGE_BYTES + ", so choose a later rewind point or skip the mailbox");
+            super("the repair would give a message " + sizeBytes + " bytes of keywords; the limit is " + MAX_PAGE_BYTES
+                    + ", so choose a later rewind point or skip the mailbox");
         }
     }
 

@@ -1,6 +1,5 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.client.proto.MailboxError;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.client.proto.ChangeTotal;
+import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.MailboxTotal;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.RescanProgress;
@@ -182,7 +182,8 @@ final class UndoJson {
 
     private static JsonNode describeErrors(List<MailboxError> errors) {
         return Json.toArray(
-                errors, error -> Json.createObject().put("address", error.getAddress()).put("error", error.getMessage()));
+                errors,
+                error -> Json.createObject().put("address", error.getAddress()).put("error", error.getMessage()));
     }
 
     /** Replay starts with the longest histories, so verbs predict the time better than mailboxes do. */

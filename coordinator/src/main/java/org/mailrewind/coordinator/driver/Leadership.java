@@ -157,6 +157,8 @@ final class Leadership {
             monitor.addVerdicts(report.getDescription(), response);
             response.setFromLeader(true)
                     .setClockMs(environment.scheduler().getTimeMs())
+                    .setUndoActive(UndoDirectives.isAnyActive(
+                            state, environment.scheduler().getTimeMs()))
                     .setUndoRunning(States.findPendingUndo(state)
                             .filter(UndoDirectives::isRunning)
                             .isPresent());

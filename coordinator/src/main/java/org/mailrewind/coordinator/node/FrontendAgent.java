@@ -104,6 +104,7 @@ public final class FrontendAgent implements AutoCloseable {
                                 if (response.getFromLeader()) {
                                     leaderAnswered = true;
                                     slowNodes.adoptVerdicts(response);
+                                    shardClient.setUndoActive(response.getUndoActive());
                                 }
                                 adoptTopology(Topologies.decode(response.getTopology()));
                             },

@@ -1,11 +1,11 @@
 package org.mailrewind.coordinator.state;
 
-import org.mailrewind.client.proto.MailboxError;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.ChangeUndo;

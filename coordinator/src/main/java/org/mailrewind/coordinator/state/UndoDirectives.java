@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.state;
 
+import java.time.Duration;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
@@ -11,6 +12,9 @@ import org.mailrewind.coordinator.proto.UndoState;
 
 /** Derives what the shards must do from an {@link Undo}. */
 public final class UndoDirectives {
+    /** An idle undo delays no write, and one that is left open must not defer large emails until they bounce. */
+    private static final Duration ACTIVE_DURATION = Duration.ofHours(1);
+
     private UndoDirectives() {}
 
     public static UndoStep getStep(UndoOrBuilder undo) {
@@ -27,6 +31,13 @@ public final class UndoDirectives {
     /** Returns whether workers are busy with the undo. The shards' clean-up after an abort does not count. */
     public static boolean isRunning(Undo undo) {
         return undo.getStepPending() && !undo.getPaused() && undo.getState() != UndoState.UNDO_STATE_ABORTED;
+    }
+
+    /** Returns whether an undo is open, and has started a step within {@link #ACTIVE_DURATION} or is running one. */
+    public static boolean isAnyActive(CoordinatorState state, long nowMs) {
+        return States.findOpenUndo(state)
+                .filter(undo -> isRunning(undo) || nowMs - undo.getStepStartedMs() < ACTIVE_DURATION.toMillis())
+                .isPresent();
     }
 
     /** Returns the present directive. Time points are widened, so that no shard's clock leaves a verb out. */

@@ -241,6 +241,19 @@ class CommandsTest {
     }
 
     @Test
+    void openUndoIsActiveUntilItHasBeenIdleForAnHour() {
+        long laterMs = timeMs + Duration.ofMinutes(61).toMillis();
+        assertThat(UndoDirectives.isAnyActive(state, timeMs)).isFalse();
+        submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
+        assertThat(UndoDirectives.isAnyActive(state, laterMs)).isTrue();
+
+        endStep();
+
+        assertThat(UndoDirectives.isAnyActive(state, timeMs)).isTrue();
+        assertThat(UndoDirectives.isAnyActive(state, laterMs)).isFalse();
+    }
+
+    @Test
     void commitErrorWaitsForTheOperatorToSkip() {
         submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
         endStep();

@@ -12,6 +12,7 @@ import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.UploadDeadline;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ClaimRecent;
 import org.mailrewind.client.proto.ConfirmSeenRequest;
@@ -224,8 +225,9 @@ public final class MailboxAccess {
     /** Stages an email for APPEND. Nothing becomes visible, but a timeout is that of a write. */
     public EmailContent uploadEmail(ByteBuffer email) {
         try {
-            return awaitResult(
-                    EmailUploader.upload(request -> startCall(request.toBuilder()), login.getAddress(), email));
+            MailboxClient uploadClient =
+                    new UploadDeadline(request -> startCall(request.toBuilder()), client::isUndoActive);
+            return awaitResult(EmailUploader.upload(uploadClient, login.getAddress(), email));
         } catch (UnavailableException e) {
             mayHaveWritten = true;
             throw e;

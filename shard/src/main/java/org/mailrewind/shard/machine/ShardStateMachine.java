@@ -53,6 +53,9 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     /** Smaller responses are covered by the bound on pending commands. */
     private static final int MIN_COUNTED_RESPONSE_BYTES = 1024;
 
+    /** A RENAME that was logged below level 3 can take a large part of the heap, so the shards of a node take turns. */
+    private static final Object UNBOUNDED_RENAME_LOCK = new Object();
+
     /** Observes the state machine, on the apply thread. */
     public interface Listener extends ChangeListener {
         /** Returns the result that the proposer gets, given the state right after the command. It must not write. */
@@ -131,6 +134,17 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     public List<Object> apply(long index, ByteString bytes, @Nullable Entry attachment) {
         Entry entry = attachment != null ? attachment : LogRecords.parseRecord(Entry.parser(), bytes);
         shard.raiseFeatureLevel(LogRecords.parseFeatureLevel(entry.getFeatureLevel()));
+        if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
+                || entry.getCommandsList().stream()
+                        .noneMatch(command -> command.getMailbox().getRequest().hasRenameFolder())) {
+            return applyEntry(index, entry, attachment != null);
+        }
+        synchronized (UNBOUNDED_RENAME_LOCK) {
+            return applyEntry(index, entry, attachment != null);
+        }
+    }
+
+    private List<Object> applyEntry(long index, Entry entry, boolean isProposer) {
         shard.advanceTime(entry.getTimeMs());
         List<Object> results = new ArrayList<>(entry.getCommandsCount());
         DigestRange digestRange = null;
@@ -153,8 +167,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
             Object result = applier.apply(command);
             results.add(
                     command.hasMailbox() && result instanceof MailboxResponse response
-                            ? limitResponse(
-                                    attachment != null ? extendResponse(command.getMailbox(), response) : response)
+                            ? limitResponse(isProposer ? extendResponse(command.getMailbox(), response) : response)
                             : result);
         }
         if (digestRange != null) {

@@ -99,7 +99,8 @@ class CutoverProgressTest extends ShardFixture {
         IntConsumer user = step -> {
             UidSet.Builder uids = new UidSet.Builder();
             IntStream.range(0, 4).forEach(index -> uids.add(1 + 128L * (step % 20) + 32L * index));
-            shard.write(Requests.storeFlags(select(JUNK, uids.build()), FlagOperation.FLAG_OPERATION_REPLACE, "k" + step));
+            shard.write(
+                    Requests.storeFlags(select(JUNK, uids.build()), FlagOperation.FLAG_OPERATION_REPLACE, "k" + step));
         };
 
         Run run = runCommit(32, user, 1500);

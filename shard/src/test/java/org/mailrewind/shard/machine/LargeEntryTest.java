@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,34 @@ class LargeEntryTest {
     @EnumSource
     void entryAppliesUnderACappedHeap(Case testCase, @TempDir Path directory) throws IOException, InterruptedException {
         CappedHeap.runMain(getClass(), List.of("-Xmx96m"), testCase.name(), directory.toString());
+    }
+
+    @Test
+    void shardsApplyTheirLargeRenamesInTurn(@TempDir Path directory) throws IOException, InterruptedException {
+        CappedHeap.runMain(ConcurrentRenames.class, List.of("-Xmx96m"), directory.toString());
+    }
+
+    /** Each RENAME alone fits the heap. */
+    static final class ConcurrentRenames {
+        private static final int SHARD_COUNT = 6;
+
+        static void main(String[] arguments) throws IOException {
+            List<TestShard> shards = new ArrayList<>();
+            for (int index = 0; index < SHARD_COUNT; index++) {
+                shards.add(openShard(Path.of(arguments[0], "shard" + index), FeatureLevel.RELEASE_0_2));
+                createTree(shards.getLast(), 32, 875);
+            }
+
+            shards.stream()
+                    .gather(Gatherers.mapConcurrent(
+                            SHARD_COUNT, shard -> shard.write(Requests.renameFolder("Tree0", "Tree1"))))
+                    .forEach(response -> assertThat(response.hasFailure()).isFalse());
+
+            for (TestShard shard : shards) {
+                assertThat(shard.getFolder("Tree1")).isNotNull();
+                shard.close();
+            }
+        }
     }
 
     static void main(String[] arguments) throws IOException {

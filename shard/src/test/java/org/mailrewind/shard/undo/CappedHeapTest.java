@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.client.proto.MailboxError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
@@ -18,6 +17,7 @@ import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.DeliveryKey;
 import org.mailrewind.client.proto.HistoryEntry;
 import org.mailrewind.client.proto.InspectUndo;
+import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.TimelineFolder;

@@ -1,6 +1,7 @@
 package org.mailrewind.shard.undo.leader;
 
 import org.mailrewind.shard.undo.worker.MailboxResult;
+
 /** A mailbox's state within one step, on the leader. {@link #canBecome} has every legal transition. */
 sealed interface MailboxStatus {
     /** It waits in {@code queue} for a worker. */

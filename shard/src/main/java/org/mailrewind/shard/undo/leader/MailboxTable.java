@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo.leader;
 
-import org.mailrewind.shard.undo.worker.MailboxResult;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.shard.undo.worker.MailboxResult;
 
 /** The {@link MailboxStatus} of each mailbox of a step. Its queues keep the listing's order, so reads are sequential. */
 final class MailboxTable {

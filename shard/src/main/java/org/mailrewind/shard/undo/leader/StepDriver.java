@@ -97,7 +97,8 @@ final class StepDriver {
             StoredAccount account = view.findAccount(failure.getKey());
             progress.addErrorsBuilder()
                     .setAddress(account == null ? failure.getKey().toString() : account.address())
-                    .setMessage(failure.getValue().message()).setOversized(failure.getValue().isOversized());
+                    .setMessage(failure.getValue().message())
+                    .setOversized(failure.getValue().isOversized());
         });
         progress.setBlocked(progress.getErrorsCount() > 0 && table.isIdle());
     }

@@ -1,7 +1,5 @@
 package org.mailrewind.shard.undo.worker;
 
-import org.mailrewind.shard.undo.pacing.UndoMemory;
-import org.mailrewind.model.MemoryMeter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +14,14 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.OverloadedException;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.shard.proto.CutoverPart;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.pacing.PacedTask;
+import org.mailrewind.shard.undo.pacing.UndoMemory;
 import org.mailrewind.shard.undo.state.DormantMailboxes;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.store.PartBuilder;
