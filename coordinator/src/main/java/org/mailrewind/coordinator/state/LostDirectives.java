@@ -12,7 +12,7 @@ import org.mailrewind.coordinator.proto.UndoState;
 
 /** Derives the directives that take a shard which has lost the end of its log to the present state of the undos. */
 public final class LostDirectives {
-    /** @param isAwaited whether the shard must finish the directive before it gets the next one */
+    /** A directive, and whether the shard must finish it before it gets the next one. */
     public record Step(UndoDirective directive, boolean isAwaited) {}
 
     private LostDirectives() {}
@@ -21,7 +21,7 @@ public final class LostDirectives {
         return step.directive().getStep() == UndoStep.UNDO_STEP_COMMIT;
     }
 
-    /** @param shardSequence that of the last directive that the shard has */
+    /** Returns the steps for a shard whose last directive has {@code shardSequence}. */
     public static List<Step> listSteps(CoordinatorState state, long shardSequence) {
         List<Step> steps = new ArrayList<>();
         for (int index = 0; index < state.getUndosCount(); index++) {
