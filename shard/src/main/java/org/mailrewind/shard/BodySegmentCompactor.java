@@ -28,11 +28,17 @@ final class BodySegmentCompactor {
     private final NodeResources resources;
     private final LongSupplier spareBytes;
     private long nextStepNanos = System.nanoTime();
+    private volatile boolean erasureBlocked;
 
     /** @param spareBytes see {@link org.mailrewind.raft.RaftGroup#getSpareDiskBytes} */
     BodySegmentCompactor(NodeResources resources, LongSupplier spareBytes) {
         this.spareBytes = spareBytes;
         this.resources = resources;
+    }
+
+    /** Returns whether the last plan left out an erasure for lack of disk space. Any thread may call this. */
+    boolean isErasureBlocked() {
+        return erasureBlocked;
     }
 
     /** Returns the next step, or null if none is due. */
@@ -44,6 +50,7 @@ final class BodySegmentCompactor {
         long freeBytes = resources.options.dataDirectory().toFile().getUsableSpace();
         CompactionPolicy policy = CompactionPolicy.createAboveLimit(
                 view.listBodySegments(), freeBytes, freeBytes - Math.min(freeBytes, spareBytes.getAsLong()));
+        erasureBlocked = policy.isErasureBlocked(view.getTimeMs(), resources.options.getErasureInterval());
         BodySegment expired = policy.findSegmentToErase(view.getTimeMs(), resources.options.getErasureInterval());
         if (expired != null && resources.nextErasureNanos.get() - nowNanos <= MAX_BURST.toNanos()) {
             long stepBytes = view.prefetchCompactionStep(expired);

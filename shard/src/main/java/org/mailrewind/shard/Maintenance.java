@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -57,9 +58,14 @@ final class Maintenance {
         return replica.isLeading() ? retainedBytes : 0;
     }
 
-    /** Returns, on the leader, what an operator should know about the retention window. */
+    /** Returns what an operator should know about the retention window and erasure. */
     List<String> listWarnings() {
-        return replica.isLeading() ? warnings : List.of();
+        boolean isLeading = replica.isLeading();
+        List<String> result = new ArrayList<>(isLeading ? warnings : List.of());
+        if (replica.getDatabase().isErasureBlocked() || (isLeading && compactor.isErasureBlocked())) {
+            result.add(RetentionWarnings.ERASURE_BLOCKED);
+        }
+        return result;
     }
 
     boolean isOverBudget() {

@@ -7,6 +7,9 @@ import org.mailrewind.store.ShardReader;
 
 /** Describes, for the cluster's status, why a shard keeps less or more history than its settings say. */
 final class RetentionWarnings {
+    static final String ERASURE_BLOCKED = "deleted mail is overdue for erasure, because this node or its peers lack the"
+            + " disk space to rewrite their files; free some space or add a node";
+
     private RetentionWarnings() {}
 
     static List<String> listWarnings(ShardReader shard, int shardNumber, ShardOptions options, long retainedBytes) {

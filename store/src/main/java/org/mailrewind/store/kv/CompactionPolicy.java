@@ -27,12 +27,26 @@ public record CompactionPolicy(List<BodySegment> segments, long freeBytes) {
 
     /** Returns the segment with the oldest garbage, if that is older than {@code interval} at the shard's time. */
     public @Nullable BodySegment findSegmentToErase(long timeMs, Duration interval) {
-        // A time in the future is from before a correction of the shard's time.
         return listCandidates()
-                .filter(segment ->
-                        segment.garbageSinceMs() > timeMs || timeMs - segment.garbageSinceMs() >= interval.toMillis())
+                .filter(segment -> isDue(segment, timeMs, interval))
                 .min(Comparator.comparingLong(BodySegment::garbageSinceMs))
                 .orElse(null);
+    }
+
+    /** Returns whether a segment is due for erasure, but too large for the free space. */
+    public boolean isErasureBlocked(long timeMs, Duration interval) {
+        return segments.stream()
+                .anyMatch(segment ->
+                        segment.getGarbageBytes() > 0 && !fitsFreeSpace(segment) && isDue(segment, timeMs, interval));
+    }
+
+    /** A time in the future is from before a correction of the shard's time. */
+    private static boolean isDue(BodySegment segment, long timeMs, Duration interval) {
+        return segment.garbageSinceMs() > timeMs || timeMs - segment.garbageSinceMs() >= interval.toMillis();
+    }
+
+    private boolean fitsFreeSpace(BodySegment segment) {
+        return segment.liveBytes() <= MAX_FREE_SPACE_FRACTION * freeBytes;
     }
 
     /** Returns a partly compacted segment or, while the shard has too much garbage, the one with the largest share. */
@@ -49,8 +63,6 @@ public record CompactionPolicy(List<BodySegment> segments, long freeBytes) {
     }
 
     private Stream<BodySegment> listCandidates() {
-        return segments.stream()
-                .filter(segment ->
-                        segment.getGarbageBytes() > 0 && segment.liveBytes() <= MAX_FREE_SPACE_FRACTION * freeBytes);
+        return segments.stream().filter(segment -> segment.getGarbageBytes() > 0 && fitsFreeSpace(segment));
     }
 }

@@ -158,6 +158,11 @@ public final class Database implements AutoCloseable {
         return generation.directory;
     }
 
+    /** Returns whether the last pass of {@link #eraseDeletedRows} stopped for lack of disk space. */
+    public boolean isErasureBlocked() {
+        return generation.spaceReclaimer.isErasureBlocked();
+    }
+
     /** Deletes all rows. Open snapshots start to fail. */
     public void clear() throws IOException {
         replaceWith(List.of());

@@ -48,6 +48,7 @@ final class SpaceReclaimer {
 
     private @Nullable CompactRangeOptions runningRewrite;
     private boolean cancelled;
+    private volatile boolean erasureBlocked;
 
     SpaceReclaimer(Generation generation, File directory, LongSupplier minFreeBytes) {
         this.minFreeBytes = minFreeBytes;
@@ -86,12 +87,14 @@ final class SpaceReclaimer {
                                 "Deleted mail stays in {} until {} bytes are free",
                                 directory,
                                 computeRequiredBytes(sizeBytes));
+                        erasureBlocked = true;
                         return rewrittenBytes;
                     }
                     rewrite(family);
                     rewrittenBytes += sizeBytes;
                 }
             }
+            erasureBlocked = false;
             Files.setLastModifiedTime(Files.write(marker.toPath(), new byte[0]), FileTime.fromMillis(startMs));
         } catch (IOException e) {
             throw new StorageException(StorageException.Kind.IO, "cannot write " + marker, e);
@@ -99,6 +102,10 @@ final class SpaceReclaimer {
             rewriteLock.unlock();
         }
         return rewrittenBytes;
+    }
+
+    boolean isErasureBlocked() {
+        return erasureBlocked;
     }
 
     /** Makes a running rewrite, and every later one, fail soon. */

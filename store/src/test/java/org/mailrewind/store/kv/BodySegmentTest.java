@@ -377,6 +377,10 @@ class BodySegmentTest {
     void compactionLeavesTheSpaceThatItsOwnStepsNeed() {
         List<BodySegment> segments = List.of(new BodySegment(1, 44 << 20, 30 << 20, 0, 0));
 
+        assertThat(new CompactionPolicy(segments, 0).isErasureBlocked(Long.MAX_VALUE, Duration.ZERO))
+                .isTrue();
+        assertThat(new CompactionPolicy(segments, 1L << 30).isErasureBlocked(Long.MAX_VALUE, Duration.ZERO))
+                .isFalse();
         assertThat(CompactionPolicy.createAboveLimit(segments, 272 << 20, 256 << 20)
                         .findSegmentToReclaim())
                 .isNull();

@@ -83,8 +83,10 @@ class ResourceLimitTest {
 
             engine.setMinFreeBytes(directory.toFile().getTotalSpace());
             assertThat(database.eraseDeletedRows(Duration.ZERO)).isZero();
+            assertThat(database.isErasureBlocked()).isTrue();
             engine.setMinFreeBytes(0);
             assertThat(database.eraseDeletedRows(Duration.ZERO)).isPositive();
+            assertThat(database.isErasureBlocked()).isFalse();
         }
     }
 
