@@ -114,6 +114,24 @@ class PagedWriteTest {
     }
 
     @Test
+    void writeWithOverAThousandRangesReportsNoUidThatItForwards() throws IOException {
+        client.run("COPY 1:* INBOX");
+        client.run("COPY 1:* INBOX");
+        UidSet.Builder ranges = new UidSet.Builder();
+        for (int index = 0; index < 1050; index++) {
+            ranges.addRange(3L * index + 1, 3L * index + 2);
+        }
+        SERVER.cutOver(address, "INBOX", ranges.build(), "Archive");
+        other.run("SELECT INBOX");
+
+        other.run("UID STORE " + ranges.build() + " +FLAGS.SILENT Red");
+
+        assertThat(other.run("SEARCH HEADER X-Mailrewind-Follow-Up \"\"")).contains("* SEARCH");
+        other.run("SELECT Archive");
+        assertThat(other.run("SEARCH UNKEYWORD Red")).startsWith("* SEARCH");
+    }
+
+    @Test
     void transferOfARemovedUidInALaterPageAppliesNothing() throws IOException {
         SERVER.cutOver(address, "INBOX", UidSet.of(1000), _ -> null);
 

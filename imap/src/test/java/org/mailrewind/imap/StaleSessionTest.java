@@ -214,6 +214,10 @@ class StaleSessionTest {
                 "SELECT INBOX; UID STORE 1:3 FLAGS Red",
                 "SELECT INBOX; UID STORE 1:9 +FLAGS Red",
                 "SELECT INBOX; UID FETCH 1:* FLAGS; UID MOVE 2:3 Sent",
+                "SELECT INBOX; UID FETCH 1:* FLAGS; UID MOVE 1:3 Sent",
+                "SELECT INBOX; UID SEARCH ALL; UID STORE 1:3 +FLAGS Red",
+                "SELECT INBOX; UID MOVE 1:* Sent",
+                "SELECT INBOX; UID FETCH 1:* FLAGS; UID STORE 2:* +FLAGS Red",
                 "UID COPY 1 Sent; UID COPY 2:3 Sent"
             })
     void followUpListsARetiredUidThatARangeMayHaveMeant(String commands) throws IOException {
@@ -227,8 +231,9 @@ class StaleSessionTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT INBOX; UID FETCH 1:* FLAGS; UID MOVE 1:3 Sent",
-                "SELECT INBOX; UID MOVE 1:* Sent",
+                "SELECT INBOX; UID FETCH 1:* FLAGS; UID MOVE 1:* Sent",
+                "NOOP; UID MOVE 1:* Sent",
+                "SELECT INBOX; UID STORE 1:* +FLAGS \\Deleted",
                 "SELECT INBOX; UID STORE 1:3 +FLAGS Red",
                 "UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3"
             })

@@ -204,6 +204,10 @@ final class MailboxService {
         };
         long truncationUid =
                 Math.min(getFirstExcessUid(selection.getUids()), getFirstExcessUid(selection.getUnlistedRanges()));
+        if (selection.getUnlistedRanges().getBoundsCount() > 0) {
+            // A page must not pass the request's last spanned UID: a later page could not tell that it was forwarded.
+            truncationUid = Math.min(truncationUid, getFirstExcessUid(selection.getSpannedUids()));
+        }
         if (truncationUid > UidSet.MAX_UID) {
             return;
         }

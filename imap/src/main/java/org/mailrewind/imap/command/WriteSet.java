@@ -6,6 +6,7 @@ import org.mailrewind.imap.session.FolderView;
 import org.mailrewind.imap.session.PendingMoves;
 import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.syntax.SequenceSet;
 import org.mailrewind.model.FeatureLevel;
 
 /**
@@ -52,7 +53,7 @@ final class WriteSet {
             // The reply to the first of several queued COPY commands reports the expunges of them all.
             uids = uids.union(view.findUnreadExpunges(getUidRanges()));
         }
-        return createSelection(uids)
+        return createSelection(uids, messages.set())
                 .setRequireAll(!messages.byUid() && !messages.set().hasSavedResult())
                 .build();
     }
@@ -122,10 +123,17 @@ final class WriteSet {
         return messages.byUid() ? messages.set().ranges() : UidSet.EMPTY;
     }
 
+    /** Clients empty a folder or mark it read with {@code 1:*}, which then means no retired UID. */
     private Selection.Builder createSelection(UidSet uids) {
+        SequenceSet set = messages.set();
+        return createSelection(uids, set.starBounds().contains(1) ? set.withoutStar() : set);
+    }
+
+    /** @param spanningSet the part of the command's set by which the client may have meant retired UIDs */
+    private Selection.Builder createSelection(UidSet uids, SequenceSet spanningSet) {
         Selection.Builder selection =
                 Selection.newBuilder().setFolderId(view.getFolderId()).setUids(uids.toProto());
-        UidSet spannedUids = view.findSpannedUids(getUidRanges()).subtract(uids);
+        UidSet spannedUids = messages.byUid() ? view.findSpannedUids(spanningSet).subtract(uids) : UidSet.EMPTY;
         return spannedUids.isEmpty() ? selection : selection.setSpannedUids(spannedUids.toProto());
     }
 }

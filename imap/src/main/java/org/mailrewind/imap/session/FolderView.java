@@ -143,13 +143,21 @@ public final class FolderView {
     }
 
     /**
-     * Returns the UIDs of {@code ranges} that the view lacks. It leaves out those that the view never held and a read has
-     * shown absent, unless their range begins or ends with an absent UID, as one from an offline queue can.
+     * Returns the UIDs in the ranges of the UID set {@code set} that the view lacks. A client can list a folder and still
+     * send a queued range. A range up to {@code *} leaves out those that the session knows to be gone, unless it begins
+     * with one other than UID 1.
      */
-    public UidSet findSpannedUids(UidSet ranges) {
-        UidSet absentUids = ranges.subtract(uids.intersect(ranges));
-        UidSet staleRanges = findRangesWithBound(ranges, uid -> uid < uidNext && !uids.contains(uid));
-        return absentUids.subtract(listedRange.subtract(staleRanges)).union(expungedUids.intersect(absentUids));
+    public UidSet findSpannedUids(SequenceSet set) {
+        UidSet ranges = set.ranges();
+        if (!set.starBounds().isEmpty() && set.starBounds().getFirst(0) < uidNext) {
+            long first = set.starBounds().getFirst(0);
+            UidSet starRange = UidSet.ofRange(first, uidNext - 1);
+            ranges = ranges.union(
+                    first > 1 && !uids.contains(first)
+                            ? starRange
+                            : starRange.subtract(listedRange).subtract(expungedUids.intersect(starRange)));
+        }
+        return ranges.subtract(uids.intersect(ranges));
     }
 
     /** Returns the reported expunges in those of {@code ranges} that begin or end with one, which the client has not read. */

@@ -50,6 +50,10 @@ public record SequenceSet(UidSet singles, UidSet ranges, UidSet starBounds, bool
         return new SequenceSet(singles, ranges, starBounds, hasStar, false);
     }
 
+    public SequenceSet withoutStar() {
+        return new SequenceSet(singles, ranges, UidSet.EMPTY, false, hasSavedResult);
+    }
+
     /** Returns the numbers in the set, other than the saved result, given the value of {@code *} (zero if none). */
     public UidSet resolve(long star) {
         UidSet numbers = singles.union(ranges);

@@ -317,7 +317,9 @@ final class MessageCommands {
         if (page.spannedUids().isEmpty()) {
             return response;
         }
-        Page spanned = Selector.selectForwarded(log, folderId, page.spannedUids());
+        // A later page may name the UIDs from `truncationUid` on.
+        long endUid = truncationUid == 0 ? UidSet.MAX_UID + 1 : truncationUid;
+        Page spanned = Selector.selectForwarded(log, folderId, page.spannedUids().between(1, endUid - 1));
         Set<MessageId> namedIds = page.messages().stream()
                 .map(selected -> selected.message().id())
                 .collect(Collectors.toSet());
@@ -328,10 +330,8 @@ final class MessageCommands {
                         .filter(selected ->
                                 !namedIds.contains(selected.message().id()))
                         .toList());
-        return spanned.resumeUid() == 0
-                ? response
-                : response.setRemainingSpannedUids(
-                        page.spannedUids().startingAt(spanned.resumeUid()).toProto());
+        UidSet remainingUids = page.spannedUids().startingAt(spanned.resumeUid() == 0 ? endUid : spanned.resumeUid());
+        return remainingUids.isEmpty() ? response : response.setRemainingSpannedUids(remainingUids.toProto());
     }
 
     private static MailboxResponse.Builder startResponse(Page page) {
