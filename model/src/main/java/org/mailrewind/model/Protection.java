@@ -33,9 +33,12 @@ final class Protection {
         this.returnFolders = returnFolders;
     }
 
-    void beginVerb(long verbTimeMs, RulesVersion verbVersion) {
+    void beginVerb(long verbTimeMs) {
         timeMs = verbTimeMs;
-        version = verbVersion;
+    }
+
+    void setVersion(RulesVersion messageVersion) {
+        version = messageVersion;
         isVersion1 = version == RulesVersion.V1;
     }
 
@@ -77,6 +80,21 @@ final class Protection {
         return isDisplaced(source, named) && !DisposalFolders.contains(destination, version)
                 ? markHandled(source, COPIED)
                 : source;
+    }
+
+    /** Rule 6: {@code source} is unhandled again, because the user has deleted its copy, which had {@code returnFolder}. */
+    Message takeOverFromCopy(Message source, String returnFolder) {
+        if (!hasFlag(source, OPENED) && !UndoRules.endsReturnFolder(returnFolder, source.folder())) {
+            returnFolders.putIfAbsent(source.id(), returnFolder);
+        }
+        return InteractionFlags.remove(source, COPIED);
+    }
+
+    /** Records a Fetch of this body alone. A client that opens a message which has \Seen does not add the flag again. */
+    Message recordBodyFetchedAlone(Message message, NamedMessage named) {
+        return version.isAtLeast(RulesVersion.V3) && isDisplaced(message, named)
+                ? InteractionFlags.remove(message, GAINED_SEEN)
+                : message;
     }
 
     /** Gives the message {@code flags}, and records whether it thereby gains \Seen while displaced. */

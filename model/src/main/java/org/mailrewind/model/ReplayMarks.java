@@ -6,9 +6,10 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * The return folders (rule 4), surplus and spare messages (rule 1) and fallback messages (rule 2) of one timeline. The live timeline has none, so no
@@ -34,10 +35,11 @@ public final class ReplayMarks {
     /** The messages in a folder that their Deliver does not record, until a verb names them or they exist live after a Cutover. */
     private final Map<EmailId, List<MessageId>> sparesByEmail = new HashMap<>();
 
-    /** The copies that got a return folder since the last Cutover, and their delivered sources. */
+    /** The copies that got a return folder, and their sources. */
     private final Map<MessageId, MessageId> sourceIdsByCopy = new HashMap<>();
 
     private final Set<MessageId> copySourceIds = new HashSet<>();
+    private final Set<EmailId> upgradedEmailIds = new HashSet<>();
     private final Map<MessageId, Fallback> fallbacksById = new HashMap<>();
 
     /** By {@link Fallback#originalEmailId}. */
@@ -167,15 +169,40 @@ public final class ReplayMarks {
         copySourceIds.add(sourceId);
     }
 
-    @Nullable
-    MessageId findSourceId(MessageId copyId) {
-        return sourceIdsByCopy.get(copyId);
+    /** Returns the source of a copy that got a return folder, then that source's own, and so on. */
+    public Stream<MessageId> streamSourceIds(MessageId copyId) {
+        return Stream.iterate(sourceIdsByCopy.get(copyId), Objects::nonNull, sourceIdsByCopy::get);
     }
 
-    /** Ends the marks that a replay which starts after a Cutover could not know. */
+    /**
+     * Forgets the sources that a replay which starts after a Cutover could not know. Only a replay that starts before it
+     * can have a return folder left.
+     */
     void clearAtCutover() {
+        Map<MessageId, MessageId> retained = new HashMap<>();
+        for (MessageId id : returnFolders.keySet()) {
+            MessageId sourceId;
+            while ((sourceId = sourceIdsByCopy.remove(id)) != null) {
+                retained.put(id, sourceId);
+                id = sourceId;
+            }
+        }
         sourceIdsByCopy.clear();
         copySourceIds.clear();
+        retained.forEach(this::addCopy);
+    }
+
+    /** Rule 12: makes the email's later verbs replay under version 3, even before a Cutover of an earlier version. */
+    public void upgradeEmail(EmailId emailId) {
+        upgradedEmailIds.add(emailId);
+    }
+
+    boolean isUpgraded(EmailId emailId) {
+        return !upgradedEmailIds.isEmpty() && upgradedEmailIds.contains(emailId);
+    }
+
+    public int getUpgradedEmailCount() {
+        return upgradedEmailIds.size();
     }
 
     /** The position of a message that a Deliver created is its email's id. No other message is ever surplus or spare. */

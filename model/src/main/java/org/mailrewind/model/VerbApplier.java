@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import org.mailrewind.model.proto.HistoryRecordOrBuilder;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.RenameFolder;
 import org.mailrewind.model.proto.SetFlags;
+import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
@@ -50,6 +52,10 @@ public final class VerbApplier {
 
     // Of the current verb.
     private long position;
+    private RulesVersion verbVersion = RulesVersion.LATEST;
+    private RulesVersion upgradedVersion = RulesVersion.LATEST;
+
+    /** For the email that the current verb is dealing with. */
     private RulesVersion version = RulesVersion.LATEST;
 
     public VerbApplier(UndoRules rules, MailboxState state, RuleListener listener) {
@@ -65,11 +71,17 @@ public final class VerbApplier {
 
     /** Applies the verb of {@code record}. A Cutover's diff is not part of this: see {@link DiffApplier}. */
     public void apply(HistoryRecordOrBuilder record, RulesVersion rulesVersion) {
-        beginVerb(record, rulesVersion);
+        apply(record, rulesVersion, rulesVersion);
+    }
+
+    /** @param upgradedRulesVersion replaces {@code rulesVersion} for the emails of {@link ReplayMarks#upgradeEmail} */
+    public void apply(HistoryRecordOrBuilder record, RulesVersion rulesVersion, RulesVersion upgradedRulesVersion) {
+        beginVerb(record, rulesVersion, upgradedRulesVersion);
         namedSecondMessageIds.clear();
         for (NamedMessage named : record.getVerb().getMessagesList()) {
             MessageId id = new MessageId(named.getMessageId());
             marks.removeSpare(id);
+            selectVersion(new EmailId(named.getEmailId()));
             if (marks.removeFallback(id)
                     && version.isAtLeast(RulesVersion.V3)
                     && id.getPosition() == named.getEmailId()
@@ -83,7 +95,7 @@ public final class VerbApplier {
 
     /** Applies the delivery of {@code record} with {@code verdict} instead of the recorded one. */
     public void applyDelivery(HistoryRecordOrBuilder record, Verdict verdict, RulesVersion rulesVersion) {
-        beginVerb(record, rulesVersion);
+        beginVerb(record, rulesVersion, RulesVersion.LATEST);
         deliver(record.getVerb().getDeliver(), verdict);
     }
 
@@ -113,7 +125,7 @@ public final class VerbApplier {
             NamedMessage named = verb.getMessages(index);
             if (verb.hasExpunge() || verb.hasDeleteFolder() || verb.hasPurge()) {
                 marks.removeFallback(new MessageId(named.getMessageId()));
-            } else if (rulesVersion.isAtLeast(RulesVersion.V3)
+            } else if ((rulesVersion.isAtLeast(RulesVersion.V3) || marks.isUpgraded(new EmailId(named.getEmailId())))
                     && (verb.hasCopy() || (verb.hasAppend() && named.getBodyShown()))) {
                 String folder = verb.hasCopy()
                         ? verb.getCopy().getDestination()
@@ -132,10 +144,17 @@ public final class VerbApplier {
         return new Message(MessageId.of(position, 0), new EmailId(position), FolderNames.INBOX, NOTICE_FLAGS, false, 0);
     }
 
-    private void beginVerb(HistoryRecordOrBuilder record, RulesVersion rulesVersion) {
+    private void beginVerb(
+            HistoryRecordOrBuilder record, RulesVersion rulesVersion, RulesVersion upgradedRulesVersion) {
         position = record.getPosition();
-        version = rulesVersion;
-        protection.beginVerb(record.getTimeMs(), rulesVersion);
+        verbVersion = rulesVersion;
+        upgradedVersion = upgradedRulesVersion;
+        protection.beginVerb(record.getTimeMs());
+    }
+
+    private void selectVersion(EmailId emailId) {
+        version = marks.isUpgraded(emailId) ? upgradedVersion : verbVersion;
+        protection.setVersion(version);
     }
 
     void deliverAsRecorded(Verb verb) {
@@ -144,6 +163,7 @@ public final class VerbApplier {
 
     private void deliver(Deliver deliver, Verdict verdict) {
         EmailId emailId = Verbs.getEmailId(position, deliver);
+        selectVersion(emailId);
         boolean isRepeat = deliver.getRepeatOf() != 0;
         if (isRepeat && !state.isDiscarded(emailId)) {
             // A message is surplus only beside another message of its email.
@@ -202,6 +222,8 @@ public final class VerbApplier {
     private Message swapWithSpare(Message message, NamedMessage named, String destination) {
         if (!UndoRules.isOutsideObservedFolder(message, named)
                 || named.getForwarded()
+                // Release 0.1.0 did not mark its forwarded verbs.
+                || version == RulesVersion.V1
                 || message.folder().equals(destination)
                 || DisposalFolders.contains(destination, version)) {
             return message;
@@ -255,10 +277,11 @@ public final class VerbApplier {
     }
 
     void fetch(Verb verb) {
+        boolean isBodyAlone = verb.getMessagesCount() == 1 && verb.getFetch().getLevel() == ShownLevel.SHOWN_LEVEL_BODY;
         for (NamedMessage named : verb.getMessagesList()) {
             Message message = marks.isSurplus(new MessageId(named.getMessageId())) ? null : loadOrReinstate(named);
             if (message != null) {
-                state.putMessage(message);
+                state.putMessage(isBodyAlone ? protection.recordBodyFetchedAlone(message, named) : message);
             }
         }
     }
@@ -310,16 +333,26 @@ public final class VerbApplier {
         return keepFromDeletion(protection.replaceFlags(message, named, keptFlags));
     }
 
-    /** Rule 6. A copy need not return to a folder that still holds its source, which then needs protection again. */
+    /** Rule 6. A copy need not return while its source remains, which then needs protection again. */
     private boolean skipsDeletion(Message message, NamedMessage named) {
         String returnFolder = marks.returnFolders.get(message.id());
-        MessageId sourceId = returnFolder == null ? null : marks.findSourceId(message.id());
-        Message source = sourceId == null ? null : state.getMessage(sourceId);
-        if (source != null && source.folder().equals(returnFolder) && !Flags.hasAny(source.flags(), Flags.DELETED)) {
-            marks.returnFolders.remove(message.id());
-            state.putMessage(InteractionFlags.remove(source, InteractionFlags.COPIED));
+        if (returnFolder != null) {
+            marks.streamSourceIds(message.id())
+                    .map(state::getMessage)
+                    .filter(source -> source != null && !isBeingDeleted(source, returnFolder))
+                    .findFirst()
+                    .ifPresent(source -> {
+                        marks.returnFolders.remove(message.id());
+                        state.putMessage(protection.takeOverFromCopy(source, returnFolder));
+                    });
         }
         return protection.skipsDeletion(message, named);
+    }
+
+    private static boolean isBeingDeleted(Message source, String returnFolder) {
+        return Flags.hasAny(source.flags(), Flags.DELETED)
+                || (DisposalFolders.contains(source.folder(), RulesVersion.V3)
+                        && !source.folder().equals(returnFolder));
     }
 
     void copy(Verb verb) {
@@ -339,10 +372,11 @@ public final class VerbApplier {
     private Message useAsCopySource(Message loaded, NamedMessage named, Message copy) {
         Message source = protection.decideOpening(swapWithSpare(loaded, named, copy.folder()), named);
         Message result = protection.inheritFromSource(copy, source, named);
-        if (version.isAtLeast(RulesVersion.V3)
-                && source.id().getPosition() == copy.emailId().value()
-                && marks.returnFolders.containsKey(copy.id())) {
+        if (version.isAtLeast(RulesVersion.V3) && marks.returnFolders.containsKey(copy.id())) {
             marks.addCopy(copy.id(), source.id());
+            if (marks.isUpgraded(source.emailId())) {
+                marks.upgradeEmail(copy.emailId());
+            }
         }
         source = protection.recordCopy(source, named, copy.folder());
         if (rules.returnsAfterCopy(source, named, copy.folder())) {
@@ -354,12 +388,12 @@ public final class VerbApplier {
 
     void move(Verb verb) {
         String destination = verb.getMove().getDestination();
-        boolean isDeletion = DisposalFolders.contains(destination, version);
         for (NamedMessage named : verb.getMessagesList()) {
             Message message = loadOrReinstate(named);
             if (message == null) {
                 continue;
             }
+            boolean isDeletion = DisposalFolders.contains(destination, version);
             message = protection.decideOpening(swapWithSpare(message, named, destination), named);
             if (isDeletion && skipsDeletion(message, named)) {
                 state.putMessage(keepFromDeletion(message));
@@ -419,11 +453,14 @@ public final class VerbApplier {
     void cutOver(Verb verb) {
         Cutover cutover = verb.getCutover();
         state.setLastUndo(cutover.getUndo());
-        marks.clearAtCutover();
         if (RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()) == RulesVersion.V1) {
-            marks.returnFolders.clear();
+            marks.returnFolders
+                    .keySet()
+                    .removeIf(id -> !marks.isUpgraded(
+                            Objects.requireNonNull(state.getMessage(id)).emailId()));
         }
         cutover.getDiff().getReturnFolderMessageIdsList().forEach(id -> marks.returnFolders.remove(new MessageId(id)));
+        marks.clearAtCutover();
         if (cutover.getHasNotice()) {
             state.putMessage(createNotice(position));
         }
@@ -443,7 +480,7 @@ public final class VerbApplier {
     private void removeMessages(Verb verb, BiPredicate<Message, NamedMessage> isRemoved) {
         for (NamedMessage named : verb.getMessagesList()) {
             MessageId id = new MessageId(named.getMessageId());
-            Message message = loadMessage(id);
+            Message message = loadMessage(named);
             if (message == null) {
                 marks.removeSurplus(id);
                 continue;
@@ -464,7 +501,9 @@ public final class VerbApplier {
         marks.returnFolders.remove(id);
     }
 
-    private @Nullable Message loadMessage(MessageId id) {
+    private @Nullable Message loadMessage(NamedMessage named) {
+        MessageId id = new MessageId(named.getMessageId());
+        selectVersion(new EmailId(named.getEmailId()));
         if (version == RulesVersion.V1) {
             marks.returnFolders.remove(id);
         }
@@ -474,7 +513,7 @@ public final class VerbApplier {
     /** Rule 2: returns the named message, marked as observed by a client. The caller stores it. */
     private @Nullable Message loadOrReinstate(NamedMessage named) {
         MessageId id = new MessageId(named.getMessageId());
-        Message message = loadMessage(id);
+        Message message = loadMessage(named);
         if (message != null) {
             return message.withClientObserved();
         }
@@ -499,6 +538,7 @@ public final class VerbApplier {
     /** Rule 2: a user who deleted one of an email's messages may have relied on the others. */
     private void reinstateSurplusMessages() {
         for (EmailId emailId : deletedEmailIds) {
+            selectVersion(emailId);
             for (ReplayMarks.Surplus surplus : marks.removeAllSurplus(emailId)) {
                 if (!surplus.isAbsentLive()) {
                     reinstateUnnamed(surplus.id(), emailId, surplus.folder());

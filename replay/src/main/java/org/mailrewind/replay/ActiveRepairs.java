@@ -11,9 +11,17 @@ import org.mailrewind.model.proto.HistoryRecord;
 
 /** The repairs that apply to one mailbox: the open one, and the earlier ones that reached it and are not reverted. */
 final class ActiveRepairs {
-    private record BoundedRepair(Repair repair, long cutoverPosition) {}
+    private record BoundedRepair(Repair repair, long cutoverPosition) {
+        boolean cancelsVerb(HistoryRecord record) {
+            return record.getPosition() < cutoverPosition && repair.cancelsVerb(record);
+        }
+    }
 
     private final List<BoundedRepair> latestFirst = new ArrayList<>();
+
+    /** The repairs of rules versions 1 and 2 that a version 3 revert has taken out of force, or put back in. */
+    private final List<BoundedRepair> toggledRepairs = new ArrayList<>(0);
+
     private long lastVersion1Position;
     private long lastVersion2Position;
 
@@ -26,6 +34,7 @@ final class ActiveRepairs {
         latestFirst.add(new BoundedRepair(plan.getOpenRepair(), Long.MAX_VALUE));
         Set<Long> revertedUndos = new HashSet<>(plan.getOpenRepair().revertedUndos());
         limitRulesVersion(plan.getRulesVersion(), plan.getOpenRepair().undo(), Long.MAX_VALUE);
+        Set<Long> revertedBeforeVersion3 = new HashSet<>(hasVersion3(plan.getOpenRepair()) ? Set.of() : revertedUndos);
         for (HistoryRecord entry : layoutIndex.reversed()) {
             if (!entry.getVerb().hasCutover()) {
                 continue;
@@ -40,6 +49,15 @@ final class ActiveRepairs {
                     cutover.getUndo(),
                     entry.getPosition());
             Repair repair = plan.getCommittedRepair(cutover.getUndo());
+            if (!hasVersion3(repair)) {
+                boolean wasReverted = revertedBeforeVersion3.contains(repair.undo());
+                if (wasReverted != revertedUndos.contains(repair.undo())) {
+                    toggledRepairs.add(new BoundedRepair(repair, entry.getPosition()));
+                }
+                if (!wasReverted) {
+                    revertedBeforeVersion3.addAll(repair.revertedUndos());
+                }
+            }
             if (!revertedUndos.contains(repair.undo())) {
                 latestFirst.add(new BoundedRepair(repair, entry.getPosition()));
                 revertedUndos.addAll(repair.revertedUndos());
@@ -81,10 +99,33 @@ final class ActiveRepairs {
         return repair != null && hasVersion3(repair.undo());
     }
 
-    /** Returns false if {@link #findCancelling} would return null. */
+    /** Rule 12: returns whether a version 3 revert affects an earlier version's repair that covers the delivery. */
+    boolean hasToggledFiltering(long position) {
+        return toggledRepairs.stream()
+                .anyMatch(bounded -> position < bounded.cutoverPosition()
+                        && (bounded.repair().filtersDelivery(position)
+                                || (bounded.repair().rescanRange() != null
+                                        && bounded.repair().rescanRange().contains(position))));
+    }
+
+    /** Rule 12: returns whether only version 3 repairs cancel the verb, or one reverts an earlier version's that does. */
+    boolean isCancellationChangedByVersion3(HistoryRecord record) {
+        List<Repair> cancelling = latestFirst.stream()
+                .filter(bounded -> bounded.cancelsVerb(record))
+                .map(BoundedRepair::repair)
+                .toList();
+        return (!cancelling.isEmpty() && hasVersion3(cancelling.getLast()))
+                || toggledRepairs.stream().anyMatch(bounded -> bounded.cancelsVerb(record));
+    }
+
+    /** Returns false if {@link #findCancelling} would return null, and {@link #isCancellationChangedByVersion3} false. */
     boolean mayCancel(RecordOutline outline) {
-        for (int index = 0; index < latestFirst.size(); index++) {
-            if (latestFirst.get(index).repair().cancelsOrigin(outline)) {
+        return mayCancel(latestFirst, outline) || mayCancel(toggledRepairs, outline);
+    }
+
+    private static boolean mayCancel(List<BoundedRepair> repairs, RecordOutline outline) {
+        for (int index = 0; index < repairs.size(); index++) {
+            if (repairs.get(index).repair().cancelsOrigin(outline)) {
                 return true;
             }
         }
@@ -95,8 +136,7 @@ final class ActiveRepairs {
     @Nullable
     Repair findCancelling(HistoryRecord record) {
         for (BoundedRepair bounded : latestFirst) {
-            if (record.getPosition() < bounded.cutoverPosition()
-                    && bounded.repair().cancelsVerb(record)) {
+            if (bounded.cancelsVerb(record)) {
                 return bounded.repair();
             }
         }

@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
@@ -86,6 +88,10 @@ public final class MailboxReplay {
     /** Returns the number of messages held in memory, for bounding a cache of replays. */
     public int getTrackedMessageCount() {
         return divergence.getTrackedMessages().size();
+    }
+
+    public int getUpgradedEmailCount() {
+        return applier.getMarks().getUpgradedEmailCount();
     }
 
     /** Returns an upper bound of the heap that the keywords of the tracked messages take. */
@@ -223,9 +229,10 @@ public final class MailboxReplay {
                     && !verdict.equals(delivery.getVerdict())) {
                 verdict = UndoRules.limitFolderCreation(verdict, layout.repairedFolders.size(), folderExists);
             }
-            Repair replaced = isVersion3 ? null : repairs.findVersion2Filtering(position);
-            if (replaced != null && repairs.hasVersion3(decidingUndo)) {
-                filter.trackReplacedDelivery(replaced.undo(), delivery, folderExists);
+            if (!isVersion3
+                    && ((repairs.hasVersion3(decidingUndo) && replacesEarlierVerdict(delivery, verdict))
+                            || repairs.hasToggledFiltering(position))) {
+                applier.getMarks().upgradeEmail(emailId);
             }
             isFilteredNow = filterUndo == open.undo() || (rescanned != null && rescanned.undo() == open.undo());
         } else if (!delivery.isDuplicate() && (isVersion3 || repairs.hasVersion3(filtering))) {
@@ -242,6 +249,21 @@ public final class MailboxReplay {
                 }
             }
         }
+    }
+
+    /** Rule 12: returns whether {@code verdict} has other folders than without the repairs of version 3. */
+    private boolean replacesEarlierVerdict(DeliveryOutline delivery, Verdict verdict) {
+        Repair replaced = repairs.findVersion2Filtering(delivery.getPosition());
+        Verdict earlier = replaced == null
+                ? delivery.getVerdict()
+                : filter.evaluateReplaced(replaced.undo(), delivery, folderExists);
+        return !resolveFolders(verdict).equals(resolveFolders(earlier));
+    }
+
+    private Set<String> resolveFolders(Verdict verdict) {
+        return verdict.getTargetsList().stream()
+                .map(target -> UndoRules.resolveFolder(target, verdict, folderExists))
+                .collect(Collectors.toSet());
     }
 
     private @Nullable RescannedVerdict findRescannedVerdict(DeliveryOutline delivery, long filterUndo) {
@@ -279,10 +301,17 @@ public final class MailboxReplay {
             reasonStartPosition = Math.min(reasonStartPosition, record.getPosition() - 1);
         }
         List<MessageImages> images = loadBeforeImages(record);
+        RulesVersion version = repairs.getRulesVersion(record.getPosition());
+        if (!version.isAtLeast(RulesVersion.V3) && repairs.isCancellationChangedByVersion3(record)) {
+            images.forEach(image -> applier.getMarks().upgradeEmail(new EmailId(image.getEmailId())));
+        }
         if (cancelling == null) {
-            applier.apply(CoveredMessages.addTo(record, divergence, applier.getMarks()), chooseRulesVersion(record));
+            applier.apply(
+                    CoveredMessages.addTo(record, divergence, applier.getMarks()),
+                    chooseRulesVersion(record, version),
+                    chooseRulesVersion(record, RulesVersion.LATEST));
         } else {
-            applier.skipCancelled(record, repairs.getRulesVersion(record.getPosition()));
+            applier.skipCancelled(record, version);
         }
         if (isCancelledNow) {
             divergence.getTouchedMessages().forEach(message -> message.hasCancelledVerb = true);
@@ -311,8 +340,7 @@ public final class MailboxReplay {
     }
 
     /** Rule 12. The record's before-images must be loaded. No verb is forwarded before the mailbox's first cutover. */
-    private RulesVersion chooseRulesVersion(HistoryRecord record) {
-        RulesVersion version = repairs.getRulesVersion(record.getPosition());
+    private RulesVersion chooseRulesVersion(HistoryRecord record, RulesVersion version) {
         return record.getLastUndo() == 0
                 ? version
                 : version.resolveForVerb(

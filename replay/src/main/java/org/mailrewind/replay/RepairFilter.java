@@ -31,10 +31,12 @@ public interface RepairFilter {
     }
 
     /**
-     * Shows a delivery that a later repair decides to the filter of {@code undo}, whose rules version is below 3. That
-     * filter has its own tracked ids, which its remaining deliveries need.
+     * Like {@link #evaluate}, for an {@code undo} whose rules version is below 3 and a delivery that a later repair decides.
+     * It changes only that filter's own tracked ids, which its remaining deliveries need.
      */
-    default void trackReplacedDelivery(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {}
+    default Verdict evaluateReplaced(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
+        return evaluate(undo, delivery, folderExists);
+    }
 
     /** Returns whether a run has discarded an email whose live ids later deliveries may have found. */
     default boolean hasDiscardedOriginal() {

@@ -7,7 +7,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.InMemoryMailbox;
 import org.mailrewind.model.MailboxState;
 import org.mailrewind.model.MessageId;
@@ -42,16 +46,12 @@ final class FullReplay implements RuleListener {
 
     FullReplay(TestMailbox mailbox, Repair open) {
         this.open = open;
-        // The end of each repair that is in force, latest first.
-        Map<Repair, Long> repairEnds = new LinkedHashMap<>(Map.of(open, Long.MAX_VALUE));
-        for (HistoryRecord record : mailbox.history.reversed()) {
-            long undo = record.getVerb().getCutover().getUndo();
-            if (undo != 0
-                    && repairEnds.keySet().stream()
-                            .noneMatch(later -> later.revertedUndos().contains(undo))) {
-                repairEnds.put(mailbox.committedRepairs.get((int) undo - 1), record.getPosition());
-            }
-        }
+        long lastOldUndo = mailbox.history.stream()
+                .filter(record -> findCutoverVersion(record) != RulesVersion.V3)
+                .mapToLong(record -> record.getVerb().getCutover().getUndo())
+                .reduce(mailbox.rulesVersion == RulesVersion.V3 ? 0 : open.undo(), Math::max);
+        Map<Repair, Long> repairEnds = findRepairEnds(mailbox, open.undo());
+        Map<Repair, Long> earlierRepairEnds = findRepairEnds(mailbox, lastOldUndo);
         long revertedStart = findRevertedStart(mailbox, open);
         VerbApplier applier = new VerbApplier(new UndoRules(), observeState(), this);
         Map<Long, String> liveFolders = new HashMap<>();
@@ -62,6 +62,7 @@ final class FullReplay implements RuleListener {
             images.forEach(image ->
                     liveFolders.put(image.getMessageId(), image.getBefore().getFolder()));
             RulesVersion version = findRulesVersion(mailbox, position).resolveForVerb(verb, liveFolders::get);
+            RulesVersion upgradedVersion = RulesVersion.V3.resolveForVerb(verb, liveFolders::get);
             images.stream()
                     .filter(image -> !image.hasAfter() && !image.getUnchanged())
                     .forEach(image -> liveFolders.remove(image.getMessageId()));
@@ -80,7 +81,24 @@ final class FullReplay implements RuleListener {
             if (isCancelledNow) {
                 idsOfCancelledVerbs.addAll(listNamedAndCreated(record));
             }
-            if (repairs.stream().anyMatch(repair -> isCancelled(repair, record))) {
+            List<Repair> earlierRepairs = earlierRepairEnds.keySet().stream()
+                    .filter(repair -> position > repair.rewindPosition() && position < earlierRepairEnds.get(repair))
+                    .toList();
+            List<Repair> oldRepairs =
+                    repairs.stream().filter(repair -> repair.undo() <= lastOldUndo).toList();
+            List<Repair> toggledRepairs = Stream.concat(earlierRepairs.stream(), oldRepairs.stream())
+                    .filter(repair -> earlierRepairs.contains(repair) != oldRepairs.contains(repair))
+                    .toList();
+            boolean mayUpgrade = findRulesVersion(mailbox, position) != RulesVersion.V3;
+            if (mayUpgrade
+                    && (isCancelled(repairs, record) != isCancelled(oldRepairs, record)
+                            || isCancelled(toggledRepairs, record))) {
+                images.forEach(image -> applier.getMarks().upgradeEmail(new EmailId(image.getEmailId())));
+            }
+            List<MessageId> sourceIds = verb.getMessagesList().stream()
+                    .flatMap(named -> applier.getMarks().streamSourceIds(new MessageId(named.getMessageId())))
+                    .toList();
+            if (isCancelled(repairs, record)) {
                 applier.skipCancelled(record, findRulesVersion(mailbox, position));
                 inputs.skipCancelled(record);
                 continue;
@@ -88,27 +106,71 @@ final class FullReplay implements RuleListener {
             appliedRecords.add(record);
             if (verb.hasDeliver()) {
                 repeatedEmails.add(verb.getDeliver().getRepeatOf());
-                Verdict verdict = repairs.stream()
-                        .filter(repair -> repair.filterRange() != null
-                                && repair.filterRange().contains(position))
-                        .findFirst()
-                        .map(repair ->
-                                mailbox.filters.get(repair.undo()).apply(Verbs.getEmailId(position, verb.getDeliver())))
+                EmailId emailId = Verbs.getEmailId(position, verb.getDeliver());
+                Verdict verdict = findVerdict(mailbox, repairs, record)
                         .orElse(verb.getDeliver().getVerdict());
+                Verdict oldVerdict = findVerdict(mailbox, oldRepairs, record)
+                        .orElse(verb.getDeliver().getVerdict());
+                if (mayUpgrade
+                        && (emailId.value() == position || state.isDiscarded(emailId))
+                        && (!resolveFolders(verdict).equals(resolveFolders(oldVerdict))
+                                || findVerdict(mailbox, toggledRepairs, record).isPresent())) {
+                    applier.getMarks().upgradeEmail(emailId);
+                }
                 applier.applyDelivery(record, verdict, version);
             } else if (verb.hasConfirmSeen()) {
-                applier.apply(convertToSetFlags(mailbox, record), version);
+                applier.apply(convertToSetFlags(mailbox, record), version, upgradedVersion);
             } else {
-                applier.apply(record, version);
+                applier.apply(record, version, upgradedVersion);
             }
             if (verb.hasCutover() && mailbox.rulesVersion.isAtLeast(RulesVersion.V3)) {
                 applier.markFallbacks(verb.getCutover());
             }
-            inputs.checkDeclared(record, state);
+            inputs.checkDeclared(record, state, sourceIds);
             if (verb.hasCutover()) {
                 applier.getMarks().recordLiveMessages(id -> liveFolders.containsKey(id.value()));
             }
         }
+    }
+
+    /** Returns the end of each repair that is in force after {@code lastUndo}, latest first. */
+    private Map<Repair, Long> findRepairEnds(TestMailbox mailbox, long lastUndo) {
+        Map<Repair, Long> repairEnds =
+                new LinkedHashMap<>(lastUndo == open.undo() ? Map.of(open, Long.MAX_VALUE) : Map.of());
+        for (HistoryRecord record : mailbox.history.reversed()) {
+            long undo = record.getVerb().getCutover().getUndo();
+            if (undo != 0
+                    && undo <= lastUndo
+                    && repairEnds.keySet().stream()
+                            .noneMatch(later -> later.revertedUndos().contains(undo))) {
+                repairEnds.put(mailbox.committedRepairs.get((int) undo - 1), record.getPosition());
+            }
+        }
+        return repairEnds;
+    }
+
+    private static Optional<Verdict> findVerdict(TestMailbox mailbox, List<Repair> repairs, HistoryRecord record) {
+        EmailId emailId = Verbs.getEmailId(record.getPosition(), record.getVerb().getDeliver());
+        return repairs.stream()
+                .filter(repair ->
+                        repair.filterRange() != null && repair.filterRange().contains(record.getPosition()))
+                .findFirst()
+                .map(repair -> mailbox.filters.get(repair.undo()).apply(emailId));
+    }
+
+    private Set<String> resolveFolders(Verdict verdict) {
+        return verdict.getTargetsList().stream()
+                .map(target -> UndoRules.resolveFolder(target, verdict, state::hasFolder))
+                .collect(Collectors.toSet());
+    }
+
+    private static RulesVersion findCutoverVersion(HistoryRecord record) {
+        return RulesVersion.fromStoredNumber(
+                record.getVerb().getCutover().getDiff().getRulesVersion());
+    }
+
+    private static boolean isCancelled(List<Repair> repairs, HistoryRecord record) {
+        return repairs.stream().anyMatch(repair -> isCancelled(repair, record));
     }
 
     /** Returns the SetFlags that names every message that a ConfirmSeen covered live. */
@@ -138,8 +200,7 @@ final class FullReplay implements RuleListener {
         return mailbox.history.stream()
                 .filter(record ->
                         record.getPosition() >= position && record.getVerb().hasCutover())
-                .map(record -> RulesVersion.fromStoredNumber(
-                        record.getVerb().getCutover().getDiff().getRulesVersion()))
+                .map(FullReplay::findCutoverVersion)
                 .reduce(mailbox.rulesVersion, (first, second) -> first.isAtLeast(second) ? second : first);
     }
 

@@ -38,11 +38,15 @@ final class InputRecorder {
         }
     }
 
-    /** Checks the calls since the previous check, which the verb of {@code record} made and which led to {@code state}. */
-    void checkDeclared(HistoryRecord record, MailboxState state) {
+    /**
+     * Checks the calls since the previous check, which the verb of {@code record} made and which led to {@code state}.
+     *
+     * @param sourceIds the sources of the named copies; a verb reads one only for a copy with a return folder, which is tracked
+     */
+    void checkDeclared(HistoryRecord record, MailboxState state, List<MessageId> sourceIds) {
         boolean isDelivery = record.getVerb().hasDeliver();
         for (MessageId id : messageIds) {
-            usedInputs.add(classifyMessage(id, record));
+            usedInputs.add(sourceIds.contains(id) ? VerbInput.OWN_MESSAGES : classifyMessage(id, record));
             Message message = state.getMessage(id);
             if (message != null && folders.remove(message.folder())) {
                 usedInputs.add(VerbInput.DESTINATION_FOLDERS);

@@ -175,6 +175,97 @@ class RuleDetailsTest extends ReplayScenario {
         assertMessages("INBOX");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "cutover deleteLast, INBOX",
+        "cutover deleteLast deleteSource, INBOX",
+        "copy deleteLast, INBOX Work",
+        "copy cutover deleteFirst deleteLast, INBOX",
+        "deleteSource copy deleteLast, Work",
+        "deleteSource copy deleteLast deleteFirst, INBOX",
+        "moveSource deleteLast, Sent",
+        "moveSource deleteLast deleteSource, INBOX"
+    })
+    void deletedCopyReturnsOnlyIfNoSourceRemains(String steps, String expectedFolders) {
+        MessageId source = mailbox.deliver("Junk");
+        MessageId first = MessageId.of(mailbox.log(copyTo("Work"), source).getPosition(), 0);
+        MessageId last = first;
+        for (String step : steps.split(" ", -1)) {
+            switch (step) {
+                case "cutover" -> mailbox.runUndo(Repair.createEmpty(mailbox.getNextUndo(), start));
+                case "copy" -> last = MessageId.of(mailbox.log(copyTo("Archive"), last).getPosition(), 0);
+                case "moveSource" -> mailbox.log(moveTo("Sent"), source);
+                case "deleteSource" -> deleteMessage(source);
+                case "deleteFirst" -> deleteMessage(first);
+                default -> deleteMessage(last);
+            }
+        }
+
+        repairFilter("INBOX");
+
+        assertMessages(expectedFolders.split(" ", -1));
+    }
+
+    @Test
+    void mailThatWasOpenedAfterItWasMarkedReadReturnsRead() {
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.log(addFlags("\\Seen"), id);
+        mailbox.log(fetchBody(), id);
+        deleteMessage(id);
+
+        repairFilter("INBOX");
+
+        assertMessages("INBOX \\Seen");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V1, Bin, false", "V2, Bin, true", "V1, Work, true"})
+    void newRepairUsesTheLatestRulesBeforeAnEarlierVersionsCutover(
+            RulesVersion version, String trash, boolean coversDelivery) {
+        mailbox.rulesVersion = version;
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.log(moveTo(trash), id);
+        mailbox.runUndo(coversDelivery ? mailbox.createFilterRepair(start, "Junk") : Repair.createEmpty(1, start));
+        if (trash.equals("Work")) {
+            deleteMessage(id);
+        }
+        mailbox.rulesVersion = RulesVersion.V3;
+
+        repairFilter("INBOX");
+
+        assertMessages("INBOX");
+        assertRecords(mailbox.runUndo(Repair.createEmpty(3, start)));
+    }
+
+    @Test
+    void earlierVersionsUndoKeepsItsResultUntilItIsRevertedAndRepeated() {
+        mailbox.rulesVersion = RulesVersion.V1;
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.log(moveTo("Work"), id);
+        deleteMessage(id);
+        repairFilter("INBOX");
+        mailbox.rulesVersion = RulesVersion.V3;
+        assertRecords(repairFilter("INBOX"));
+
+        mailbox.runUndo(mailbox.createRevertRepair(1));
+
+        assertMessages("INBOX");
+    }
+
+    @Test
+    void copyThatANewRepairCancelsBeforeAVersion2CutoverIsAFallback() {
+        mailbox.rulesVersion = RulesVersion.V2;
+        MessageId id = mailbox.deliver("INBOX");
+        HistoryRecord copy = mailbox.log(copyTo("Work"), id);
+        deleteMessage(id);
+        mailbox.runUndo(Repair.createEmpty(1, start));
+        mailbox.rulesVersion = RulesVersion.V3;
+
+        mailbox.runUndo(mailbox.createCancelRepair(start, copy));
+
+        assertMessages("Work");
+    }
+
     @Test
     void copyOfAVersion2RepairIsAFallbackAfterAnotherVersion2Cutover() {
         mailbox.rulesVersion = RulesVersion.V2;

@@ -89,6 +89,10 @@ public record MessageState(
             return isDisplaced(observed) && observed != Folder.INBOX && !folder.isJunkOrTrash() && !hasMark(OPENED);
         }
 
+        private Placement fetchBody(Folder observed) {
+            return isDisplaced(observed) ? withFlags(flags, marks & ~GAINED_SEEN) : this;
+        }
+
         private Placement markOpened() {
             return new Placement(folder, flags, Folder.NONE, OPENED);
         }
@@ -142,8 +146,11 @@ public record MessageState(
     }
 
     public MessageState fetch(boolean body) {
-        return new MessageState(
-                faulty.reinstate(), repaired.reinstate(), liveFilter, bodyShown || body, cutOver, false);
+        // Only the first fetch of a body is a verb.
+        MessageState state = mapPlacements(placement -> body && !bodyShown
+                ? placement.reinstate().fetchBody(getLive().folder)
+                : placement.reinstate());
+        return new MessageState(state.faulty, state.repaired, liveFilter, bodyShown || body, cutOver, false);
     }
 
     /** Adds a flag, without opening the message. */

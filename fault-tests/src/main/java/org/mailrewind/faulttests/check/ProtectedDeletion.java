@@ -20,7 +20,7 @@ import org.mailrewind.faulttests.history.Write;
  * Rules 4 and 6 for misfiled mail that a user moved out of Junk and then deleted. On a timeline that files it into
  * INBOX, the move gives it that return folder. It returns there, unless the user handled it or a <em>repairing</em>
  * cutover, to such a timeline, came between the listing of Junk and the deletion. A move that precedes a version 1
- * cutover gives no return folder (rule 12).
+ * cutover gives no return folder, unless a version 3 undo repairs the email (rule 12).
  *
  * <p>The record bounds each cutover by an interval only, so both results are possible where the order is unknown.
  *
@@ -98,7 +98,7 @@ record ProtectedDeletion(
         Set<String> flags = new HashSet<>(writtenFlags);
         flags.remove(DELETED);
         Write gain = findDisplacedGainOfSeen();
-        if (gain == null || mayHaveCutover(gain.interval(), deletion, _ -> true)) {
+        if (gain == null || mayHaveCutover(gain.interval(), deletion, _ -> true) || mayFetchBodyAfter(gain)) {
             results.add(Set.copyOf(flags));
         }
         if (gain != null && !mustHaveCutover(gain.interval(), deletion, _ -> true)) {
@@ -115,11 +115,22 @@ record ProtectedDeletion(
 
     private boolean mayReturn() {
         return !mustHaveCutover(junkListing, deletion, this::mustRepair)
-                && !mustHaveCutover(getMove(), Repair.NEVER, ProtectedDeletion::usesVersion1)
+                && (!mustHaveCutover(getMove(), Repair.NEVER, ProtectedDeletion::usesVersion1) || mayBeUpgraded())
                 && streamDisplacedWrites()
                         .noneMatch(write -> write.verb() == Write.Verb.COPY
                                 && (writes.indexOf(write) > moveIndex
                                         || !mayHaveCutover(write.interval(), getMove(), _ -> true)));
+    }
+
+    /** Rule 12: a version 3 undo that changes the email's folder, or reverts an older undo, applies its own rules. */
+    private boolean mayBeUpgraded() {
+        return hasCommit(_ -> true, undo -> undo.rulesVersion() >= 3);
+    }
+
+    /** Rule 6: the first fetch of the body, if it comes after {@code gain}, makes the message keep {@code \Seen}. */
+    private boolean mayFetchBodyAfter(Write gain) {
+        return !hasBodyState(gain, Write.BodyState.FETCHED_ALONE)
+                && !hasBodyState(List.copyOf(email.writes()).get(writes.size()), Write.BodyState.NOT_SHOWN);
     }
 
     /** Returns the write that gave the message its present {@code \Seen}, if it found the message displaced. */

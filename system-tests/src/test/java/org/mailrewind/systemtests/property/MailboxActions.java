@@ -269,8 +269,12 @@ final class MailboxActions {
         mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX);
     }
 
+    /** Returns the folder's messages in the order of their UIDs. */
     private List<Named> nameAll(String folder) {
-        return model.listFolder(folder).stream().map(model::nameMessage).toList();
+        Observation observation = mailbox.getObservation();
+        return observation.listFolder(observation.folders().get(folder).id()).values().stream()
+                .map(model::nameMessage)
+                .toList();
     }
 
     private boolean guardsForwarding() {

@@ -177,7 +177,7 @@ public final class ReferenceMailbox {
                 .map(this::nameMessage)
                 .toList();
         if (!named.isEmpty()) {
-            logClientVerb(client, new Verb.Fetch(), named);
+            logClientVerb(client, new Verb.Fetch(includeBody), named);
         }
         shown.addAll(keys);
         metadataShown.addAll(keys);
@@ -245,6 +245,7 @@ public final class ReferenceMailbox {
         });
         repaired.trackingPositionsByThread.clear();
         repaired.trackingPositionsByThread.putAll(live.trackingPositionsByThread);
+        repaired.upgradedEmails.clear();
         live = repaired;
         var cutover = new Verb.Cutover(
                 repair.undo(),
@@ -312,8 +313,22 @@ public final class ReferenceMailbox {
         List<AppliedRepair> repairs = listRepairsInForce(candidates);
         boolean enforcesQuota = overQuota && disabledRules.contains(Rule.RULE_11_LIMITS);
         Timeline timeline = new Timeline(disabledRules, startsSubscribed);
+        List<AppliedRepair> oldRepairs = listOldRepairs(repairs);
+        List<AppliedRepair> formerRepairs = listRepairsInForce(listOldRepairs(candidates));
+        List<AppliedRepair> toggledRepairs = candidates.stream()
+                .filter(applied -> oldRepairs.contains(applied) != formerRepairs.contains(applied))
+                .toList();
         for (Entry entry : history) {
             int version = findRulesVersion(entry.position());
+            boolean mayUpgrade = version < 3 && !disabledRules.contains(Rule.RULE_12_UPGRADED_EMAILS);
+            if (mayUpgrade
+                    && (isCancelled(entry, repairs) != isCancelled(entry, oldRepairs)
+                            || isCancelled(entry, toggledRepairs))) {
+                entry.messages().forEach(named -> timeline.upgradedEmails.add(named.emailId()));
+                if (entry.verb() instanceof Verb.Append) {
+                    timeline.upgradedEmails.add(entry.position());
+                }
+            }
             if (isCancelled(entry, repairs)) {
                 timeline.skipCancelled(entry, version);
                 continue;
@@ -323,10 +338,19 @@ public final class ReferenceMailbox {
             }
             timeline.rulesVersion =
                     disabledRules.contains(Rule.RULE_12_FORWARDED_VERBS) ? version : entry.getRulesVersion(version);
+            timeline.upgradedVersion = entry.getRulesVersion(3);
             if (entry.verb() instanceof Verb.Deliver deliver) {
                 Filter.Result result = filterDelivery(timeline, entry.position(), deliver, repairs);
                 boolean takesEffect =
                         deliver.firstEmailId() == 0 || timeline.discardedEmails.contains(deliver.firstEmailId());
+                if (mayUpgrade && takesEffect) {
+                    Filter.Result oldResult = filterDelivery(timeline, entry.position(), deliver, oldRepairs);
+                    if (!timeline.resolveFolders(result.verdict()).equals(timeline.resolveFolders(oldResult.verdict()))
+                            || findCovering(entry.position(), toggledRepairs) != null) {
+                        timeline.upgradedEmails.add(
+                                deliver.firstEmailId() != 0 ? deliver.firstEmailId() : entry.position());
+                    }
+                }
                 // A delivery that keeps its live result also keeps its thread, so no later test differs for it.
                 if (takesEffect && result.verdict().isEmpty() && !result.equals(deliver.liveResult())) {
                     timeline.discardedPositions.add(entry.position());
@@ -352,12 +376,7 @@ public final class ReferenceMailbox {
     /** Rule 1. */
     private Filter.Result filterDelivery(
             Timeline timeline, long position, Verb.Deliver deliver, List<AppliedRepair> repairs) {
-        AppliedRepair covering = repairs.stream()
-                .filter(applied -> position < applied.cutoverPosition()
-                        && applied.repair().coversDelivery(position)
-                        && !disabledRules.contains(Rule.RULE_1_DELIVERIES))
-                .findFirst()
-                .orElse(null);
+        AppliedRepair covering = findCovering(position, repairs);
         if (covering != null && deliver.filterVersion() <= covering.repair().lastFilterVersion()) {
             return covering.repair().filter().evaluate(deliver.header(), timeline);
         }
@@ -377,6 +396,19 @@ public final class ReferenceMailbox {
                 && !result.verdict().isEmpty()
                 && !disabledRules.contains(Rule.RULE_1_CORRECTED_DUPLICATE_RUNS_AGAIN);
         return runsAgain ? result : deliver.liveResult();
+    }
+
+    private @Nullable AppliedRepair findCovering(long position, List<AppliedRepair> repairs) {
+        return repairs.stream()
+                .filter(applied -> position < applied.cutoverPosition()
+                        && applied.repair().coversDelivery(position)
+                        && !disabledRules.contains(Rule.RULE_1_DELIVERIES))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static List<AppliedRepair> listOldRepairs(List<AppliedRepair> repairs) {
+        return repairs.stream().filter(applied -> applied.rulesVersion() < 3).toList();
     }
 
     /** Returns the latest repair first. */

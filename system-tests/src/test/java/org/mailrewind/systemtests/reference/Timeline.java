@@ -11,10 +11,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.mailrewind.systemtests.reference.Entry.Named;
 import org.mailrewind.systemtests.reference.Filter.Target;
 
@@ -50,6 +53,12 @@ final class Timeline {
     /** The version under which the next verb applies. */
     int rulesVersion = 3;
 
+    /** Replaces {@link #rulesVersion} for {@link #upgradedEmails}. */
+    int upgradedVersion = 3;
+
+    /** Rule 12: the emails that a repair of version 3 has affected. */
+    final Set<Long> upgradedEmails = new HashSet<>();
+
     private final Set<String> subscriptions = new TreeSet<>();
     private final Set<MessageKey> copiedWhileDisplaced = new HashSet<>();
     private final Set<MessageKey> openedWhileDisplaced = new HashSet<>();
@@ -60,7 +69,7 @@ final class Timeline {
     /** Each surplus message, and the folder that its delivery records. */
     private final Map<MessageKey, String> surplus = new TreeMap<>();
 
-    /** The delivered source of each copy that got a return folder since the last Cutover. */
+    /** The source of each copy that got a return folder. */
     private final Map<MessageKey, MessageKey> copySources = new HashMap<>();
 
     /** The fallback messages with an ordinal above zero that the current verb names. */
@@ -121,7 +130,7 @@ final class Timeline {
             ordinals.putAll(deliver.liveOrdinals());
             ordinals.keySet().retainAll(flagsByFolder.keySet());
         }
-        if (rulesVersion >= 3 && flagsByFolder.containsKey(INBOX) && isEnabled(Rule.RULE_1_INBOX_FIRST)) {
+        if (getVersion(emailId) >= 3 && flagsByFolder.containsKey(INBOX) && isEnabled(Rule.RULE_1_INBOX_FIRST)) {
             flagsByFolder.putFirst(INBOX, flagsByFolder.get(INBOX));
         }
         flagsByFolder.forEach((folder, flags) -> {
@@ -131,7 +140,7 @@ final class Timeline {
                 }
             }
             messages.put(new MessageKey(emailId, ordinals.get(folder)), new Placement(emailId, folder, flags));
-            if (rulesVersion >= 3
+            if (getVersion(emailId) >= 3
                     && flagsByFolder.size() > 1
                     && !deliver.liveOrdinals().containsKey(folder)) {
                 spares.add(new MessageKey(emailId, ordinals.get(folder)));
@@ -146,7 +155,7 @@ final class Timeline {
     private void markSurplus(long emailId, Verb.Deliver deliver) {
         deliver.liveOrdinals().forEach((folder, ordinal) -> {
             MessageKey key = new MessageKey(emailId, ordinal);
-            if (!messages.containsKey(key) && rulesVersion >= 2 && isEnabled(Rule.RULE_1_SURPLUS)) {
+            if (!messages.containsKey(key) && getVersion(emailId) >= 2 && isEnabled(Rule.RULE_1_SURPLUS)) {
                 fallbacks.remove(key);
                 surplus.put(key, folder);
                 surplusAbsentLive.remove(key);
@@ -163,7 +172,7 @@ final class Timeline {
         for (Named message : named) {
             MessageKey key = message.key();
             if (fallbacks.remove(key) != null
-                    && rulesVersion >= 3
+                    && getVersion(message) >= 3
                     && key.position() == message.emailId()
                     && key.ordinal() > 0) {
                 namedSecondMessages.add(key);
@@ -175,10 +184,14 @@ final class Timeline {
                 MessageKey key = new MessageKey(entry.position(), 0);
                 putMessage(key, new Placement(entry.position(), folder, flags));
                 reinstateMissing(entry).stream()
-                        .filter(source -> rulesVersion < 3 || source.bodyShown() || !isDisplaced(source))
+                        .filter(source -> getVersion(source) < 3 || source.bodyShown() || !isDisplaced(source))
                         .forEach(source -> applyToCopySource(entry, source, key));
             }
-            case Verb.Fetch() -> reinstateMissing(entry);
+            case Verb.Fetch(boolean includesBody) ->
+                reinstateMissing(entry).stream()
+                        .filter(message ->
+                                includesBody && named.size() == 1 && getVersion(message) >= 3 && isDisplaced(message))
+                        .forEach(message -> gainedSeen.remove(message.key()));
             case Verb.SetFlags setFlags -> reinstateMissing(entry).forEach(m -> setFlags(entry, m, setFlags, skipped));
             case Verb.Copy(String destination) -> {
                 for (Named source : reinstateMissing(entry)) {
@@ -194,7 +207,7 @@ final class Timeline {
                 for (Named message : reinstateMissing(entry)) {
                     swapWithSpare(message, destination);
                     decideOpening(entry, message);
-                    boolean isSkipped = isDisposalFolder(destination) && skipDeletion(entry, message, skipped);
+                    boolean isSkipped = isDisposalFolder(destination, getVersion(message)) && skipDeletion(entry, message, skipped);
                     if (!isSkipped && (isEnabled(Rule.RULE_4_MOVING) || !isDisplaced(message))) {
                         setReturnFolder(message.key(), message, destination);
                         moveMessage(message.key(), destination);
@@ -245,13 +258,19 @@ final class Timeline {
         if (isEnabled(Rule.RULE_6_HANDLING_EXPIRES)) {
             listExpiringMarks().forEach(Set::clear);
         }
-        if (cutover.rulesVersion() == 1 || !isEnabled(Rule.RULE_4_CUTOVER_KEEPS_UNLISTED)) {
+        if (!isEnabled(Rule.RULE_4_CUTOVER_KEEPS_UNLISTED)) {
             returnFolders.clear();
+        } else if (cutover.rulesVersion() == 1) {
+            returnFolders.keySet().removeIf(key -> !upgradedEmails.contains(messages.get(key).emailId()));
         } else if (isEnabled(Rule.RULE_4_CUTOVER_CLEARS_LISTED)) {
             returnFolders.keySet().removeAll(cutover.returningMessages());
         }
         spares.removeAll(cutover.liveMessages());
-        copySources.clear();
+        copySources
+                .keySet()
+                .retainAll(returnFolders.keySet().stream()
+                        .flatMap(key -> Stream.iterate(key, Objects::nonNull, copySources::get))
+                        .toList());
         fallbacks.keySet().retainAll(cutover.liveMessages());
         surplusAbsentLive.addAll(surplus.keySet());
         surplusAbsentLive.removeAll(cutover.liveMessages());
@@ -278,7 +297,7 @@ final class Timeline {
         for (Named named : entry.messages()) {
             MessageKey copyKey =
                     new MessageKey(entry.position(), entry.messages().indexOf(named));
-            boolean marksCopy = version >= 3 && isEnabled(Rule.RULE_2_CANCELLED_COPY_IS_FALLBACK);
+            boolean marksCopy = (version >= 3 || upgradedEmails.contains(named.emailId())) && isEnabled(Rule.RULE_2_CANCELLED_COPY_IS_FALLBACK);
             switch (entry.verb()) {
                 case Verb.Expunge _, Verb.DeleteFolder _, Verb.Purge _ -> fallbacks.remove(named.key());
                 case Verb.Copy(String folder)
@@ -302,7 +321,7 @@ final class Timeline {
         Placement placement = getPlacement(message);
         if (placement.folder().equals(message.observedFolder())
                 || message.forwardingVersion() != 0
-                || isDisposalFolder(destination)
+                || isDisposalFolder(destination, getVersion(message))
                 || !isEnabled(Rule.RULE_4_SWAP_WITH_SPARE)) {
             return;
         }
@@ -317,9 +336,9 @@ final class Timeline {
     }
 
     /** Of the further names in rule 6, the histories use one. */
-    private boolean isDisposalFolder(String destination) {
+    boolean isDisposalFolder(String destination, int version) {
         return DISPOSAL_FOLDERS.contains(destination)
-                || (destination.equals("Bin") && rulesVersion >= 3 && isEnabled(Rule.RULE_6_DISPOSAL_FOLDER_NAMES));
+                || (destination.equals("Bin") && version >= 3 && isEnabled(Rule.RULE_6_DISPOSAL_FOLDER_NAMES));
     }
 
     private List<Set<MessageKey>> listExpiringMarks() {
@@ -366,7 +385,8 @@ final class Timeline {
             }
         }
         for (MessageKey key : List.copyOf(fallbacks.keySet())) {
-            if (rulesVersion >= 3 && deletedEmails.contains(fallbacks.get(key).originalEmailId())) {
+            long originalEmailId = fallbacks.get(key).originalEmailId();
+            if (getVersion(originalEmailId) >= 3 && deletedEmails.contains(originalEmailId)) {
                 Fallback fallback = fallbacks.remove(key);
                 reinstateMessage(entry, key, fallback.emailId(), fallback.folder());
             }
@@ -386,7 +406,7 @@ final class Timeline {
             if (!(entry.verb() instanceof Verb.Fetch)) {
                 surplus.remove(message.key());
             }
-            if (rulesVersion == 1) {
+            if (getVersion(message) == 1) {
                 returnFolders.remove(message.key());
             }
         }
@@ -410,7 +430,7 @@ final class Timeline {
         messages.put(key, before.withFlags(flags));
         if (!flags.contains(SEEN)) {
             gainedSeen.remove(key);
-        } else if (displaced && !before.flags().contains(SEEN) && rulesVersion >= 2) {
+        } else if (displaced && !before.flags().contains(SEEN) && getVersion(message) >= 2) {
             gainedSeen.add(key);
         }
         if (added.contains(DELETED)
@@ -419,11 +439,11 @@ final class Timeline {
             removeFlag(key, DELETED);
         }
         if (displaced && entry.messages().size() == 1 && added.contains(SEEN) && !added.contains(DELETED)) {
-            if (rulesVersion == 1) {
+            if (getVersion(message) == 1) {
                 markedSeenUnderVersion1.add(key);
             } else if (verb.bodyFetched() && isEnabled(Rule.RULE_6_OPENING_AFTER_BODY_FETCH)) {
                 openMessage(key);
-            } else if (rulesVersion == 2 && isEnabled(Rule.RULE_6_OPENING_BY_TIME)) {
+            } else if (getVersion(message) == 2 && isEnabled(Rule.RULE_6_OPENING_BY_TIME)) {
                 undecidedSeenTimesMs.putIfAbsent(key, entry.timeMs());
             }
         }
@@ -437,7 +457,7 @@ final class Timeline {
 
     /** Rule 6: {@code entry} is a move, copy or deletion of the message. */
     private void decideOpening(Entry entry, Named message) {
-        Long seenTimeMs = rulesVersion == 1 ? null : undecidedSeenTimesMs.remove(message.key());
+        Long seenTimeMs = getVersion(message) == 1 ? null : undecidedSeenTimesMs.remove(message.key());
         if (seenTimeMs != null
                 && (entry.timeMs() - seenTimeMs >= 2000 || !isEnabled(Rule.RULE_6_OPENING_NEEDS_TWO_SECONDS))
                 && (message.bodyShown() || !isEnabled(Rule.RULE_6_OPENING_NEEDS_SHOWN_BODY))) {
@@ -468,9 +488,9 @@ final class Timeline {
         String folder = returnFolders.getOrDefault(
                 source.key(), setsNone ? null : getPlacement(source).folder());
         if (folder != null
-                && rulesVersion >= 2
+                && getVersion(source) >= 2
                 && isProtected(source)
-                && !isDisposalFolder(destination)
+                && !isDisposalFolder(destination, getVersion(source))
                 && !endsReturnFolder(folder, destination)
                 && isEnabled(Rule.RULE_4_RETURN_FOLDER)) {
             returnFolders.put(key, folder);
@@ -489,18 +509,21 @@ final class Timeline {
         Placement copy = messages.get(copyKey);
         swapWithSpare(source, copy.folder());
         decideOpening(entry, source);
-        if (gainedSeen.contains(source.key()) && copy.flags().contains(SEEN) && rulesVersion >= 2) {
+        if (gainedSeen.contains(source.key()) && copy.flags().contains(SEEN) && getVersion(source) >= 2) {
             gainedSeen.add(copyKey);
         }
         if (!isDisplaced(source)) {
             return;
         }
-        if (!isDisposalFolder(copy.folder())) {
+        if (!isDisposalFolder(copy.folder(), getVersion(source))) {
             if (isEnabled(Rule.RULE_5_COPY_RETURN_FOLDER)) {
                 setReturnFolder(copyKey, source, copy.folder());
             }
-            if (rulesVersion >= 3 && source.key().position() == copy.emailId() && returnFolders.containsKey(copyKey)) {
+            if (getVersion(source) >= 3 && returnFolders.containsKey(copyKey)) {
                 copySources.put(copyKey, source.key());
+                if (upgradedEmails.contains(source.emailId())) {
+                    upgradedEmails.add(copy.emailId());
+                }
             }
             markHandled(source.key(), copiedWhileDisplaced);
         }
@@ -525,14 +548,7 @@ final class Timeline {
 
     /** Rule 6. Returns whether the deletion skips {@code message}, and then also keeps it and adds it to {@code skipped}. */
     private boolean skipDeletion(Entry entry, Named message, Set<MessageKey> skipped) {
-        MessageKey sourceKey = copySources.get(message.key());
-        Placement source = sourceKey == null ? null : messages.get(sourceKey);
-        if (source != null
-                && source.folder().equals(returnFolders.get(message.key()))
-                && !source.flags().contains(DELETED)) {
-            returnFolders.remove(message.key());
-            copiedWhileDisplaced.remove(sourceKey);
-        }
+        passProtectionToSource(message.key());
         if (!isProtected(message) && !(entry.skipped().contains(message.key()) && isEnabled(Rule.RECORDED_SKIPS))) {
             deletedEmails.add(message.emailId());
             return false;
@@ -542,13 +558,30 @@ final class Timeline {
         return true;
     }
 
+    private void passProtectionToSource(MessageKey copyKey) {
+        String returnFolder = returnFolders.get(copyKey);
+        for (MessageKey key = copySources.get(copyKey); key != null && returnFolder != null; key = copySources.get(key)) {
+            Placement source = messages.get(key);
+            if (source != null
+                    && !source.flags().contains(DELETED)
+                    && (source.folder().equals(returnFolder) || !isDisposalFolder(source.folder(), 3))) {
+                returnFolders.remove(copyKey);
+                copiedWhileDisplaced.remove(key);
+                if (!openedWhileDisplaced.contains(key) && !endsReturnFolder(returnFolder, source.folder())) {
+                    returnFolders.putIfAbsent(key, returnFolder);
+                }
+                return;
+            }
+        }
+    }
+
     /** The last part of rule 6. */
     private void keepMessage(Entry entry, MessageKey key) {
         events.put(key, new Event(entry.position(), "delete-overridden"));
         if (returnFolders.containsKey(key)) {
             moveMessage(key, returnFolders.get(key));
         }
-        if (rulesVersion >= 2 && gainedSeen.remove(key) && isEnabled(Rule.RULE_6_GAINED_SEEN_IS_REMOVED)) {
+        if (getVersion(messages.get(key).emailId()) >= 2 && gainedSeen.remove(key) && isEnabled(Rule.RULE_6_GAINED_SEEN_IS_REMOVED)) {
             removeFlag(key, SEEN);
         }
     }
@@ -611,6 +644,23 @@ final class Timeline {
             folders.add(placement.folder());
         }
         messages.put(key, folders.contains(placement.folder()) ? placement : placement.withFolder(INBOX));
+    }
+
+    /** Rule 1: returns the folders that get a message. */
+    Set<String> resolveFolders(List<Target> verdict) {
+        Set<String> existing = new HashSet<>(folders);
+        verdict.stream().filter(Target::create).forEach(target -> existing.add(target.folder()));
+        return verdict.stream()
+                .map(target -> existing.contains(target.folder()) ? target.folder() : INBOX)
+                .collect(Collectors.toSet());
+    }
+
+    private int getVersion(Named message) {
+        return getVersion(message.emailId());
+    }
+
+    private int getVersion(long emailId) {
+        return upgradedEmails.contains(emailId) ? upgradedVersion : rulesVersion;
     }
 
     private Placement getPlacement(Named message) {

@@ -34,7 +34,7 @@ public sealed interface Verb {
 
     record Append(String folder, Set<String> flags) implements Verb {}
 
-    record Fetch() implements Verb {}
+    record Fetch(boolean includesBody) implements Verb {}
 
     /** With {@code bodyFetched}, the session had just fetched the body of the one named message. */
     record SetFlags(FlagOperation operation, Set<String> flags, boolean bodyFetched) implements Verb {}

@@ -55,6 +55,7 @@ public final class MailboxReplayer {
     /** Includes the 130 bytes that a cutover needs per change. */
     private static final int TRACKED_MESSAGE_SIZE_BYTES = 450;
 
+    private static final int UPGRADED_EMAIL_SIZE_BYTES = 64;
     private static final int DESCRIPTION_OVERHEAD_BYTES = 144;
     private static final int FOLDER_OVERHEAD_BYTES = 400;
     private static final int MEMORY_PER_LAYOUT_BYTE = 8;
@@ -289,6 +290,7 @@ public final class MailboxReplayer {
                 + variableSizeBytes
                 + (serializedTotals == null ? 0 : serializedTotals.size())
                 + (long) TRACKED_MESSAGE_SIZE_BYTES * replay.getTrackedMessageCount()
+                + (long) UPGRADED_EMAIL_SIZE_BYTES * replay.getUpgradedEmailCount()
                 + replay.getKeywordBytes();
     }
 
@@ -336,8 +338,8 @@ public final class MailboxReplayer {
         }
 
         @Override
-        public void trackReplacedDelivery(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
-            Objects.requireNonNull(evaluator).trackReplacedDelivery(undo, delivery, folderExists);
+        public Verdict evaluateReplaced(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
+            return Objects.requireNonNull(evaluator).evaluateReplaced(undo, delivery, folderExists);
         }
 
         @Override

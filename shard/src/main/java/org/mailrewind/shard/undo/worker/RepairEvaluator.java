@@ -101,13 +101,14 @@ final class RepairEvaluator {
         return verdict;
     }
 
-    /** Implements {@link RepairFilter#trackReplacedDelivery}. */
-    void trackReplacedDelivery(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
-        Program program = plan.getFilter(undo).getProgram();
-        if (program.script().readsMailbox() && !plan.isSuperseded(undo, delivery)) {
-            DuplicateTests duplicates = startVersion2Delivery(getVersion2Ids(undo), delivery);
-            runProgram(program, plan.getDecodingVersion(undo), delivery, folderExists, duplicates);
+    /** Implements {@link RepairFilter#evaluateReplaced}. */
+    Verdict evaluateReplaced(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
+        if (plan.isSuperseded(undo, delivery)) {
+            return delivery.getVerdict();
         }
+        DuplicateTests duplicates = startVersion2Delivery(getVersion2Ids(undo), delivery);
+        return runProgram(
+                plan.getFilter(undo).getProgram(), plan.getDecodingVersion(undo), delivery, folderExists, duplicates);
     }
 
     /** A recorded target whose folder is missing may have lost its {@code :create} to the folder limit. */
