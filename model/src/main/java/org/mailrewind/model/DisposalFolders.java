@@ -8,7 +8,7 @@ import java.util.Set;
  * Rule 6: the folders into which moving a message is a deletion. Many mail programs ignore the special-use attributes,
  * and create a trash or junk folder of their own. The names belong to rules version 3: changing them changes results.
  */
-final class DisposalFolders {
+public final class DisposalFolders {
     /** In lower case and NFC. */
     private static final Set<String> NAMES = Set.of(
             "bin",
@@ -57,7 +57,7 @@ final class DisposalFolders {
 
     private DisposalFolders() {}
 
-    static boolean contains(String name, RulesVersion version) {
+    public static boolean contains(String name, RulesVersion version) {
         if (FolderNames.isJunkOrTrash(name) || !version.isAtLeast(RulesVersion.V3)) {
             return FolderNames.isJunkOrTrash(name);
         }

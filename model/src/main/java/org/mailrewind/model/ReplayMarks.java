@@ -1,13 +1,16 @@
 package org.mailrewind.model;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -30,6 +33,7 @@ public final class ReplayMarks {
     record Fallback(MessageId id, EmailId emailId, EmailId originalEmailId, String folder) {}
 
     final Map<MessageId, String> returnFolders = new HashMap<>();
+    private final Map<MessageId, String> listedReturnFolders = new HashMap<>();
     private final Map<EmailId, List<Surplus>> surplusByEmail = new HashMap<>();
 
     /** The messages in a folder that their Deliver does not record, until a verb names them or they exist live after a Cutover. */
@@ -77,6 +81,25 @@ public final class ReplayMarks {
         return returnFolders.isEmpty()
                 ? List.of()
                 : returnFolders.keySet().stream().map(MessageId::value).sorted().toList();
+    }
+
+    /** Returns one return folder per email, that of its lowest message id. {@code state} is this timeline. */
+    public List<ReturnFolder> listReturnFolders(MailboxState state) {
+        Map<EmailId, ReturnFolder> byEmail = new LinkedHashMap<>();
+        new TreeMap<>(returnFolders).forEach((id, folder) -> {
+            EmailId emailId = Objects.requireNonNull(state.getMessage(id)).emailId();
+            byEmail.putIfAbsent(emailId, new ReturnFolder(id, emailId, folder));
+        });
+        return List.copyOf(byEmail.values());
+    }
+
+    /** Returns the return folder, or the empty string, that each message had on this timeline when a Cutover last listed it. */
+    public Map<MessageId, String> getListedReturnFolders() {
+        return Collections.unmodifiableMap(listedReturnFolders);
+    }
+
+    void clearListedReturnFolder(MessageId id) {
+        listedReturnFolders.put(id, Objects.requireNonNullElse(returnFolders.remove(id), ""));
     }
 
     /** Must follow each replayed Cutover, with the messages that the live mailbox had just after it. */
@@ -201,8 +224,9 @@ public final class ReplayMarks {
         return !upgradedEmailIds.isEmpty() && upgradedEmailIds.contains(emailId);
     }
 
-    public int getUpgradedEmailCount() {
-        return upgradedEmailIds.size();
+    /** Returns the number of marks that outlast the tracking of their messages. */
+    public int getUntrackedMarkCount() {
+        return upgradedEmailIds.size() + listedReturnFolders.size();
     }
 
     /** The position of a message that a Deliver created is its email's id. No other message is ever surplus or spare. */

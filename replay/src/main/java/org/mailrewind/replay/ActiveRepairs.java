@@ -22,6 +22,8 @@ final class ActiveRepairs {
     /** The repairs of rules versions 1 and 2 that a version 3 revert has taken out of force, or put back in. */
     private final List<BoundedRepair> toggledRepairs = new ArrayList<>(0);
 
+    private final Set<Long> revertedUndos = new HashSet<>();
+    private long lastCutoverPosition;
     private long lastVersion1Position;
     private long lastVersion2Position;
 
@@ -32,7 +34,7 @@ final class ActiveRepairs {
 
     ActiveRepairs(ReplayPlan plan, List<HistoryRecord> layoutIndex) {
         latestFirst.add(new BoundedRepair(plan.getOpenRepair(), Long.MAX_VALUE));
-        Set<Long> revertedUndos = new HashSet<>(plan.getOpenRepair().revertedUndos());
+        revertedUndos.addAll(plan.getOpenRepair().revertedUndos());
         limitRulesVersion(plan.getRulesVersion(), plan.getOpenRepair().undo(), Long.MAX_VALUE);
         Set<Long> revertedBeforeVersion3 = new HashSet<>(hasVersion3(plan.getOpenRepair()) ? Set.of() : revertedUndos);
         for (HistoryRecord entry : layoutIndex.reversed()) {
@@ -48,6 +50,7 @@ final class ActiveRepairs {
                     RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()),
                     cutover.getUndo(),
                     entry.getPosition());
+            lastCutoverPosition = Math.max(lastCutoverPosition, entry.getPosition());
             Repair repair = plan.getCommittedRepair(cutover.getUndo());
             if (!hasVersion3(repair)) {
                 boolean wasReverted = revertedBeforeVersion3.contains(repair.undo());
@@ -88,6 +91,16 @@ final class ActiveRepairs {
             return RulesVersion.V1;
         }
         return position <= lastVersion2Position ? RulesVersion.V2 : RulesVersion.V3;
+    }
+
+    boolean isReverted(long undo) {
+        return revertedUndos.contains(undo);
+    }
+
+    /** Returns whether an earlier undo of rules version 3 cut the mailbox over after {@code position}. */
+    boolean precedesVersion3Cutover(long position) {
+        return position < lastCutoverPosition
+                && getRulesVersion(lastCutoverPosition).isAtLeast(RulesVersion.V3);
     }
 
     /** Returns whether {@code undo} reached the mailbox with rules version 3 or a later one. */

@@ -3,6 +3,7 @@ package org.mailrewind.replay;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -13,6 +14,8 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.HistoryRecorder;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.ReplayMarks;
+import org.mailrewind.model.ReturnFolder;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.VerbApplier;
@@ -90,8 +93,18 @@ public final class MailboxReplay {
         return divergence.getTrackedMessages().size();
     }
 
-    public int getUpgradedEmailCount() {
-        return applier.getMarks().getUpgradedEmailCount();
+    public int getUntrackedMarkCount() {
+        return applier.getMarks().getUntrackedMarkCount();
+    }
+
+    /** See {@link ReplayMarks#listReturnFolders}. */
+    public List<ReturnFolder> listReturnFolders() {
+        return applier.getMarks().listReturnFolders(divergence);
+    }
+
+    /** See {@link ReplayMarks#getListedReturnFolders}. */
+    public Map<MessageId, String> getListedReturnFolders() {
+        return applier.getMarks().getListedReturnFolders();
     }
 
     /** Returns an upper bound of the heap that the keywords of the tracked messages take. */
@@ -221,7 +234,7 @@ public final class MailboxReplay {
             } else if (repairs.hasVersion3(repairs.findRescanning(position, Long.MAX_VALUE))) {
                 verdict = filter.evaluateRecorded(delivery, folderExists);
             } else if (isVersion3 && (hasReplayedCutover || !layout.isAligned() || filter.hasDiscardedOriginal())) {
-                verdict = filter.evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists);
+                verdict = filter.evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists, repairs::isReverted);
             }
             long decidingUndo = Math.max(filterUndo, rescanned == null ? 0 : rescanned.undo());
             if (layout.repairedFolders.size() >= FolderNames.FILTER_FOLDER_LIMIT
@@ -233,6 +246,9 @@ public final class MailboxReplay {
                     && ((repairs.hasVersion3(decidingUndo) && replacesEarlierVerdict(delivery, verdict))
                             || repairs.hasToggledFiltering(position))) {
                 applier.getMarks().upgradeEmail(emailId);
+            }
+            if (verdict.getTargetsCount() == 0 && repairs.precedesVersion3Cutover(position)) {
+                filter.recordDiscard(delivery);
             }
             isFilteredNow = filterUndo == open.undo() || (rescanned != null && rescanned.undo() == open.undo());
         } else if (!delivery.isDuplicate() && (isVersion3 || repairs.hasVersion3(filtering))) {

@@ -1,5 +1,6 @@
 package org.mailrewind.replay;
 
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
@@ -23,10 +24,12 @@ public interface RepairFilter {
 
     /**
      * Like {@link #evaluateRecorded}, for a delivery outside every range. The recorded verdict stands unless the filter
-     * tests a folder that only one timeline has or an id whose email this timeline may lack, and then files the email.
+     * tests a folder that only one timeline has or an id whose email this timeline lacks, and then files the email.
+     *
+     * @param isReverted tells whether an earlier undo's repair is out of force
      */
     default Verdict evaluateIfInputsDiffer(
-            DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists) {
+            DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists, LongPredicate isReverted) {
         return delivery.getVerdict();
     }
 
@@ -42,6 +45,9 @@ public interface RepairFilter {
     default boolean hasDiscardedOriginal() {
         return false;
     }
+
+    /** Announces a discarded delivery that an earlier cutover may have restored, and whose ids it then tracked live. */
+    default void recordDiscard(DeliveryOutline delivery) {}
 
     /** Announces that a repeat which had an effect live has none on the repaired timeline, so it tracks no ids. */
     default void ignoreRepeat(DeliveryOutline delivery) {}

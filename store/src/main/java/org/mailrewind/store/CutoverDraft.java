@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.Sha256;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Cutover;
@@ -90,6 +91,10 @@ final class CutoverDraft {
             return null;
         }
         source.listTrackedIdCorrections().forEach(new TrackedIdTable(draft)::putRow);
+        if (RulesVersion.fromStoredNumber(layoutDiff.getRulesVersion()).isAtLeast(RulesVersion.V3)) {
+            new ReturnFolderTable(draft)
+                    .applyCutover(undo, source.getListedReturnFolders(), source.listReturnFolders());
+        }
         CutoverSeal seal = writeLayout(draft, layoutDiff);
         queueLayoutRows(rows.takeWrites());
         return queue.exceedsPart() ? null : seal;

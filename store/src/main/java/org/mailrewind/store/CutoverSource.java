@@ -1,9 +1,12 @@
 package org.mailrewind.store;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.ReturnFolder;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
 
@@ -24,6 +27,16 @@ public interface CutoverSource {
     /** Returns the rows that give live {@code duplicate} tests the ids of the repaired timeline. */
     default List<TrackedIdTable.TrackedId> listTrackedIdCorrections() {
         return List.of();
+    }
+
+    /** Returns the return folders of the repaired timeline, at most one per email. */
+    default List<ReturnFolder> listReturnFolders() {
+        return List.of();
+    }
+
+    /** Returns the return folder, or the empty string, that the repaired timeline gives each message of an earlier Cutover's list. */
+    default Map<MessageId, String> getListedReturnFolders() {
+        return Map.of();
     }
 
     /** Returns null if the message's row must be read. */

@@ -94,6 +94,7 @@ final class OverlayRows implements Rows {
         return (tag >= Keys.FOLDER && tag <= Keys.UID_REDIRECT)
                 || tag == Keys.STAGED_RECORD
                 || tag == Keys.NOTICE
+                || tag == Keys.RETURN_FOLDER
                 || tag == Keys.TRACKED_ID;
     }
 

@@ -27,8 +27,10 @@ public final class TrackedIdTable {
      * @param timeMs when the id was tracked, or zero if a correction says that it was not
      * @param expiryStartMs the time from which the row expires; a correction outlives the rows that it hides
      * @param undo the undo whose cutover wrote the row as a correction, or zero for a delivery's row
+     * @param trackingPosition the position of the delivery that tracked the id at {@code timeMs}, or zero if none did
      */
-    public record TrackedId(long hash, long position, long timeMs, long expiryStartMs, long undo) {
+    public record TrackedId(
+            long hash, long position, long timeMs, long expiryStartMs, long undo, long trackingPosition) {
         public boolean isCorrection() {
             return undo != 0;
         }
@@ -51,6 +53,14 @@ public final class TrackedIdTable {
     /** Returns the row that counted live for the delivery at {@code position}, before which {@code lastUndo} had cut over. */
     public @Nullable TrackedId findLive(long idHash, long position, long lastUndo) {
         return findLatest(idHash, position, row -> row.undo() <= lastUndo);
+    }
+
+    /** Returns the row that counts for the delivery at {@code position} on the present timeline, after all cutovers. */
+    public @Nullable TrackedId findCorrected(long idHash, long position) {
+        // The rows below a correction belong to an abandoned timeline.
+        TrackedId latest =
+                findLatest(idHash, Long.MAX_VALUE, row -> row.isCorrection() || row.trackingPosition() < position);
+        return latest != null && latest.trackingPosition() < position ? latest : null;
     }
 
     /** Returns the last row of {@code idHash} before {@code position} that satisfies {@code predicate}. */
@@ -76,13 +86,13 @@ public final class TrackedIdTable {
     }
 
     public void putId(long idHash, long position, long timeMs) {
-        putRow(new TrackedId(idHash, position, timeMs, timeMs, 0));
+        putRow(new TrackedId(idHash, position, timeMs, timeMs, 0, position));
     }
 
     void putRow(TrackedId row) {
         Encoder value = new Encoder().putVarint(row.expiryStartMs());
         if (row.isCorrection()) {
-            value.putVarint(row.timeMs()).putVarint(row.undo());
+            value.putVarint(row.timeMs()).putVarint(row.undo()).putVarint(row.trackingPosition());
         }
         rows.put(STATE, getKey(row.hash(), row.position()), value.build());
     }
@@ -94,8 +104,8 @@ public final class TrackedIdTable {
         Decoder value = new Decoder(cursor.getValue());
         long expiryStartMs = value.readVarint();
         return value.hasRemaining()
-                ? new TrackedId(hash, position, value.readVarint(), expiryStartMs, value.readVarint())
-                : new TrackedId(hash, position, expiryStartMs, expiryStartMs, 0);
+                ? new TrackedId(hash, position, value.readVarint(), expiryStartMs, value.readVarint(), value.readVarint())
+                : new TrackedId(hash, position, expiryStartMs, expiryStartMs, 0, position);
     }
 
     /** Later positions come first. */

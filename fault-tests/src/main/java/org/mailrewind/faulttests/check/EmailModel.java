@@ -73,6 +73,13 @@ final class EmailModel {
         if (faulty || deletion.mayTakeEffect()) {
             states.add(predictor.apply(writeCount));
         }
+        Write last = List.copyOf(deletion.email().writes()).get(writeCount - 1);
+        if (last.verb() != Write.Verb.ADD_FLAG && deletion.mayReturnAfterCutover()) {
+            Set<String> flags = new HashSet<>(Objects.requireNonNull(
+                    predictor.apply(deletion.writes().size()).get(deletion.getFolder())));
+            flags.remove("\\Seen");
+            states.add(Map.of("INBOX", flags));
+        }
         if (!faulty) {
             Map<String, Set<String>> copies =
                     new HashMap<>(predictor.apply(deletion.writes().size()));
@@ -80,7 +87,6 @@ final class EmailModel {
             deletion.listReturnedFlags(flags).forEach(returned -> states.add(addMessage(copies, "INBOX", returned)));
             return states;
         }
-        Write last = List.copyOf(deletion.email().writes()).get(writeCount - 1);
         // An EXPUNGE names no message that a cutover has returned, so it has no effect on any timeline.
         if (last.verb() == Write.Verb.EXPUNGE && deletion.mayHaveReturnedBefore(last.getApplyInterval())) {
             states.add(predictor.apply(writeCount - 1));

@@ -32,7 +32,9 @@ final class IdentityChecker implements Checker {
         }
         for (Listing listing : mailbox.sortListingsByStart()) {
             for (Listing.Message message : listing.messages()) {
-                String subject = Objects.requireNonNullElse(message.noticeUndoId(), message.subject());
+                String subject = message.isFollowUp()
+                        ? "follow-up " + message.emailId()
+                        : Objects.requireNonNullElse(message.noticeUndoId(), message.subject());
                 String firstId = idsBySubject.computeIfAbsent(subject, _ -> message.emailId());
                 String firstSubject = subjectsById.computeIfAbsent(message.emailId(), _ -> subject);
                 if (!firstId.equals(message.emailId()) || !firstSubject.equals(subject)) {

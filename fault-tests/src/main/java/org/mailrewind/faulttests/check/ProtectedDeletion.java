@@ -38,6 +38,7 @@ record ProtectedDeletion(
         Interval deletion) {
     private static final String SEEN = "\\Seen";
     private static final String DELETED = "\\Deleted";
+    private static final Set<String> PERMANENT_FOLDERS = Set.of("INBOX", "Junk", "Trash", "Sent", "Drafts", "Archive");
     private static final Duration MIN_READING_TIME = Duration.ofSeconds(2);
 
     /** Two leaders' readings of the cluster's time differ by the round trips of their clock samples. */
@@ -89,6 +90,13 @@ record ProtectedDeletion(
                                 && !mustHaveCutover(write.interval(), getMove(), _ -> true));
     }
 
+    /** Returns whether the removal may find the return folder that a version 3 cutover has left in the live mailbox. */
+    boolean mayReturnAfterCutover() {
+        return !PERMANENT_FOLDERS.contains(getFolder())
+                && writes.stream().noneMatch(write -> write.verb() == Write.Verb.COPY)
+                && mayHaveCutover(junkListing, deletion, undo -> undo.rulesVersion() >= 3 && mayRepair(undo));
+    }
+
     /** Returns the flags with which the message may return to INBOX, given those that its writes alone give it. */
     List<Set<String>> listReturnedFlags(Set<String> writtenFlags) {
         List<Set<String>> results = new ArrayList<>();
@@ -115,21 +123,21 @@ record ProtectedDeletion(
 
     private boolean mayReturn() {
         return !mustHaveCutover(junkListing, deletion, this::mustRepair)
-                && (!mustHaveCutover(getMove(), Repair.NEVER, ProtectedDeletion::usesVersion1) || mayBeUpgraded())
+                && (!mustHaveCutover(getMove(), Repair.NEVER, ProtectedDeletion::usesVersion1) || hasVersion3Commit())
                 && streamDisplacedWrites()
                         .noneMatch(write -> write.verb() == Write.Verb.COPY
                                 && (writes.indexOf(write) > moveIndex
                                         || !mayHaveCutover(write.interval(), getMove(), _ -> true)));
     }
 
-    /** Rule 12: a version 3 undo that changes the email's folder, or reverts an older undo, applies its own rules. */
-    private boolean mayBeUpgraded() {
+    private boolean hasVersion3Commit() {
         return hasCommit(_ -> true, undo -> undo.rulesVersion() >= 3);
     }
 
     /** Rule 6: the first fetch of the body, if it comes after {@code gain}, makes the message keep {@code \Seen}. */
     private boolean mayFetchBodyAfter(Write gain) {
-        return !hasBodyState(gain, Write.BodyState.FETCHED_ALONE)
+        return hasVersion3Commit()
+                && !hasBodyState(gain, Write.BodyState.FETCHED_ALONE)
                 && !hasBodyState(List.copyOf(email.writes()).get(writes.size()), Write.BodyState.NOT_SHOWN);
     }
 

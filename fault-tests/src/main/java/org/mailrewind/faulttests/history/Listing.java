@@ -51,9 +51,20 @@ public record Listing(
             String subject,
             Set<String> flags,
             @Nullable Long bodyChecksum,
-            @Nullable String noticeUndoId) {
+            @Nullable String noticeUndoId,
+            boolean isFollowUp) {
+        public Message(
+                long uid,
+                String emailId,
+                String subject,
+                Set<String> flags,
+                @Nullable Long bodyChecksum,
+                @Nullable String noticeUndoId) {
+            this(uid, emailId, subject, flags, bodyChecksum, noticeUndoId, false);
+        }
+
         public Message withFlags(Set<String> newFlags) {
-            return new Message(uid, emailId, subject, newFlags, bodyChecksum, noticeUndoId);
+            return new Message(uid, emailId, subject, newFlags, bodyChecksum, noticeUndoId, isFollowUp);
         }
     }
 

@@ -79,7 +79,8 @@ record ImapResponse(String text, List<String> literals) {
                 extractGroup(SUBJECT, header).intern(),
                 parseFlags(),
                 withBody ? TestEmail.computeChecksum(literals.getLast()) : null,
-                undoHeader.find() ? undoHeader.group(1) : null);
+                undoHeader.find() ? undoHeader.group(1) : null,
+                header.contains("X-Mailrewind-Follow-Up:"));
     }
 
     static String extractGroup(Pattern pattern, String text) {

@@ -115,7 +115,7 @@ final class MailboxReader implements Closeable {
             Listing listing = session.listFolder(folder, true, history.bodyFetches(), true);
             history.listings().add(listing);
             for (Listing.Message message : listing.messages()) {
-                if (message.noticeUndoId() != null && folder.equals("INBOX")) {
+                if (message.noticeUndoId() != null && !message.isFollowUp() && folder.equals("INBOX")) {
                     history.notices().add(session.fetchNotice(message.uid()));
                 }
             }

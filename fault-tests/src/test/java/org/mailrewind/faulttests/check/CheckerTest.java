@@ -130,6 +130,24 @@ class CheckerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"Old, 3, true", "Old, 2, false", "Archive, 3, false"})
+    void removalAfterARepairingCutoverMayReturnMailOnlyFromAUsersFolder(
+            String folder, int rulesVersion, boolean mayReturn) {
+        moveOutOfJunk();
+        addWrite(Write.Verb.MOVE, folder, 35, Outcome.ACKNOWLEDGED);
+        addUndo(40, new Repair(Repair.Kind.FULL), rulesVersion);
+        addDeletion(60);
+        Listing.Message notice = new Listing.Message(5, "M11", "Notice", Set.of(), null, "u2");
+        Listing.Message followUp = new Listing.Message(4, "M10", "Follow-up", Set.of(), null, "u2", true);
+
+        assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2), toMessage(3, "gen4"), notice)
+                        .isEmpty())
+                .isEqualTo(mayReturn);
+        assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2), followUp, notice).contains(Promise.ONE_NOTICE_PER_UNDO))
+                .isNotEqualTo(mayReturn);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "FETCHED_ALONE, 50, true",
         "POSSIBLY_SHOWN, 2040, true",

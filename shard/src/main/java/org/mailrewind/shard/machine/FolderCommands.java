@@ -126,7 +126,7 @@ final class FolderCommands {
                 log.mailbox(), folder.getId(), UidSet.ALL.startingAt(findFirstUid(folder)), KeywordLimit.of(log));
         DeleteFolder.Builder delete =
                 DeleteFolder.newBuilder().setName(folder.getName()).setPartial(page.resumeUid() != 0);
-        log.apply(Verb.newBuilder().setDeleteFolder(delete), page.messages());
+        new ReturnFolders(log).applyRemoval(Verb.newBuilder().setDeleteFolder(delete), page.messages());
         return MailboxResponse.newBuilder()
                 .setResumeUid((int) page.resumeUid())
                 .setFolderId(log.isAtLevel3() && delete.getPartial() ? folder.getId() : 0)

@@ -3,6 +3,7 @@ package org.mailrewind.shard.machine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,6 +29,7 @@ import org.mailrewind.store.FollowUpTable;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.NoticeRecords;
 import org.mailrewind.store.PendingTask;
+import org.mailrewind.store.ReturnFolderTable;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredMailbox;
@@ -57,6 +59,18 @@ public final class FollowUps {
                 undos.add(redirect.undo());
             }
         }
+        fileShortNotices(shard, mailbox, undos);
+    }
+
+    /** Lists the messages that went to their return folders instead of being removed by {@code removal}. */
+    static void reportReturned(
+            ShardWriter shard, MailboxWriter mailbox, Verb removal, Map<MessageId, ReturnFolderTable.Row> returned) {
+        Set<Long> undos = new TreeSet<>();
+        returned.forEach((id, row) -> {
+            Message kept = Objects.requireNonNull(mailbox.getMessage(id));
+            mailbox.getFollowUps(row.undo()).addRecord(Diffs.describeSkipped(removal, kept), shard.getTimeMs());
+            undos.add(row.undo());
+        });
         fileShortNotices(shard, mailbox, undos);
     }
 

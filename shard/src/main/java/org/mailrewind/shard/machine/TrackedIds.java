@@ -14,11 +14,17 @@ import org.mailrewind.store.TrackedIdTable.TrackedId;
  */
 public final class TrackedIds {
     private static final int ENTRY_SIZE_BYTES = 40;
+    private static final long PRESENT_TIMELINE = Long.MAX_VALUE;
 
     private final Long2LongMap timesMsByHash = new Long2LongOpenHashMap(0);
     private @Nullable DuplicateTests lastTests;
     private long firstPosition;
     private long firstLastUndo;
+
+    /** Starts the run's next delivery. The ids before the run are those of the present timeline. */
+    public DuplicateTests startDelivery(StoredMailbox mailbox, long position, long timeMs) {
+        return startDelivery(mailbox, position, timeMs, PRESENT_TIMELINE);
+    }
 
     /** Starts the run's next delivery, before which {@code lastUndo} had cut the mailbox over. */
     public DuplicateTests startDelivery(StoredMailbox mailbox, long position, long timeMs, long lastUndo) {
@@ -43,7 +49,10 @@ public final class TrackedIds {
         if (timesMsByHash.containsKey(hash)) {
             return timesMsByHash.get(hash);
         }
-        TrackedId row = new TrackedIdTable(mailbox).findLive(hash, firstPosition, firstLastUndo);
+        TrackedIdTable table = new TrackedIdTable(mailbox);
+        TrackedId row = firstLastUndo == PRESENT_TIMELINE
+                ? table.findCorrected(hash, firstPosition)
+                : table.findLive(hash, firstPosition, firstLastUndo);
         return row == null ? 0 : row.timeMs();
     }
 }

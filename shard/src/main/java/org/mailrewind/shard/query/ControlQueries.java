@@ -183,7 +183,7 @@ public final class ControlQueries {
                                 bodies.openEmail(id, header),
                                 folderExists,
                                 trackedIds.startDelivery(
-                                        mailbox, record.getPosition(), record.getTimeMs(), record.getLastUndo()));
+                                        mailbox, record.getPosition(), record.getTimeMs()));
                         scan.charge(10 + (script.readsBody() ? deliver.getSizeBytes() / 512 : 0));
                         VerdictKey key = new VerdictKey(
                                 FilterEvaluator.getFirstFiledFolder(deliver),

@@ -95,6 +95,39 @@ class MailboxTestsReplayTest extends UndoFixture {
     }
 
     @Test
+    void filterTestSeesAnOriginalThatAnUndoRestoredBeforeItsRange() {
+        activateFilter(DISCARD_SPAM);
+        deliverEmail("spam", MESSAGE_ID);
+        Point since = createSnapshot();
+        deliverEmail("unrelated");
+        runUndo(createFilterRepair(DISCARD_DUPLICATES));
+        activateFilter(DISCARD_DUPLICATES);
+        deliverEmail("second", MESSAGE_ID);
+
+        ControlResponse response = call(ControlRequest.newBuilder()
+                .setTestFilter(TestFilter.newBuilder().setSince(since).setSource(EXTENSIONS + DISCARD_DUPLICATES)));
+
+        assertThat(response.getVerdictChangesList())
+                .hasSize(2)
+                .allMatch(change -> change.getOldFolder().equals(change.getNewFolder()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"keep;, INBOX: spam", "discard;, INBOX: second"})
+    void duplicateOfARestoredOriginalReturnsOnlyIfThatIsDiscarded(String commands, String expectedMessage) {
+        activateFilter(DISCARD_SPAM);
+        deliverEmail("spam", MESSAGE_ID);
+        runUndo(createFilterRepair(DISCARD_DUPLICATES));
+        activateFilter(DISCARD_DUPLICATES);
+        Point until = createSnapshot();
+        deliverEmail("second", MESSAGE_ID);
+
+        runUndo(createFilterRepair(commands).setUntil(until));
+
+        assertThat(listMessages()).containsExactly(expectedMessage);
+    }
+
+    @Test
     void undoThatStartsInsideAVersion2RangeSeesThatRepairsIds() {
         featureLevel = FeatureLevel.RELEASE_0_2;
         activateFilter(DISCARD_DUPLICATES);

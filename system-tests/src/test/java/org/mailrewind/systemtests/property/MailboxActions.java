@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.AppendEmail;
 import org.mailrewind.client.proto.CreateFolderRequest;
@@ -40,10 +41,11 @@ import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.systemtests.property.Forwards.Forward;
 import org.mailrewind.systemtests.property.Observation.FolderUid;
 import org.mailrewind.systemtests.reference.Change;
-import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.Entry.Named;
+import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.MessageKey;
+import org.mailrewind.systemtests.reference.PendingReturns;
 import org.mailrewind.systemtests.reference.Placement;
 import org.mailrewind.systemtests.reference.ReferenceMailbox;
 import org.mailrewind.systemtests.reference.Verb;
@@ -254,7 +256,9 @@ final class MailboxActions {
     void deleteFolder(String name) {
         var request =
                 createRequest().setDeleteFolder(DeleteFolderRequest.newBuilder().setName(name));
-        execute(request, new Verb.DeleteFolder(name), nameAll(name));
+        List<Named> messages = nameAll(name);
+        mailbox.call(request);
+        mailbox.compareAfter(() -> logRemoval(new Verb.DeleteFolder(name), messages));
     }
 
     void setSubscription(String name, boolean subscribed) {
@@ -330,8 +334,11 @@ final class MailboxActions {
         // A write that names nothing is answered OK or, if its folder is gone, refused.
         mailbox.call(request, messages.isEmpty());
         mailbox.compareAfter(() -> {
-            if (!messages.isEmpty()) {
-                List<Named> named = messages.stream().map(Resolved::named).toList();
+            List<Named> named = messages.stream().map(Resolved::named).toList();
+            if (verb instanceof Verb.Expunge) {
+                logRemoval(verb, named);
+            } else if (!messages.isEmpty()) {
+                recordForwardedTransfers(verb, messages);
                 List<Resolved> deletions = new ArrayList<>();
                 for (Resolved message : addsGuardedDeletion(verb) ? messages : List.<Resolved>of()) {
                     if (message.forwardingUndo() != 0) {
@@ -358,6 +365,36 @@ final class MailboxActions {
                 mailbox.forwards.remove(message.named().key());
             }
         }
+    }
+
+    private void recordForwardedTransfers(Verb verb, List<Resolved> messages) {
+        String destination = switch (verb) {
+            case Verb.Move(String folder) -> folder;
+            case Verb.Copy(String folder) -> folder;
+            default -> null;
+        };
+        messages.stream()
+                .filter(message -> destination != null && message.forwardingUndo() != 0)
+                .forEach(message ->
+                        model.recordForwardedTransfer(message.named(), destination, message.forwardingUndo()));
+    }
+
+    private void logRemoval(Verb verb, List<Named> messages) {
+        Map<MessageKey, PendingReturns.Return> returned = model.returnMessages(client, messages);
+        List<Named> removed = messages.stream()
+                .filter(message -> !returned.containsKey(message.key()))
+                .toList();
+        if (!removed.isEmpty() || verb instanceof Verb.DeleteFolder) {
+            model.logClientVerb(client, verb, removed);
+        }
+        Set<Long> undos = new TreeSet<>();
+        returned.forEach((key, kept) -> {
+            mailbox.forwards.remove(key);
+            addFollowUpRecord(kept.undo(), key, null);
+            undos.add(kept.undo());
+            statistics.count("returns after a cutover");
+        });
+        undos.forEach(this::checkFollowUp);
     }
 
     private boolean addsGuardedDeletion(Verb verb) {
@@ -387,19 +424,25 @@ final class MailboxActions {
                         entry.verb() instanceof Verb.Move(String destination) && !destination.equals(kept.folder())
                                 ? new Placement(kept.emailId(), destination, kept.flags())
                                 : null;
-                followUpRecords
-                        .computeIfAbsent(message.forwardingUndo(), _ -> new HashMap<>())
-                        .put(key, new Change(requested, kept, "delete-overridden", true));
+                addFollowUpRecord(message.forwardingUndo(), key, requested);
                 undos.add(message.forwardingUndo());
             }
         }
-        for (long undo : undos) {
-            ACKNOWLEDGED_VERB_SURVIVES.checkEqual(
-                    mailbox.readNotice(model.logFollowUp(undo)),
-                    NoticeRecords.of(undo, followUpRecords.get(undo).values(), List.of()),
-                    "the follow-up notice");
-            statistics.count("follow-up notices");
-        }
+        undos.forEach(this::checkFollowUp);
+    }
+
+    private void addFollowUpRecord(long undo, MessageKey key, @Nullable Placement requested) {
+        followUpRecords
+                .computeIfAbsent(undo, _ -> new HashMap<>())
+                .put(key, new Change(requested, model.findMessage(key), "delete-overridden", true));
+    }
+
+    private void checkFollowUp(long undo) {
+        ACKNOWLEDGED_VERB_SURVIVES.checkEqual(
+                mailbox.readNotice(model.logFollowUp(undo)),
+                NoticeRecords.of(undo, followUpRecords.get(undo).values(), List.of()),
+                "the follow-up notice");
+        statistics.count("follow-up notices");
     }
 
     private Selection toProto(UidSelection selection) {

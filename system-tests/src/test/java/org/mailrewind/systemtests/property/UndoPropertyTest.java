@@ -60,6 +60,7 @@ final class UndoPropertyTest {
                             "version 1 undos",
                             "version 2 undos",
                             "follow-up notices",
+                            "returns after a cutover",
                             "leader changes",
                             "skipped mailboxes",
                             "repeated undos",

@@ -46,7 +46,7 @@ public record Filter(List<Branch> branches) {
         if (folder != null && !timeline.folders.contains(folder)) {
             return new Result(KEEP, false, folder);
         }
-        return branch.discardsDuplicates() && timeline.trackedTimesMsByThread.containsKey(header.thread())
+        return branch.discardsDuplicates() && timeline.trackingPositionsByThread.containsKey(header.thread())
                 ? new Result(List.of(), false, folder)
                 : new Result(branch.targets(), branch.discardsDuplicates(), folder);
     }

@@ -40,6 +40,7 @@ public final class ReferenceMailbox {
     private final Map<Long, Integer> maxTargetCounts = new HashMap<>();
     private final Map<Long, MessageKey> followUpNotices = new HashMap<>();
     private final Map<MessageKey, Long> lastRepeatPositions = new HashMap<>();
+    private final PendingReturns pendingReturns = new PendingReturns();
     private Timeline live;
     private boolean overQuota;
     private int rulesVersion = 3;
@@ -158,10 +159,8 @@ public final class ReferenceMailbox {
                 filter,
                 result,
                 Set.copyOf(live.folders),
-                live.correctedThreads.contains(header.thread()),
-                live.trackedTimesMsByThread.containsKey(header.thread())
-                        ? live.trackingPositionsByThread.getOrDefault(header.thread(), 0L)
-                        : 0,
+                live.correctingUndosByThread.getOrDefault(header.thread(), 0L),
+                live.trackingPositionsByThread.getOrDefault(header.thread(), 0L),
                 new HashMap<>());
         long position = addEntry(null, 0, verb, List.of()).position();
         live.rulesVersion = getLiveVersion();
@@ -191,7 +190,41 @@ public final class ReferenceMailbox {
     public Entry logClientVerb(String client, Verb verb, List<Named> messages, Set<MessageKey> skipped) {
         Entry entry = addEntry(client, 0, verb, messages);
         entry.skipped().addAll(skipped);
+        if (verb instanceof Verb.SetFlags(Verb.FlagOperation operation, Set<String> flags, boolean bodyFetched)
+                && bodyFetched
+                && operation != Verb.FlagOperation.REMOVE
+                && flags.contains(Placement.SEEN)
+                && !flags.contains(Placement.DELETED)) {
+            pendingReturns.removeEmail(messages.getFirst().emailId());
+        }
         return applyLive(entry);
+    }
+
+    /** Must precede the Move or Copy that names {@code message} by a UID that {@code undo} retired. */
+    public void recordForwardedTransfer(Named message, String destination, long undo) {
+        if (rulesVersion >= 3) {
+            pendingReturns.recordForwardedTransfer(live, message, destination, undo);
+        }
+    }
+
+    /** Logs the verbs that take those of {@code removed} to their return folders which must go there, and returns them. */
+    public Map<MessageKey, PendingReturns.Return> returnMessages(String client, List<Named> removed) {
+        Map<MessageKey, PendingReturns.Return> returning = pendingReturns.findReturning(live, removed);
+        if (!returning.isEmpty()) {
+            logClientVerb(
+                    client,
+                    new Verb.SetFlags(Verb.FlagOperation.REMOVE, Set.of(Placement.SEEN, Placement.DELETED), false),
+                    returning.keySet().stream().map(this::nameMessage).toList());
+        }
+        Map<String, List<Named>> messagesByFolder = new TreeMap<>();
+        returning.forEach((key, kept) -> {
+            pendingReturns.removeEmail(live.messages.get(key).emailId());
+            messagesByFolder
+                    .computeIfAbsent(hasFolder(kept.folder()) ? kept.folder() : "INBOX", _ -> new ArrayList<>())
+                    .add(nameMessage(key));
+        });
+        messagesByFolder.forEach((folder, messages) -> logClientVerb(client, new Verb.Move(folder), messages));
+        return returning;
     }
 
     /** Returns whether a forwarded \Deleted would complete a move, if no session reports a copy of its own. */
@@ -235,16 +268,17 @@ public final class ReferenceMailbox {
             hiddenContents = live.getStoredContents();
         }
         if (disabledRules.contains(Rule.RULE_1_CUTOVER_ADOPTS_TRACKED_IDS)) {
-            repaired.trackedTimesMsByThread.clear();
-            repaired.trackedTimesMsByThread.putAll(live.trackedTimesMsByThread);
+            repaired.trackingPositionsByThread.clear();
+            repaired.trackingPositionsByThread.putAll(live.trackingPositionsByThread);
         }
-        repaired.trackedTimesMsByThread.forEach((thread, timeMs) -> {
-            if (live.correctedThreads.contains(thread) || !timeMs.equals(live.trackedTimesMsByThread.get(thread))) {
-                repaired.correctedThreads.add(thread);
-            }
-        });
-        repaired.trackingPositionsByThread.clear();
-        repaired.trackingPositionsByThread.putAll(live.trackingPositionsByThread);
+        repaired.trackingPositionsByThread.forEach((thread, position) -> repaired.correctingUndosByThread.put(
+                thread,
+                position.equals(live.trackingPositionsByThread.get(thread))
+                        ? live.correctingUndosByThread.getOrDefault(thread, 0L)
+                        : repair.undo()));
+        if (rulesVersion >= 3 && !disabledRules.contains(Rule.RETURN_AFTER_CUTOVER)) {
+            pendingReturns.applyCutover(repair.undo(), repaired);
+        }
         repaired.upgradedEmails.clear();
         live = repaired;
         var cutover = new Verb.Cutover(
@@ -288,14 +322,8 @@ public final class ReferenceMailbox {
         long emailId = deliver.firstEmailId() != 0 ? deliver.firstEmailId() : position;
         List<Filter.Target> verdict = result.verdict();
         if (result.tracksThread() && (emailId == position || timeline.discardedEmails.contains(emailId))) {
-            long timeMs = history.stream()
-                    .filter(entry -> entry.position() == position)
-                    .findFirst()
-                    .orElseThrow()
-                    .timeMs();
-            timeline.trackedTimesMsByThread.put(deliver.header().thread(), timeMs);
             timeline.trackingPositionsByThread.put(deliver.header().thread(), position);
-            timeline.correctedThreads.remove(deliver.header().thread());
+            timeline.correctingUndosByThread.remove(deliver.header().thread());
         }
         maxTargetCounts.merge(emailId, verdict.size(), Math::max);
         Map<String, Integer> ordinals = timeline.applyDelivery(position, deliver, verdict);
@@ -351,8 +379,7 @@ public final class ReferenceMailbox {
                                 deliver.firstEmailId() != 0 ? deliver.firstEmailId() : entry.position());
                     }
                 }
-                // A delivery that keeps its live result also keeps its thread, so no later test differs for it.
-                if (takesEffect && result.verdict().isEmpty() && !result.equals(deliver.liveResult())) {
+                if (takesEffect && result.verdict().isEmpty()) {
                     timeline.discardedPositions.add(entry.position());
                 }
                 applyDelivery(timeline, entry.position(), deliver, result);
@@ -390,8 +417,10 @@ public final class ReferenceMailbox {
                                 != deliver.liveFolders().contains(folder)
                         && !result.verdict().isEmpty()
                         && !disabledRules.contains(Rule.RULE_1_CHANGED_FOLDER_TEST_RUNS_AGAIN);
+        boolean isCorrectionReverted = deliver.correctingUndo() != 0
+                && repairs.stream().noneMatch(applied -> applied.repair().undo() == deliver.correctingUndo());
         runsAgain |= covering == null
-                && (deliver.isThreadCorrected() || timeline.discardedPositions.contains(deliver.originalPosition()))
+                && (isCorrectionReverted || timeline.discardedPositions.contains(deliver.originalPosition()))
                 && result.tracksThread()
                 && !result.verdict().isEmpty()
                 && !disabledRules.contains(Rule.RULE_1_CORRECTED_DUPLICATE_RUNS_AGAIN);

@@ -36,18 +36,21 @@ final class Timeline {
     final Set<String> folders = new TreeSet<>(Set.of(INBOX, "Junk", "Trash", "Sent", "Drafts", "Archive"));
     final Map<MessageKey, Event> events = new HashMap<>();
     final Set<Long> discardedEmails = new HashSet<>();
-    final Map<Integer, Long> trackedTimesMsByThread = new HashMap<>();
 
-    /** The deliveries that this replay has filtered again and discarded. */
+    /** The deliveries that this replay has discarded. */
     final Set<Long> discardedPositions = new HashSet<>();
 
-    /** On the live timeline: the delivery that last tracked each thread. */
+    /** The delivery that last tracked each thread. */
     final Map<Integer, Long> trackingPositionsByThread = new HashMap<>();
 
-    /** On the live timeline: the tracked threads whose time a cutover has set. */
-    final Set<Integer> correctedThreads = new HashSet<>();
+    /** On the live timeline: the undo whose cutover last changed which delivery tracks each thread. */
+    final Map<Integer, Long> correctingUndosByThread = new HashMap<>();
 
     final Map<MessageKey, String> returnFolders = new HashMap<>();
+
+    /** The return folder, or null, that each message had when a Cutover last listed it. */
+    final Map<MessageKey, String> listedReturnFolders = new HashMap<>();
+
     boolean deleted;
 
     /** The version under which the next verb applies. */
@@ -263,7 +266,7 @@ final class Timeline {
         } else if (cutover.rulesVersion() == 1) {
             returnFolders.keySet().removeIf(key -> !upgradedEmails.contains(messages.get(key).emailId()));
         } else if (isEnabled(Rule.RULE_4_CUTOVER_CLEARS_LISTED)) {
-            returnFolders.keySet().removeAll(cutover.returningMessages());
+            cutover.returningMessages().forEach(key -> listedReturnFolders.put(key, returnFolders.remove(key)));
         }
         spares.removeAll(cutover.liveMessages());
         copySources
@@ -336,7 +339,7 @@ final class Timeline {
     }
 
     /** Of the further names in rule 6, the histories use one. */
-    boolean isDisposalFolder(String destination, int version) {
+    private boolean isDisposalFolder(String destination, int version) {
         return DISPOSAL_FOLDERS.contains(destination)
                 || (destination.equals("Bin") && version >= 3 && isEnabled(Rule.RULE_6_DISPOSAL_FOLDER_NAMES));
     }
@@ -469,6 +472,10 @@ final class Timeline {
         gainedSeen.remove(key);
         undecidedSeenTimesMs.remove(key);
         markHandled(key, openedWhileDisplaced);
+    }
+
+    boolean isUnread(MessageKey key) {
+        return !messages.get(key).flags().contains(SEEN) || gainedSeen.contains(key);
     }
 
     boolean isCopiedWhileDisplaced(MessageKey key) {

@@ -16,8 +16,8 @@ public sealed interface Verb {
      * A delivery, or a repeat of one.
      *
      * @param firstEmailId the email that this delivery repeats, or zero
-     * @param isThreadCorrected the live mailbox tracked the header's thread with a time that a cutover had set
-     * @param originalPosition otherwise, the delivery that had tracked that thread live, or zero
+     * @param correctingUndo the undo through which the original tracked the header's thread, or zero
+     * @param originalPosition the delivery that tracked that thread on the live timeline, or zero
      * @param liveOrdinals by folder, filled in when the verb first applies
      */
     record Deliver(
@@ -27,7 +27,7 @@ public sealed interface Verb {
             Filter filter,
             Filter.Result liveResult,
             Set<String> liveFolders,
-            boolean isThreadCorrected,
+            long correctingUndo,
             long originalPosition,
             Map<String, Integer> liveOrdinals)
             implements Verb {}

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ public final class MailboxReplayer {
     /** Includes the 130 bytes that a cutover needs per change. */
     private static final int TRACKED_MESSAGE_SIZE_BYTES = 450;
 
-    private static final int UPGRADED_EMAIL_SIZE_BYTES = 64;
+    private static final int MARK_SIZE_BYTES = 64;
     private static final int DESCRIPTION_OVERHEAD_BYTES = 144;
     private static final int FOLDER_OVERHEAD_BYTES = 400;
     private static final int MEMORY_PER_LAYOUT_BYTE = 8;
@@ -290,7 +291,7 @@ public final class MailboxReplayer {
                 + variableSizeBytes
                 + (serializedTotals == null ? 0 : serializedTotals.size())
                 + (long) TRACKED_MESSAGE_SIZE_BYTES * replay.getTrackedMessageCount()
-                + (long) UPGRADED_EMAIL_SIZE_BYTES * replay.getUpgradedEmailCount()
+                + (long) MARK_SIZE_BYTES * replay.getUntrackedMarkCount()
                 + replay.getKeywordBytes();
     }
 
@@ -333,8 +334,8 @@ public final class MailboxReplayer {
 
         @Override
         public Verdict evaluateIfInputsDiffer(
-                DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists) {
-            return Objects.requireNonNull(evaluator).evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists);
+                DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists, LongPredicate isReverted) {
+            return Objects.requireNonNull(evaluator).evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists, isReverted);
         }
 
         @Override
@@ -345,6 +346,11 @@ public final class MailboxReplayer {
         @Override
         public boolean hasDiscardedOriginal() {
             return repairedIds.hasDiscarded();
+        }
+
+        @Override
+        public void recordDiscard(DeliveryOutline delivery) {
+            repairedIds.markDiscarded(delivery);
         }
 
         @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.DecodingVersion;
@@ -26,8 +27,8 @@ import org.mailrewind.shard.machine.RepeatHeaders;
 import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.shard.proto.DuplicateTest;
 import org.mailrewind.shard.proto.ScanAnswer;
-import org.mailrewind.shard.undo.state.ReplayFilter;
 import org.mailrewind.shard.undo.state.ReplayFilter.Program;
+import org.mailrewind.shard.undo.state.ReplayFilter;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ScannerFields;
 import org.mailrewind.shard.undo.state.ShardPlan;
@@ -36,8 +37,8 @@ import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.StoredMailbox;
-import org.mailrewind.store.TrackedIdTable;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
+import org.mailrewind.store.TrackedIdTable;
 import org.mailrewind.store.notice.EmailDescriptions;
 import org.mailrewind.store.segment.FieldSet;
 
@@ -133,7 +134,7 @@ final class RepairEvaluator {
 
     /** Implements {@link RepairFilter#evaluateIfInputsDiffer}. */
     Verdict evaluateIfInputsDiffer(
-            DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists) {
+            DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists, LongPredicate isReverted) {
         Program program = findRecordedProgram(delivery);
         if (program == null) {
             return delivery.getVerdict();
@@ -150,19 +151,19 @@ final class RepairEvaluator {
                         && (testedFolders.stream()
                                         .anyMatch(name -> folderExists.test(name) != liveFolderExists.test(name))
                                 || duplicates.getTests().stream()
-                                        .anyMatch(test -> heldForMissingOriginal(test, delivery)))
+                                        .anyMatch(test -> heldForMissingOriginal(test, delivery, isReverted)))
                 ? adoptVerdict(verdict, 0, delivery, duplicates)
                 : delivery.getVerdict();
     }
 
-    /** Returns whether a test that fails on this timeline held live, for an email that this timeline may lack. */
-    private boolean heldForMissingOriginal(DuplicateTest test, DeliveryOutline delivery) {
+    /** Returns whether a test that fails on this timeline held live, for an email that this timeline lacks. */
+    private boolean heldForMissingOriginal(DuplicateTest test, DeliveryOutline delivery, LongPredicate isReverted) {
         TrackedId live = test.getDuplicate()
                 ? null
                 : new TrackedIdTable(mailbox)
                         .findLive(test.getIdHash(), delivery.getPosition(), delivery.getLastUndo());
         return live != null
-                && repairedIds.mayLackOriginal(live)
+                && repairedIds.lacksOriginal(live, isReverted)
                 && DuplicateTests.isDuplicate(live.timeMs(), test.getWindowStartMs());
     }
 

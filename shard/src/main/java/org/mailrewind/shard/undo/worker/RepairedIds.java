@@ -9,12 +9,13 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.store.StoredMailbox;
-import org.mailrewind.store.TrackedIdTable;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
+import org.mailrewind.store.TrackedIdTable;
 
 /**
  * The ids that {@code duplicate} tests have tracked on one mailbox's repaired timeline, from rules version 3. A delivery
@@ -52,10 +53,10 @@ final class RepairedIds {
         long position = delivery.getPosition();
         long lastUndo = delivery.getLastUndo();
         return new DuplicateTests(
-                hash -> getTimeMs(
+                hash -> findLatest(
                         hash,
                         new TrackedIdTable(mailbox).findLatest(hash, position, row -> isValid(row, lastUndo)),
-                        lastUndo),
+                        lastUndo).timeMs(),
                 delivery.getTimeMs());
     }
 
@@ -71,7 +72,7 @@ final class RepairedIds {
         }
     }
 
-    /** Notes that the new run of {@code delivery} discards its email. */
+    /** Notes that this timeline discards the email of {@code delivery}. */
     void markDiscarded(DeliveryOutline delivery) {
         discardedPositions.add(delivery.getPosition());
     }
@@ -80,9 +81,13 @@ final class RepairedIds {
         return !discardedPositions.isEmpty();
     }
 
-    /** Returns whether {@code row} may stand for an email that this timeline lacks. */
-    boolean mayLackOriginal(TrackedId row) {
-        return row.isCorrection() || discardedPositions.contains(row.position());
+    /**
+     * Returns whether this timeline discards the delivery that tracked the id of {@code row}, or lacks the repair that made
+     * it do so.
+     */
+    boolean lacksOriginal(TrackedId row, LongPredicate isReverted) {
+        return discardedPositions.contains(row.trackingPosition())
+                || (row.isCorrection() && isReverted.test(row.undo()));
     }
 
     /** Returns whether the replay has left every delivery's ids as they were. */
@@ -110,8 +115,8 @@ final class RepairedIds {
             addCorrection(rows, undo, corrections);
         }
         for (long hash : unstoredHashes) {
-            long timeMs = getTimeMs(hash, null, AFTER_ALL_CUTOVERS);
-            corrections.add(new TrackedId(hash, startPosition + 1, timeMs, timeMs, undo));
+            ReplayedId id = findLatest(hash, null, AFTER_ALL_CUTOVERS);
+            corrections.add(new TrackedId(hash, startPosition + 1, id.timeMs(), id.timeMs(), undo, id.position()));
         }
         return corrections;
     }
@@ -124,10 +129,10 @@ final class RepairedIds {
     private void addCorrection(List<TrackedId> rows, long undo, List<TrackedId> corrections) {
         TrackedId live = rows.getFirst();
         TrackedId validRow = isValid(rows.getLast(), AFTER_ALL_CUTOVERS) ? rows.getLast() : null;
-        long timeMs = getTimeMs(live.hash(), validRow, AFTER_ALL_CUTOVERS);
-        if (timeMs != live.timeMs()) {
+        ReplayedId id = findLatest(live.hash(), validRow, AFTER_ALL_CUTOVERS);
+        if (id.timeMs() != live.timeMs() || id.position() != live.trackingPosition()) {
             long position = Math.max(live.position(), startPosition) + 1;
-            corrections.add(new TrackedId(live.hash(), position, timeMs, Math.max(timeMs, live.expiryStartMs()), undo));
+            corrections.add(new TrackedId(live.hash(), position, id.timeMs(), Math.max(id.timeMs(), live.expiryStartMs()), undo, id.position()));
         }
     }
 
@@ -138,16 +143,19 @@ final class RepairedIds {
                 : endUndosByPosition.get(row.position()) <= lastUndo;
     }
 
-    private long getTimeMs(long hash, @Nullable TrackedId validRow, long lastUndo) {
+    /** Returns the id's latest tracking on this timeline. Its position and time are zero if there is none. */
+    private ReplayedId findLatest(long hash, @Nullable TrackedId validRow, long lastUndo) {
         long position = validRow == null ? 0 : validRow.position();
-        long timeMs = validRow == null ? 0 : validRow.timeMs();
+        ReplayedId latest = validRow == null
+                ? new ReplayedId(0, 0, PERMANENT)
+                : new ReplayedId(validRow.trackingPosition(), validRow.timeMs(), PERMANENT);
         for (Long2ObjectMap<ReplayedId> idsByHash : List.of(permanentIdsByHash, temporaryIdsByHash)) {
             ReplayedId replayed = idsByHash.get(hash);
             if (replayed != null && replayed.endUndo() > lastUndo && replayed.position() > position) {
                 position = replayed.position();
-                timeMs = replayed.timeMs();
+                latest = replayed;
             }
         }
-        return timeMs;
+        return latest;
     }
 }

@@ -1,10 +1,13 @@
 package org.mailrewind.shard.undo.worker;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.ReturnFolder;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.CutoverSource;
@@ -38,6 +41,16 @@ record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements 
     @Override
     public List<TrackedId> listTrackedIdCorrections() {
         return replayer.listTrackedIdCorrections(mailbox);
+    }
+
+    @Override
+    public List<ReturnFolder> listReturnFolders() {
+        return replayer.getReplay().listReturnFolders();
+    }
+
+    @Override
+    public Map<MessageId, String> getListedReturnFolders() {
+        return replayer.getReplay().getListedReturnFolders();
     }
 
     @Override

@@ -1,0 +1,120 @@
+package org.mailrewind.shard.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.shard.machine.Requests.ADDRESS;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.shard.machine.Requests;
+
+/** Misfiled, unopened mail in a folder that serves as a trash under an unknown name, after the cutover. */
+class ReturnFoldersTest extends UndoFixture {
+    private static final String TRASH = "Old stuff";
+
+    @BeforeEach
+    void deliverMisfiledEmail() {
+        call(Requests.createFolder(TRASH));
+        activateFilter("fileinto \"Junk\";");
+        deliverEmail("invoice");
+    }
+
+    /** The larger count needs a staged cutover. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void emptyingTheFolderReturnsTheMailOnceAndListsIt(int otherEmailCount) {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        for (int index = 0; index < otherEmailCount; index++) {
+            deliverEmail("other " + index);
+        }
+        runUndo(createFilterRepair("keep;"));
+
+        emptyFolder(TRASH);
+
+        assertThat(listMessages()).hasSize(otherEmailCount + 1).contains("INBOX: invoice");
+        assertThat(listFollowUpRecords()).singleElement().satisfies(change -> assertThat(change.getAfter()
+                        .getFlags()
+                        .getSystem())
+                .isZero());
+        assertThat(runUndo(Repair.newBuilder()).getChanges()).isZero();
+        call(Requests.move(selectAll("INBOX"), TRASH));
+        emptyFolder(TRASH);
+        assertThat(listMessages()).isEmpty();
+    }
+
+    @Test
+    void deletingTheFolderReturnsOneOfSeveralCopiesToTheRepairedFolder() {
+        call(Requests.copy(selectAll("Junk"), TRASH));
+        emptyFolder("Junk");
+        runUndo(createFilterRepair("fileinto \"Archive\";"));
+        call(Requests.copy(selectAll(TRASH), TRASH));
+
+        call(Requests.deleteFolder(TRASH));
+
+        assertThat(listMessages()).containsExactly("Archive: invoice");
+    }
+
+    @Test
+    void forwardedMoveKeepsTheReturnFolder() {
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.move(Requests.select(getFolderId("Junk"), UidSet.of(1)), TRASH));
+
+        emptyFolder(TRASH);
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"open", "move to Trash", "revert"})
+    void removalTakesEffectAfter(String step) {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        switch (step) {
+            case "open" -> {
+                MailboxRequest.Builder request = Requests.addFlags(selectAll(TRASH), "\\Seen");
+                request.getStoreFlagsBuilder().setBodyFetched(true);
+                call(request);
+            }
+            case "revert" -> runUndo(Repair.newBuilder().addRevertedUndos(1));
+            default -> call(Requests.move(selectAll(TRASH), "Trash"));
+        }
+
+        emptyFolder(TRASH);
+        emptyFolder("Trash");
+
+        assertThat(listMessages()).isEmpty();
+        assertThat(listFollowUpRecords()).isEmpty();
+    }
+
+    @Test
+    void revertedRevertProtectsTheMailAgain() {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        runUndo(Repair.newBuilder().addRevertedUndos(2));
+
+        emptyFolder(TRASH);
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    private void emptyFolder(String name) {
+        call(Requests.addFlags(selectAll(name), "\\Seen", "\\Deleted"));
+        call(Requests.expunge(selectAll(name)));
+    }
+
+    private Selection.Builder selectAll(String folder) {
+        return Requests.select(getFolderId(folder), UidSet.ALL);
+    }
+
+    private List<ChangeRecord> listFollowUpRecords() {
+        return readMailbox(ADDRESS, mailbox -> mailbox.getFollowUps(1).listRecords());
+    }
+}
