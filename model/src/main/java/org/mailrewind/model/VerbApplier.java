@@ -459,7 +459,9 @@ public final class VerbApplier {
                     .removeIf(id -> !marks.isUpgraded(
                             Objects.requireNonNull(state.getMessage(id)).emailId()));
         }
-        cutover.getDiff().getReturnFolderMessageIdsList().forEach(id -> marks.clearListedReturnFolder(new MessageId(id)));
+        cutover.getDiff()
+                .getReturnFolderMessageIdsList()
+                .forEach(id -> marks.clearListedReturnFolder(new MessageId(id)));
         marks.clearAtCutover();
         if (cutover.getHasNotice()) {
             state.putMessage(createNotice(position));

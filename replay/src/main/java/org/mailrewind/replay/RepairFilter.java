@@ -29,7 +29,10 @@ public interface RepairFilter {
      * @param isReverted tells whether an earlier undo's repair is out of force
      */
     default Verdict evaluateIfInputsDiffer(
-            DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists, LongPredicate isReverted) {
+            DeliveryOutline delivery,
+            Predicate<String> folderExists,
+            Predicate<String> liveFolderExists,
+            LongPredicate isReverted) {
         return delivery.getVerdict();
     }
 

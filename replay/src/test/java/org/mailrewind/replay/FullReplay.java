@@ -84,8 +84,9 @@ final class FullReplay implements RuleListener {
             List<Repair> earlierRepairs = earlierRepairEnds.keySet().stream()
                     .filter(repair -> position > repair.rewindPosition() && position < earlierRepairEnds.get(repair))
                     .toList();
-            List<Repair> oldRepairs =
-                    repairs.stream().filter(repair -> repair.undo() <= lastOldUndo).toList();
+            List<Repair> oldRepairs = repairs.stream()
+                    .filter(repair -> repair.undo() <= lastOldUndo)
+                    .toList();
             List<Repair> toggledRepairs = Stream.concat(earlierRepairs.stream(), oldRepairs.stream())
                     .filter(repair -> earlierRepairs.contains(repair) != oldRepairs.contains(repair))
                     .toList();
@@ -150,7 +151,8 @@ final class FullReplay implements RuleListener {
     }
 
     private static Optional<Verdict> findVerdict(TestMailbox mailbox, List<Repair> repairs, HistoryRecord record) {
-        EmailId emailId = Verbs.getEmailId(record.getPosition(), record.getVerb().getDeliver());
+        EmailId emailId =
+                Verbs.getEmailId(record.getPosition(), record.getVerb().getDeliver());
         return repairs.stream()
                 .filter(repair ->
                         repair.filterRange() != null && repair.filterRange().contains(record.getPosition()))

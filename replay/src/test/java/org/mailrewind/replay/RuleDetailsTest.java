@@ -193,7 +193,8 @@ class RuleDetailsTest extends ReplayScenario {
         for (String step : steps.split(" ", -1)) {
             switch (step) {
                 case "cutover" -> mailbox.runUndo(Repair.createEmpty(mailbox.getNextUndo(), start));
-                case "copy" -> last = MessageId.of(mailbox.log(copyTo("Archive"), last).getPosition(), 0);
+                case "copy" ->
+                    last = MessageId.of(mailbox.log(copyTo("Archive"), last).getPosition(), 0);
                 case "moveSource" -> mailbox.log(moveTo("Sent"), source);
                 case "deleteSource" -> deleteMessage(source);
                 case "deleteFirst" -> deleteMessage(first);

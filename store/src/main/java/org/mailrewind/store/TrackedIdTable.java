@@ -104,7 +104,8 @@ public final class TrackedIdTable {
         Decoder value = new Decoder(cursor.getValue());
         long expiryStartMs = value.readVarint();
         return value.hasRemaining()
-                ? new TrackedId(hash, position, value.readVarint(), expiryStartMs, value.readVarint(), value.readVarint())
+                ? new TrackedId(
+                        hash, position, value.readVarint(), expiryStartMs, value.readVarint(), value.readVarint())
                 : new TrackedId(hash, position, expiryStartMs, expiryStartMs, 0, position);
     }
 

@@ -147,9 +147,8 @@ public record MessageState(
 
     public MessageState fetch(boolean body) {
         // Only the first fetch of a body is a verb.
-        MessageState state = mapPlacements(placement -> body && !bodyShown
-                ? placement.reinstate().fetchBody(getLive().folder)
-                : placement.reinstate());
+        MessageState state = mapPlacements(placement ->
+                body && !bodyShown ? placement.reinstate().fetchBody(getLive().folder) : placement.reinstate());
         return new MessageState(state.faulty, state.repaired, liveFilter, bodyShown || body, cutOver, false);
     }
 

@@ -216,7 +216,8 @@ final class ImapClient implements Closeable {
     }
 
     static String formatFetch(String uidSet, boolean withBodies) {
-        return "UID FETCH " + uidSet + " (UID FLAGS EMAILID BODY.PEEK[HEADER.FIELDS (Subject X-Mailrewind-Undo X-Mailrewind-Follow-Up)]"
+        return "UID FETCH " + uidSet
+                + " (UID FLAGS EMAILID BODY.PEEK[HEADER.FIELDS (Subject X-Mailrewind-Undo X-Mailrewind-Follow-Up)]"
                 + (withBodies ? " BODY.PEEK[TEXT])" : ")");
     }
 

@@ -143,7 +143,8 @@ class CheckerTest {
         assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2), toMessage(3, "gen4"), notice)
                         .isEmpty())
                 .isEqualTo(mayReturn);
-        assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2), followUp, notice).contains(Promise.ONE_NOTICE_PER_UNDO))
+        assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2), followUp, notice)
+                        .contains(Promise.ONE_NOTICE_PER_UNDO))
                 .isNotEqualTo(mayReturn);
     }
 

@@ -133,7 +133,8 @@ final class WriteSet {
     private Selection.Builder createSelection(UidSet uids, SequenceSet spanningSet) {
         Selection.Builder selection =
                 Selection.newBuilder().setFolderId(view.getFolderId()).setUids(uids.toProto());
-        UidSet spannedUids = messages.byUid() ? view.findSpannedUids(spanningSet).subtract(uids) : UidSet.EMPTY;
+        UidSet spannedUids =
+                messages.byUid() ? view.findSpannedUids(spanningSet).subtract(uids) : UidSet.EMPTY;
         return spannedUids.isEmpty() ? selection : selection.setSpannedUids(spannedUids.toProto());
     }
 }

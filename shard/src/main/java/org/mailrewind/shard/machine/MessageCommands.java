@@ -326,7 +326,8 @@ final class MessageCommands {
         }
         // A later page may name the UIDs from `truncationUid` on.
         long endUid = truncationUid == 0 ? UidSet.MAX_UID + 1 : truncationUid;
-        Page spanned = Selector.selectForwarded(log, folderId, page.spannedUids().between(1, endUid - 1));
+        Page spanned =
+                Selector.selectForwarded(log, folderId, page.spannedUids().between(1, endUid - 1));
         Set<MessageId> namedIds = page.messages().stream()
                 .map(selected -> selected.message().id())
                 .collect(Collectors.toSet());

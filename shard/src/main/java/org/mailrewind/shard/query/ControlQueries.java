@@ -182,8 +182,7 @@ public final class ControlQueries {
                                 RepeatHeaders.decodeHeader(deliver, header),
                                 bodies.openEmail(id, header),
                                 folderExists,
-                                trackedIds.startDelivery(
-                                        mailbox, record.getPosition(), record.getTimeMs()));
+                                trackedIds.startDelivery(mailbox, record.getPosition(), record.getTimeMs()));
                         scan.charge(10 + (script.readsBody() ? deliver.getSizeBytes() / 512 : 0));
                         VerdictKey key = new VerdictKey(
                                 FilterEvaluator.getFirstFiledFolder(deliver),

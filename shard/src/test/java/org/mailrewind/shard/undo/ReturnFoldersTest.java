@@ -39,10 +39,10 @@ class ReturnFoldersTest extends UndoFixture {
         emptyFolder(TRASH);
 
         assertThat(listMessages()).hasSize(otherEmailCount + 1).contains("INBOX: invoice");
-        assertThat(listFollowUpRecords()).singleElement().satisfies(change -> assertThat(change.getAfter()
-                        .getFlags()
-                        .getSystem())
-                .isZero());
+        assertThat(listFollowUpRecords())
+                .singleElement()
+                .satisfies(change ->
+                        assertThat(change.getAfter().getFlags().getSystem()).isZero());
         assertThat(runUndo(Repair.newBuilder()).getChanges()).isZero();
         call(Requests.move(selectAll("INBOX"), TRASH));
         emptyFolder(TRASH);

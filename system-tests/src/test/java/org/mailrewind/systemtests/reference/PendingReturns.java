@@ -17,7 +17,10 @@ public final class PendingReturns {
      * @param listedKey the message that the Cutover lists, or null after a forwarded verb
      * @param folder null while the repairs in force give that message no return folder
      */
-    public record Return(long undo, @Nullable MessageKey listedKey, @Nullable String folder) {}
+    public record Return(
+            long undo,
+            @Nullable MessageKey listedKey,
+            @Nullable String folder) {}
 
     private final Map<Long, Return> returnsByEmail = new HashMap<>();
 

@@ -210,7 +210,8 @@ final class Timeline {
                 for (Named message : reinstateMissing(entry)) {
                     swapWithSpare(message, destination);
                     decideOpening(entry, message);
-                    boolean isSkipped = isDisposalFolder(destination, getVersion(message)) && skipDeletion(entry, message, skipped);
+                    boolean isSkipped =
+                            isDisposalFolder(destination, getVersion(message)) && skipDeletion(entry, message, skipped);
                     if (!isSkipped && (isEnabled(Rule.RULE_4_MOVING) || !isDisplaced(message))) {
                         setReturnFolder(message.key(), message, destination);
                         moveMessage(message.key(), destination);
@@ -264,7 +265,9 @@ final class Timeline {
         if (!isEnabled(Rule.RULE_4_CUTOVER_KEEPS_UNLISTED)) {
             returnFolders.clear();
         } else if (cutover.rulesVersion() == 1) {
-            returnFolders.keySet().removeIf(key -> !upgradedEmails.contains(messages.get(key).emailId()));
+            returnFolders
+                    .keySet()
+                    .removeIf(key -> !upgradedEmails.contains(messages.get(key).emailId()));
         } else if (isEnabled(Rule.RULE_4_CUTOVER_CLEARS_LISTED)) {
             cutover.returningMessages().forEach(key -> listedReturnFolders.put(key, returnFolders.remove(key)));
         }
@@ -300,7 +303,8 @@ final class Timeline {
         for (Named named : entry.messages()) {
             MessageKey copyKey =
                     new MessageKey(entry.position(), entry.messages().indexOf(named));
-            boolean marksCopy = (version >= 3 || upgradedEmails.contains(named.emailId())) && isEnabled(Rule.RULE_2_CANCELLED_COPY_IS_FALLBACK);
+            boolean marksCopy = (version >= 3 || upgradedEmails.contains(named.emailId()))
+                    && isEnabled(Rule.RULE_2_CANCELLED_COPY_IS_FALLBACK);
             switch (entry.verb()) {
                 case Verb.Expunge _, Verb.DeleteFolder _, Verb.Purge _ -> fallbacks.remove(named.key());
                 case Verb.Copy(String folder)
@@ -567,7 +571,9 @@ final class Timeline {
 
     private void passProtectionToSource(MessageKey copyKey) {
         String returnFolder = returnFolders.get(copyKey);
-        for (MessageKey key = copySources.get(copyKey); key != null && returnFolder != null; key = copySources.get(key)) {
+        for (MessageKey key = copySources.get(copyKey);
+                key != null && returnFolder != null;
+                key = copySources.get(key)) {
             Placement source = messages.get(key);
             if (source != null
                     && !source.flags().contains(DELETED)
@@ -588,7 +594,9 @@ final class Timeline {
         if (returnFolders.containsKey(key)) {
             moveMessage(key, returnFolders.get(key));
         }
-        if (getVersion(messages.get(key).emailId()) >= 2 && gainedSeen.remove(key) && isEnabled(Rule.RULE_6_GAINED_SEEN_IS_REMOVED)) {
+        if (getVersion(messages.get(key).emailId()) >= 2
+                && gainedSeen.remove(key)
+                && isEnabled(Rule.RULE_6_GAINED_SEEN_IS_REMOVED)) {
             removeFlag(key, SEEN);
         }
     }

@@ -334,8 +334,12 @@ public final class MailboxReplayer {
 
         @Override
         public Verdict evaluateIfInputsDiffer(
-                DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists, LongPredicate isReverted) {
-            return Objects.requireNonNull(evaluator).evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists, isReverted);
+                DeliveryOutline delivery,
+                Predicate<String> folderExists,
+                Predicate<String> liveFolderExists,
+                LongPredicate isReverted) {
+            return Objects.requireNonNull(evaluator)
+                    .evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists, isReverted);
         }
 
         @Override

@@ -27,8 +27,8 @@ import org.mailrewind.shard.machine.RepeatHeaders;
 import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.shard.proto.DuplicateTest;
 import org.mailrewind.shard.proto.ScanAnswer;
-import org.mailrewind.shard.undo.state.ReplayFilter.Program;
 import org.mailrewind.shard.undo.state.ReplayFilter;
+import org.mailrewind.shard.undo.state.ReplayFilter.Program;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ScannerFields;
 import org.mailrewind.shard.undo.state.ShardPlan;
@@ -37,8 +37,8 @@ import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.StoredMailbox;
-import org.mailrewind.store.TrackedIdTable.TrackedId;
 import org.mailrewind.store.TrackedIdTable;
+import org.mailrewind.store.TrackedIdTable.TrackedId;
 import org.mailrewind.store.notice.EmailDescriptions;
 import org.mailrewind.store.segment.FieldSet;
 
@@ -134,7 +134,10 @@ final class RepairEvaluator {
 
     /** Implements {@link RepairFilter#evaluateIfInputsDiffer}. */
     Verdict evaluateIfInputsDiffer(
-            DeliveryOutline delivery, Predicate<String> folderExists, Predicate<String> liveFolderExists, LongPredicate isReverted) {
+            DeliveryOutline delivery,
+            Predicate<String> folderExists,
+            Predicate<String> liveFolderExists,
+            LongPredicate isReverted) {
         Program program = findRecordedProgram(delivery);
         if (program == null) {
             return delivery.getVerdict();

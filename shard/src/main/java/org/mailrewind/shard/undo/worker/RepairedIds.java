@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.store.StoredMailbox;
-import org.mailrewind.store.TrackedIdTable.TrackedId;
 import org.mailrewind.store.TrackedIdTable;
+import org.mailrewind.store.TrackedIdTable.TrackedId;
 
 /**
  * The ids that {@code duplicate} tests have tracked on one mailbox's repaired timeline, from rules version 3. A delivery
@@ -54,9 +54,10 @@ final class RepairedIds {
         long lastUndo = delivery.getLastUndo();
         return new DuplicateTests(
                 hash -> findLatest(
-                        hash,
-                        new TrackedIdTable(mailbox).findLatest(hash, position, row -> isValid(row, lastUndo)),
-                        lastUndo).timeMs(),
+                                hash,
+                                new TrackedIdTable(mailbox).findLatest(hash, position, row -> isValid(row, lastUndo)),
+                                lastUndo)
+                        .timeMs(),
                 delivery.getTimeMs());
     }
 
@@ -132,7 +133,13 @@ final class RepairedIds {
         ReplayedId id = findLatest(live.hash(), validRow, AFTER_ALL_CUTOVERS);
         if (id.timeMs() != live.timeMs() || id.position() != live.trackingPosition()) {
             long position = Math.max(live.position(), startPosition) + 1;
-            corrections.add(new TrackedId(live.hash(), position, id.timeMs(), Math.max(id.timeMs(), live.expiryStartMs()), undo, id.position()));
+            corrections.add(new TrackedId(
+                    live.hash(),
+                    position,
+                    id.timeMs(),
+                    Math.max(id.timeMs(), live.expiryStartMs()),
+                    undo,
+                    id.position()));
         }
     }
 
