@@ -1,12 +1,28 @@
-# L1: misfiled mail in `Deleted Items` was lost when that folder was emptied after the cutover
+# L1: misfiled mail in a trash folder was lost when that folder was emptied after the cutover
 
 - **Found by:** the developers, who documented it as a limit; an independent tester (a model), area `undo`, confirmed it.
-- **Cause:** only a move to Junk or Trash was a deletion. A move elsewhere gave the message a return folder, which a cutover clears.
-- **Fix (rules version 3):** `DisposalFolders` lists the names that mail programs give their own trash and junk folders, in any letter
-  case and also below INBOX. Moving or copying there counts like Trash, so the cutover itself returns the message, with a record. From
-  feature level 3 a forwarded verb runs under version 3, so a move that a client had queued is skipped too.
-- **What remains:** a folder with any other name is ordinary, and deleting from it after the cutover is the user's decision. "Move to a
-  trash, empty it later" and "rescue to Receipts, delete it later" log the same verbs, and need opposite results. Keeping return folders
-  in the live mailbox was considered and not built: a deliberate deletion, months later, would bounce back.
-- **Tests:** `RuleDetailsTest.movingUnreadMisfiledMailToAProgramsOwnTrashIsADeletion`, which failed without the fix, and a folder `Bin` in
-  `UndoPropertyTest`. `ordinary_trash_loses_misfiled_mail.py` exits with 0.
+- **Symptom:** a mail program moved unread misfiled mail from Junk to `Deleted Items` or `Old stuff`. The undo left it there without a record, and
+  emptying that folder later destroyed it.
+- **Cause:** only a move to Junk or Trash was a deletion. A move elsewhere gave the message a return folder, which the cutover cleared.
+- **First fix (rules version 3):** `DisposalFolders` lists the names that mail programs give their own trash and junk folders. Moving or copying
+  there counts like Trash, so the cutover itself returns the message. No list covers every name.
+- **Second fix (feature level 3):** the cutover writes each remaining return folder to `ReturnFolderTable`, by email, and so does a forwarded move or
+  copy of unread mail. When an expunge or a folder deletion would remove the email's last message from a user's own folder, `ReturnFolders` moves
+  it to the return folder instead, and the follow-up notice lists it. Opening the email ends that, and so does the first return. A revert suspends it.
+
+| Rejected | Why |
+| --- | --- |
+| Returning every such message at the cutover | It reverses each rescue from Junk to a folder such as `Receipts`. |
+| Return folders as part of the live timeline's messages | The cutover would rewrite unchanged messages, and every image would carry the field. The return is now an ordinary `SetFlags` and `Move`, so replay needs no rule. |
+| Skipping `\Deleted`, per message | Each copy would have to inherit the mark and hand it back. The email's last message needs no such links. |
+| An expiry | Programs empty their trash after weeks. The row ends with its email. |
+
+- **Cost:** "move to a trash and empty it" and "rescue to `Receipts`, and later expunge it there unopened" log the same verbs. So the second user gets the
+  message back once, with a notice. A deletion by moving to Trash is not affected. In a mailbox that has had an undo, opening a message, or removing one
+  from a user's own folder, reads one more row; that was not timed.
+- **Not covered:** an operator's purge of that folder, which `--cancel-operation` reverses; a permanent folder such as Archive that is used as a trash; and undos of release 0.2.0,
+  until they are reverted and repeated.
+- **Tests:** `RuleDetailsTest.movingUnreadMisfiledMailToAProgramsOwnTrashIsADeletion` for the first fix. Five of the eight cases of `ReturnFoldersTest` failed
+  without the second; the others are its controls. The reference model has `PendingReturns`. The fault checker now accepts this return, and its follow-up
+  notice, only for misfiled mail that a user's own folder held across a repairing cutover. `ordinary_trash_loses_misfiled_mail.py` and
+  `unknown_trash_name_loses_misfiled_mail.py` exit with 0.

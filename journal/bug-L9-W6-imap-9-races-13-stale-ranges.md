@@ -19,19 +19,26 @@ range alone.
   begins or ends with a reported expunge comes from a client that has not read the report, and is forwarded.
 - A FETCH by number lists only the UIDs that its numbers span.
 - The shard says when it has rejected the range in which its page ended, and the front-end drops the rest of it.
-What remains: mbsync and offlineimap never send their queued change once they find the UID gone, so the server has nothing
-to apply. A retired UID in a range with `*`, or between two existing UIDs after the session has listed the folder, is not
-reported either; only the cutover's notice tells of that move. The check for a gap still stops at 2,000 retired UIDs, to
-bound the time in the apply thread.
+- At first, a range was not reported once the session had listed the folder, or if it ended with `*`. A client can list a
+  folder and then send its queue, so both are now reported. Only a `STORE` to `1:*`, and a range up to `*` from a session that
+  knows of the expunge, are not: they stand for whatever the folder holds, and the cutover's notice lists the move.
+
+**What no server can fix.** mbsync and offlineimap compare the folder first, find the UID gone and discard their queued change. No
+command arrives, so nothing is acknowledged, and the server cannot know of the change. They would send it only if the old UID still
+existed, which is the old timeline. The same happens when any other client moves the message.
+
+The check for a gap stops at 2,000 retired UIDs, to bound the time in the apply thread.
 
 **Rejected.** Forwarding every range of a MOVE, which can move mail that the client never meant into a trash folder.
 Refusing such ranges, which are valid IMAP.
 
-**Cost.** A client that writes `1:3` for 1 and 3 can get a follow-up notice about UID 2 that it did not need.
+**Cost.** A client that writes `1:3` for 1 and 3 can get a follow-up notice about UID 2 that it did not need, once per
+message. Each write by a range with gaps logs those gaps.
 
 **Test.** `StaleSessionTest`: `followUpListsARetiredUidThatARangeMayHaveMeant`,
 `queuedCopiesAreForwardedAfterTheFirstHasReportedTheirExpunges`, and new cases of `moveThatNamesARetiredUidStaysAMove` and
 `rangeFlagsARetiredUidOnlyIfTheSessionCannotKnowThatItIsGone`; `PagedWriteTest.unlistedRangeIsJudgedWhole`. They failed
 without the fix. `bug-tests/undo/queued_range_move_is_dropped.py` and `bug-tests/undo/split_stale_move_duplicates_mail.py`
 and `bug-tests/imap/unrelated_command_stops_forwarding.py` and
-`bug-tests/races/range_with_gap_is_forwarded_in_later_page.py` exit with 0 after the fix.
+`bug-tests/races/range_with_gap_is_forwarded_in_later_page.py` and
+`bug-tests/imap/listed_range_skips_retired_uid.py` exit with 0 after the fix. Two cases that had asserted no follow-up notice now require one.

@@ -74,7 +74,7 @@ public final class VerbApplier {
         apply(record, rulesVersion, rulesVersion);
     }
 
-    /** @param upgradedRulesVersion replaces {@code rulesVersion} for the emails of {@link ReplayMarks#upgradeEmail} */
+    /** Applies the verb under {@code upgradedRulesVersion} to the emails of {@link ReplayMarks#upgradeEmail}. */
     public void apply(HistoryRecordOrBuilder record, RulesVersion rulesVersion, RulesVersion upgradedRulesVersion) {
         beginVerb(record, rulesVersion, upgradedRulesVersion);
         namedSecondMessageIds.clear();

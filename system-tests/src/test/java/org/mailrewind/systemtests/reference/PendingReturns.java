@@ -14,6 +14,8 @@ public final class PendingReturns {
             Set.of("INBOX", "Junk", "Trash", "Sent", "Drafts", "Archive", "Bin");
 
     /**
+     * One email's return folder.
+     *
      * @param listedKey the message that the Cutover lists, or null after a forwarded verb
      * @param folder null while the repairs in force give that message no return folder
      */
