@@ -155,9 +155,16 @@ final class Operator {
                 UndoPlan.Phase.REPLAYING,
                 () -> sendStep("/undo/replay", Map.of()),
                 () -> waitForState(id, "replayed"));
+        // If the level rose during the replay, that may have begun under either version.
+        boolean isReplayVersionKnown = admin.getFeatureLevel() == rulesVersion;
         injectPlannedFault(plan, UndoPlan.Phase.REPLAYED);
         if (admin.getFeatureLevel() != rulesVersion) {
-            // After an upgrade, a commit needs a replay under the new rules.
+            if (isReplayVersionKnown
+                    && !admin.post("/undo/commit", Map.of()).path("error").asText().contains("undo replay")) {
+                throw new ViolationException(
+                        Promise.UNDO_COMPLETES_OR_ABORTS,
+                        id + " did not refuse to commit a replay under rules version " + rulesVersion);
+            }
             rulesVersion = admin.getFeatureLevel();
             sendStep("/undo/replay", Map.of());
             waitForState(id, "replayed");

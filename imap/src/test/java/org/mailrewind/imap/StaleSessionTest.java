@@ -242,6 +242,16 @@ class StaleSessionTest {
         assertThat(readFollowUps()).isEmpty();
     }
 
+    @Test
+    void followUpTakesOverTheFlagsOfTheOneThatItReplaces() throws IOException {
+        runAndListMessages("CUTOVER; SELECT INBOX; UID COPY 1:3 Drafts; SEARCH RETURN (SAVE) HEADER"
+                + " X-Mailrewind-Follow-Up yes; STORE $ +FLAGS (\\Seen \\Flagged); UID STORE 2 +FLAGS \\Deleted");
+
+        client.run("EXAMINE INBOX");
+        assertThat(client.run("SEARCH FLAGGED UNSEEN HEADER X-Mailrewind-Follow-Up yes").getFirst())
+                .matches("\\* SEARCH \\d");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"UID MOVE 2 Sent", "UID COPY 1:3 Sent", "MOVE 1:3 Sent", "COPY 2 Sent"})
     void transferOfAMessageThatTheCutoverRemovedIsRefused(String command) throws IOException {

@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.proto.FlagSet;
 
 /**
  * The return folders (rule 4), surplus and spare messages (rule 1) and fallback messages (rule 2) of one timeline. The live timeline has none, so no
@@ -38,6 +40,8 @@ public final class ReplayMarks {
 
     /** The messages in a folder that their Deliver does not record, until a verb names them or they exist live after a Cutover. */
     private final Map<EmailId, List<MessageId>> sparesByEmail = new HashMap<>();
+
+    private final Map<EmailId, Map<String, FlagSet>> targetFlagsByEmail = new HashMap<>();
 
     /** The copies that got a return folder, and their sources. */
     private final Map<MessageId, MessageId> sourceIdsByCopy = new HashMap<>();
@@ -111,6 +115,7 @@ public final class ReplayMarks {
         List.copyOf(fallbacksById.keySet()).stream().filter(existsLive.negate()).forEach(this::removeFallback);
         sparesByEmail.values().forEach(ids -> ids.removeIf(existsLive));
         sparesByEmail.values().removeIf(List::isEmpty);
+        targetFlagsByEmail.keySet().retainAll(sparesByEmail.keySet());
     }
 
     boolean isSurplus(MessageId id) {
@@ -170,7 +175,14 @@ public final class ReplayMarks {
         return !sparesByEmail.isEmpty() && listSpares(getDeliveredEmailId(id)).contains(id);
     }
 
-    void addSpare(MessageId id) {
+    /** Returns the flags that the verdict of an email with a spare message gives {@code folder}, or null. */
+    @Nullable
+    FlagSet findTargetFlags(EmailId emailId, String folder) {
+        return targetFlagsByEmail.getOrDefault(emailId, Map.of()).get(folder);
+    }
+
+    void addSpare(MessageId id, Map<String, FlagSet> targetFlagsByFolder) {
+        targetFlagsByEmail.put(getDeliveredEmailId(id), targetFlagsByFolder);
         sparesByEmail
                 .computeIfAbsent(getDeliveredEmailId(id), _ -> new ArrayList<>(2))
                 .add(id);
@@ -180,6 +192,7 @@ public final class ReplayMarks {
         List<MessageId> spares = sparesByEmail.isEmpty() ? null : sparesByEmail.get(getDeliveredEmailId(id));
         if (spares != null && spares.remove(id) && spares.isEmpty()) {
             sparesByEmail.remove(getDeliveredEmailId(id));
+            targetFlagsByEmail.remove(getDeliveredEmailId(id));
         }
     }
 

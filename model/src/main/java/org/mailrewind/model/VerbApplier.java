@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.ChangeRecord;
@@ -196,7 +197,11 @@ public final class VerbApplier {
             MessageId id = MessageId.of(emailId.value(), ordinals[orderedFolders.indexOf(folder)]);
             state.putMessage(new Message(id, emailId, folder, flags.get(index), false, 0));
             if (hasSpares && !deliver.getFoldersList().contains(folder)) {
-                marks.addSpare(id);
+                marks.addSpare(
+                        id,
+                        IntStream.range(0, folders.size())
+                                .boxed()
+                                .collect(Collectors.toUnmodifiableMap(folders::get, flags::get)));
             }
         }
         if (!folders.isEmpty() && folders.size() < deliver.getFoldersCount()) {
@@ -231,7 +236,8 @@ public final class VerbApplier {
         for (MessageId id : marks.listSpares(message.emailId())) {
             Message spare = state.getMessage(id);
             if (spare != null && spare.folder().equals(destination)) {
-                state.putMessage(spare.withFolder(message.folder()));
+                FlagSet flags = marks.findTargetFlags(message.emailId(), message.folder());
+                state.putMessage(spare.withFolder(message.folder()).withFlags(flags == null ? spare.flags() : flags));
                 return message.withFolder(destination);
             }
         }

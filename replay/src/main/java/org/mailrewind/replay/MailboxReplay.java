@@ -272,7 +272,7 @@ public final class MailboxReplay {
         Repair replaced = repairs.findVersion2Filtering(delivery.getPosition());
         Verdict earlier = replaced == null
                 ? delivery.getVerdict()
-                : filter.evaluateReplaced(replaced.undo(), delivery, folderExists);
+                : filter.evaluateReplaced(replaced.undo(), delivery, folderExists, verdict.getTargetsCount() == 0);
         return !resolveFolders(verdict).equals(resolveFolders(earlier));
     }
 

@@ -39,8 +39,10 @@ public interface RepairFilter {
     /**
      * Like {@link #evaluate}, for an {@code undo} whose rules version is below 3 and a delivery that a later repair decides.
      * It changes only that filter's own tracked ids, which its remaining deliveries need.
+     *
+     * @param isDiscarded whether the later repair discards the email
      */
-    default Verdict evaluateReplaced(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
+    default Verdict evaluateReplaced(long undo, DeliveryOutline delivery, Predicate<String> folderExists, boolean isDiscarded) {
         return evaluate(undo, delivery, folderExists);
     }
 

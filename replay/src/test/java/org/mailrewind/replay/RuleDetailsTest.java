@@ -108,6 +108,13 @@ class RuleDetailsTest extends ReplayScenario {
     }
 
     @Test
+    void spareMessageDoesNotTakeItsFlagsToInbox() {
+        mailbox.log(moveTo("Archive"), mailbox.deliver("Junk"));
+        repairFilter("Archive \\Seen", "INBOX");
+        assertMessages("Archive", "INBOX");
+    }
+
+    @Test
     void flagsOfAMisfiledMessageGoToInboxAndNotToASideCopy() {
         mailbox.log(addFlags("\\Flagged"), mailbox.deliver("Junk"));
         repairFilter("Archive", "INBOX");

@@ -46,6 +46,9 @@ final class DuplicateCompiler {
                 case ":uniqueid" ->
                     ids = reader.readArgument("an id in quotes", ByteRange::of).andThen(Stream::of);
                 case ":header" -> {
+                    if (reader.peek().kind() == Kind.STRING && reader.hasVariables(List.of(reader.peek()))) {
+                        plan.markComputesHeaderName();
+                    }
                     Function<Evaluation, List<String>> name = reader.readArgument("a header name in quotes", List::of);
                     ids = evaluation -> evaluation.decodeFields(name.apply(evaluation));
                 }

@@ -21,6 +21,7 @@ final class ScanPlan {
     private final List<Search> searches;
     private final boolean readsFolders;
     private final boolean readsAnyHeader;
+    private final boolean computesHeaderName;
     private final boolean tracksDuplicates;
 
     private ScanPlan(Builder builder) {
@@ -33,6 +34,7 @@ final class ScanPlan {
                 .toList();
         readsFolders = builder.readsFolders;
         readsAnyHeader = builder.readsAnyHeader;
+        computesHeaderName = builder.computesHeaderName;
         tracksDuplicates = builder.tracksDuplicates;
     }
 
@@ -61,6 +63,10 @@ final class ScanPlan {
         return readsAnyHeader;
     }
 
+    boolean computesHeaderName() {
+        return computesHeaderName;
+    }
+
     boolean tracksDuplicates() {
         return tracksDuplicates;
     }
@@ -84,6 +90,7 @@ final class ScanPlan {
         private long prefilterBytes;
         private boolean readsFolders;
         private boolean readsAnyHeader;
+        private boolean computesHeaderName;
         private boolean tracksDuplicates;
 
         /** @param memory gets an upper bound of the size of each part of the compiled script, before it is allocated */
@@ -154,6 +161,11 @@ final class ScanPlan {
 
         void markReadsAnyHeader() {
             readsAnyHeader = true;
+        }
+
+        void markComputesHeaderName() {
+            markReadsAnyHeader();
+            computesHeaderName = true;
         }
 
         void markTracksDuplicates() {

@@ -183,6 +183,11 @@ public final class SieveScript {
         return readsEnvelope;
     }
 
+    /** Whether a test takes the name of a header field from a variable. */
+    public boolean computesHeaderName() {
+        return plan.computesHeaderName();
+    }
+
     /** Returns the lower-case names of the header fields that tests read, or null if a run can read others. */
     public @Nullable List<String> findHeaderNames() {
         return readsBody || plan.readsAnyHeader() ? null : plan.getHeaderNames().listNames();

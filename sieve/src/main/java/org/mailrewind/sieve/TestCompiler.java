@@ -228,7 +228,7 @@ final class TestCompiler {
     }
 
     private Function<Evaluation, List<String>> bindFieldNames(List<Token> fields) throws SieveSyntaxException {
-        plan.markReadsAnyHeader();
+        plan.markComputesHeaderName();
         return reader.bindParser(fields, names -> names);
     }
 

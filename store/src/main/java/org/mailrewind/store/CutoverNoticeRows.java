@@ -108,20 +108,33 @@ final class CutoverNoticeRows {
                     .build();
             folderPageSizes.add(writePage(draft, renderer, StoredNotice.FOLDER_PAGES, folderPageSizes.size(), page));
         }
-        long jsonSizeBytes = (long) renderer.renderJsonStart().length
+        long frameSizeBytes = (long) renderer.renderJsonStart().length
                 + NoticeRenderer.JSON_MIDDLE.length()
                 + NoticeRenderer.JSON_END.length();
-        for (IntArrayList pageSizes : List.of(changePageSizes, folderPageSizes)) {
+        List<IntArrayList> sections = List.of(changePageSizes, folderPageSizes);
+        for (IntArrayList pageSizes : sections) {
             rootRow.putVarint(pageSizes.size());
-            int separatorLength = 0;
-            for (int pageIndex = 0; pageIndex < pageSizes.size(); pageIndex++) {
-                int sizeBytes = jsonSizeBytes < MAX_JSON_SIZE_BYTES ? pageSizes.getInt(pageIndex) : 0;
-                rootRow.putVarint(sizeBytes);
-                if (sizeBytes > 0) {
-                    jsonSizeBytes += separatorLength + sizeBytes;
-                    separatorLength = 1;
-                }
-            }
+            pageSizes.intStream().forEach(rootRow::putVarint);
+        }
+        return computeJsonSizeBytes(frameSizeBytes, sections);
+    }
+
+    /**
+     * Adds the sizes of each section's pages, and the commas between them, to {@code frameSizeBytes}.
+     *
+     * @throws IllegalStateException if no email can hold the result, because a cutover must not make unlisted changes
+     */
+    static long computeJsonSizeBytes(long frameSizeBytes, List<IntArrayList> sections) {
+        long jsonSizeBytes = frameSizeBytes;
+        for (IntArrayList pageSizes : sections) {
+            long pageCount =
+                    pageSizes.intStream().filter(sizeBytes -> sizeBytes > 0).count();
+            jsonSizeBytes += pageSizes.intStream().asLongStream().sum() + Math.max(0, pageCount - 1);
+        }
+        if (jsonSizeBytes > MAX_JSON_SIZE_BYTES) {
+            throw new IllegalStateException("the notice's changes.json would have " + jsonSizeBytes
+                    + " bytes, and the limit is " + MAX_JSON_SIZE_BYTES
+                    + "; skip the mailbox, and repair it in several undos with --until");
         }
         return jsonSizeBytes;
     }

@@ -331,10 +331,19 @@ final class UndoCommands extends BaseCommand {
         if (undo.path("verification").path("state").asText().equals("passed")) {
             return ExitCode.OK;
         }
-        getErrorOutput()
-                .println(
-                        "mailrewind: the verification failed. Examine a mailbox with `undo inspect --mailbox ADDRESS`.");
+        getErrorOutput().println("mailrewind: " + describeUnpassedVerification(undo));
         return ExitCode.SOFTWARE;
+    }
+
+    private static String describeUnpassedVerification(JsonNode undo) {
+        if (!undo.hasNonNull("verification")) {
+            return "a new undo interrupted the verification. Repeat it with --id when that undo has ended.";
+        }
+        if (undo.path("verification").path("mailboxes_different").asLong() == 0) {
+            return "the verification found no difference, but is incomplete"
+                    + (undo.hasNonNull("error") ? ": " + formatValue(undo.path("error")) : ".");
+        }
+        return "the verification failed. Examine a mailbox with `undo inspect --mailbox ADDRESS`.";
     }
 
     @Command(name = "status", description = "Show the state and progress of an undo.")

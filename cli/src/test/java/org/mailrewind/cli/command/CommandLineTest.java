@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.model.FeatureLevel;
@@ -133,6 +134,18 @@ class CommandLineTest {
         assertThat(requests.getLast().target()).startsWith("/api/v1/undo?id=u4");
         assertThat(errorOutput.toString()).contains("1,200 verbs/s, 3.0 s left", "a cause");
         assertThat(parseOutput().get("state").asText()).isEqualTo("aborted");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            null | a new undo interrupted the verification
+            {'state': 'failed', 'mailboxes_different': 0} | no difference, but is incomplete: a cause
+            {'state': 'failed', 'mailboxes_different': 2} | the verification failed
+            """)
+    void aVerificationThatDidNotPassSaysWhy(String verification, String expectedText) {
+        addReply(200, "{'id': 'u4', 'state': 'committed', 'error': 'a cause', 'verification': " + verification + "}");
+        assertThat(execute("undo", "verify", "--json")).isEqualTo(1);
+        assertThat(errorOutput.toString()).contains(expectedText);
     }
 
     @Test

@@ -13,13 +13,18 @@ import org.mailrewind.mime.HeaderField;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.FlagOperation;
+import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.FollowUp;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NoticePage;
 import org.mailrewind.model.proto.NoticeRoot;
+import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.replay.Notice;
@@ -33,6 +38,7 @@ import org.mailrewind.store.ReturnFolderTable;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.UidRedirect;
 import org.mailrewind.store.notice.NoticeSummary;
 
@@ -45,6 +51,10 @@ import org.mailrewind.store.notice.NoticeSummary;
  */
 public final class FollowUps {
     private static final int MAX_IMMEDIATE_RECORD_COUNT = 200;
+
+    /** The flags that a notice does not take over from the one that it replaces. */
+    private static final FlagSet UNINHERITED_FLAGS =
+            Flags.parse(List.of("\\Seen", "\\Deleted", Flags.UNDO_NOTICE_KEYWORD));
 
     private FollowUps() {}
 
@@ -153,13 +163,24 @@ public final class FollowUps {
     private static void fileNotice(
             ShardWriter shard, MailboxWriter mailbox, long undo, long revision, EmailContent notice) {
         FollowUpTable followUps = mailbox.getFollowUps(undo);
+        long replacedId = followUps.getStatus().noticeMessageId();
+        Message replaced = replacedId == 0 ? null : mailbox.getMessage(new MessageId(replacedId));
         IncomingEmail.storeNotice(mailbox, notice, shard.getTimeMs());
         FollowUp.Builder followUp = FollowUp.newBuilder()
                 .setUndo(undo)
-                .setReplacedMessageId(followUps.getStatus().noticeMessageId());
-        long position = VerbLog.ofSystem(shard, mailbox)
+                .setReplacedMessageId(replacedId);
+        VerbLog log = VerbLog.ofSystem(shard, mailbox);
+        long position = log
                 .apply(Verb.newBuilder().setFollowUp(followUp))
                 .getPosition();
         followUps.setNotice(revision, MessageId.of(position, 0).value(), shard.getTimeMs());
+        FlagSet userFlags = replaced == null ? Flags.NONE : Flags.remove(replaced.flags(), UNINHERITED_FLAGS);
+        if (!Flags.isEmpty(userFlags) && log.isAtLevel3()) {
+            StoredMessage message = Objects.requireNonNull(mailbox.findMessage(MessageId.of(position, 0)));
+            SetFlags.Builder setFlags = SetFlags.newBuilder()
+                    .setOperation(FlagOperation.FLAG_OPERATION_ADD)
+                    .setFlags(userFlags);
+            log.apply(Verb.newBuilder().setSetFlags(setFlags), List.of(new Selected(message, null, FolderNames.INBOX)));
+        }
     }
 }

@@ -6,6 +6,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.RepeatHeader;
+import org.mailrewind.sieve.SieveScript;
 
 /**
  * Only an email's first delivery stores its bytes. A repeat has its own trace fields and per-attempt fields, which a
@@ -15,9 +16,9 @@ public final class RepeatHeaders {
     /** Bounds a history record. The fields that differ precede the sender's own, and take under 1 KiB. */
     static final int MAX_PREFIX_BYTES = 16 * 1024;
 
-    /** The fields in which two transactions of one email can differ, or a variable, which can hold any name. */
+    /** The fields in which two transactions of one email can differ. */
     private static final Pattern TRANSACTION_FIELD_NAME = Pattern.compile(
-            "\"(Return-Path|Delivered-To|Received|Envelope-to|Delivery-date)\"|\\$\\{", Pattern.CASE_INSENSITIVE);
+            "\"(Return-Path|Delivered-To|Received|Envelope-to|Delivery-date)\"", Pattern.CASE_INSENSITIVE);
 
     private RepeatHeaders() {}
 
@@ -50,8 +51,8 @@ public final class RepeatHeaders {
                 .flip();
     }
 
-    /** Returns false if no test of the Sieve script {@code source} can tell two transactions of one email apart. */
-    public static boolean mayTestTransactionFields(String source) {
-        return TRANSACTION_FIELD_NAME.matcher(source).find();
+    /** Returns false if no test of {@code script}, compiled from {@code source}, can tell two transactions of one email apart. */
+    public static boolean mayTestTransactionFields(SieveScript script, String source) {
+        return script.computesHeaderName() || TRANSACTION_FIELD_NAME.matcher(source).find();
     }
 }

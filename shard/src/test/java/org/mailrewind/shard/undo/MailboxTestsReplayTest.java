@@ -143,6 +143,20 @@ class MailboxTestsReplayTest extends UndoFixture {
     }
 
     @Test
+    void duplicateInAVersion2RangeReturnsIfALaterUndoDiscardsItsOriginal() {
+        featureLevel = FeatureLevel.RELEASE_0_2;
+        deliverEmail("spam", MESSAGE_ID);
+        Point between = createSnapshot();
+        deliverEmail("good", MESSAGE_ID);
+        runUndo(createFilterRepair(DISCARD_DUPLICATES));
+        featureLevel = FeatureLevel.LATEST;
+
+        runUndo(createFilterRepair(DISCARD_SPAM + DISCARD_DUPLICATES).setUntil(between));
+
+        assertThat(listMessages()).containsExactly("INBOX: good");
+    }
+
+    @Test
     void unrelatedUndoKeepsTheTrackedIds() {
         activateFilter(DISCARD_DUPLICATES);
         deliverEmail("first", MESSAGE_ID);

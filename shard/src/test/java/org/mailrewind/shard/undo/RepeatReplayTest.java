@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.TestFilter;
@@ -54,6 +55,19 @@ class RepeatReplayTest extends UndoFixture {
         runUndo(createFilterRepair("if header :is \"Subject\" \"invoice\" { discard; }"));
 
         assertThat(listMessages()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'header :is \"Subject\" \"${subject}\"', 0", "'header :is \"${name}-to\" \"alias\"', 1"})
+    void variableKeepsARepeatOfAnEarlierReleaseOnlyIfItNamesAField(String test, int expectedCount) {
+        featureLevel = FeatureLevel.RELEASE_0_2;
+        deliverTwice("own");
+        featureLevel = FeatureLevel.LATEST;
+
+        runUndo(createFilterRepair("require \"variables\"; set \"subject\" \"invoice\"; set \"name\" \"Envelope\"; if "
+                + test + " { discard; }"));
+
+        assertThat(listMessages()).hasSize(expectedCount);
     }
 
     @Test

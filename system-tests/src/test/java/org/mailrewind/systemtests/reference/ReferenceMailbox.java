@@ -246,8 +246,18 @@ public final class ReferenceMailbox {
 
     /** Replaces the undo's follow-up notice, and returns the new one's email id. */
     public long logFollowUp(long undo) {
-        Entry entry = applyLive(addEntry(null, 0, new Verb.FollowUp(followUpNotices.get(undo)), List.of()));
+        MessageKey previousKey = followUpNotices.get(undo);
+        Placement previous = previousKey == null ? null : findMessage(previousKey);
+        Entry entry = applyLive(addEntry(null, 0, new Verb.FollowUp(previousKey), List.of()));
         followUpNotices.put(undo, new MessageKey(entry.position(), 0));
+        Set<String> userFlags = new TreeSet<>(previous == null ? Set.of() : previous.flags());
+        userFlags.removeAll(Set.of(Placement.SEEN, Placement.DELETED, Placement.NOTICE));
+        if (!userFlags.isEmpty() && rulesVersion >= 3) {
+            logClientVerb(
+                    "",
+                    new Verb.SetFlags(Verb.FlagOperation.ADD, userFlags, false),
+                    List.of(nameMessage(followUpNotices.get(undo))));
+        }
         return entry.position();
     }
 

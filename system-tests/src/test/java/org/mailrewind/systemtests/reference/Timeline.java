@@ -79,6 +79,7 @@ final class Timeline {
     private final Set<MessageKey> namedSecondMessages = new HashSet<>();
 
     private final Set<MessageKey> spares = new TreeSet<>();
+    private final Map<Long, Map<String, Set<String>>> targetFlagsByEmail = new HashMap<>();
 
     private final Map<MessageKey, Fallback> fallbacks = new TreeMap<>();
 
@@ -147,6 +148,7 @@ final class Timeline {
                     && flagsByFolder.size() > 1
                     && !deliver.liveOrdinals().containsKey(folder)) {
                 spares.add(new MessageKey(emailId, ordinals.get(folder)));
+                targetFlagsByEmail.put(emailId, flagsByFolder);
             }
         });
         if (!verdict.isEmpty()) {
@@ -337,7 +339,10 @@ final class Timeline {
                         && messages.get(key).folder().equals(destination))
                 .findFirst()
                 .ifPresent(key -> {
-                    messages.put(key, messages.get(key).withFolder(placement.folder()));
+                    Set<String> flags = targetFlagsByEmail
+                            .get(key.position())
+                            .getOrDefault(placement.folder(), messages.get(key).flags());
+                    messages.put(key, new Placement(placement.emailId(), placement.folder(), flags));
                     messages.put(message.key(), placement.withFolder(destination));
                 });
     }

@@ -103,13 +103,18 @@ final class RepairEvaluator {
     }
 
     /** Implements {@link RepairFilter#evaluateReplaced}. */
-    Verdict evaluateReplaced(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
+    Verdict evaluateReplaced(long undo, DeliveryOutline delivery, Predicate<String> folderExists, boolean isDiscarded) {
         if (plan.isSuperseded(undo, delivery)) {
             return delivery.getVerdict();
         }
         DuplicateTests duplicates = startVersion2Delivery(getVersion2Ids(undo), delivery);
-        return runProgram(
+        Verdict verdict = runProgram(
                 plan.getFilter(undo).getProgram(), plan.getDecodingVersion(undo), delivery, folderExists, duplicates);
+        if (isDiscarded && verdict.getTargetsCount() > 0) {
+            // That filter would go on discarding the duplicates of an email that this timeline lacks.
+            duplicates.getTrackedHashes().clear();
+        }
+        return verdict;
     }
 
     /** A recorded target whose folder is missing may have lost its {@code :create} to the folder limit. */
@@ -226,15 +231,22 @@ final class RepairEvaluator {
         boolean isUnfoundedDiscard = verdict.getTargetsCount() == 0
                 && delivery.isRepeat()
                 && !delivery.parseDeliver().hasRepeatHeader()
-                && RepeatHeaders.mayTestTransactionFields(
-                        filterUndo == 0
-                                ? reader.readFilterSource(delivery.getFilterVersion())
-                                : plan.getFilter(filterUndo).getSource());
+                && mayTestTransactionFields(filterUndo, delivery.getFilterVersion());
         Verdict adopted = isUnfoundedDiscard ? delivery.getVerdict() : verdict;
         if (adopted.getTargetsCount() == 0 && plan.readsMailbox(mailbox.getShard(), delivery.getFilterVersion())) {
             repairedIds.markDiscarded(delivery);
         }
         return adopted;
+    }
+
+    private boolean mayTestTransactionFields(long filterUndo, long recordedVersion) {
+        if (filterUndo == 0) {
+            return RepeatHeaders.mayTestTransactionFields(
+                    plan.getRecordedFilter(mailbox.getShard(), recordedVersion),
+                    reader.readFilterSource(recordedVersion));
+        }
+        ReplayFilter filter = plan.getFilter(filterUndo);
+        return RepeatHeaders.mayTestTransactionFields(filter.getProgram().script(), filter.getSource());
     }
 
     private void replaceIds(DeliveryOutline delivery, DuplicateTests duplicates, long endUndo) {
