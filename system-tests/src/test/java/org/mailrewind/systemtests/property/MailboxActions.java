@@ -7,6 +7,7 @@ import static org.mailrewind.systemtests.property.Checker.RESPONSE_EQUALS_MODEL;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +42,8 @@ import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.systemtests.property.Forwards.Forward;
 import org.mailrewind.systemtests.property.Observation.FolderUid;
 import org.mailrewind.systemtests.reference.Change;
-import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.Entry.Named;
+import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.MessageKey;
 import org.mailrewind.systemtests.reference.PendingReturns;
@@ -66,8 +67,17 @@ final class MailboxActions {
      * @param uids single UIDs and those that the session's view gives for ranges and sequence numbers; they may be stale
      * @param unlistedRange a range that the session's view does not hold, or empty
      * @param listed whether the session has listed the folder since every cutover
+     * @param copied whether the session reports that it has copied {@code uids}
      */
-    record UidSelection(long folderId, Set<Long> uids, UidSet unlistedRange, boolean listed) {}
+    record UidSelection(long folderId, Set<Long> uids, UidSet unlistedRange, boolean listed, boolean copied) {
+        UidSelection(long folderId, Set<Long> uids, UidSet unlistedRange, boolean listed) {
+            this(folderId, uids, unlistedRange, listed, false);
+        }
+
+        UidSelection withCopied() {
+            return new UidSelection(folderId, uids, unlistedRange, listed, true);
+        }
+    }
 
     /** @param forwardingUndo the undo that retired the UID, or zero if the UID is current */
     private record Resolved(Named named, FolderUid uid, long forwardingUndo) {}
@@ -123,6 +133,12 @@ final class MailboxActions {
             deliveredEmailIds.put(email, emailId);
             emailsById.put(emailId, email);
         });
+        if (!isDuplicate && !active.filter().mayDiscard(category)) {
+            LossChecker.checkHasMessage(mailbox.getObservation(), delivered.getEmailId());
+        }
+        statistics.add("repeats with other headers", firstId != 0 && category != email.category() ? 1 : 0);
+        statistics.add("deliveries whose filter reads the mailbox", active.filter().readsMailbox() ? 1 : 0);
+        statistics.add("deliveries during a commit", mailbox.awaitsCutover ? 1 : 0);
         statistics.count(firstId == 0 ? "deliveries" : isDuplicate ? "ignored repeats" : "filtered repeats");
     }
 
@@ -183,7 +199,30 @@ final class MailboxActions {
                 .setOperation(FlagOperation.valueOf("FLAG_OPERATION_" + operation))
                 .setFlags(Flags.parse(flags));
         var verb = new Verb.SetFlags(operation, Placement.normalizeFlags(flags), bodyFetched);
-        executeOnMessages(createRequest().setStoreFlags(request), verb, messages);
+        executeOnMessages(createRequest().setStoreFlags(request), verb, selection, messages);
+    }
+
+    /** Adds {@code flags} to the folder's selected messages that have not changed since the first of them did. */
+    void addFlagsIfUnchanged(UidSelection selection, Set<String> flags) {
+        Observation observation = mailbox.getObservation();
+        Set<Long> uids = new TreeSet<>(observation.listFolder(selection.folderId()).keySet());
+        uids.retainAll(selection.uids());
+        UidSelection present = new UidSelection(selection.folderId(), uids, UidSet.EMPTY, true);
+        List<Resolved> messages = resolveUids(present);
+        if (messages.isEmpty()) {
+            return;
+        }
+        long modseq = observation.modseqs().get(messages.getFirst().named().key());
+        boolean hasModified =
+                messages.removeIf(message -> observation.modseqs().get(message.named().key()) > modseq);
+        var request = StoreFlags.newBuilder()
+                .setSelection(toProto(present))
+                .setUnchangedSince(modseq)
+                .setOperation(FlagOperation.FLAG_OPERATION_ADD)
+                .setFlags(Flags.parse(flags));
+        var verb = new Verb.SetFlags(Verb.FlagOperation.ADD, Placement.normalizeFlags(flags), false, hasModified);
+        executeOnMessages(createRequest().setStoreFlags(request), verb, present, messages);
+        statistics.add("partly failed conditional writes", hasModified ? 1 : 0);
     }
 
     void transferMessages(UidSelection selection, String destination, boolean isMove) {
@@ -205,7 +244,7 @@ final class MailboxActions {
             return;
         }
         executeOnMessages(
-                request, isMove ? new Verb.Move(destination) : new Verb.Copy(destination), resolveUids(selection));
+                request, isMove ? new Verb.Move(destination) : new Verb.Copy(destination), selection, resolveUids(selection));
     }
 
     /** {@code UID EXPUNGE}, or a plain {@code EXPUNGE} if {@code wholeFolder}. */
@@ -220,7 +259,7 @@ final class MailboxActions {
         var request = ExpungeMessages.newBuilder()
                 .setSelection(toProto(wholeFolder ? new UidSelection(folder, Set.of(), UidSet.EMPTY, true) : selection))
                 .setFirstUid(wholeFolder ? 1 : 0);
-        executeOnMessages(createRequest().setExpunge(request), new Verb.Expunge(), messages);
+        executeOnMessages(createRequest().setExpunge(request), new Verb.Expunge(), selection, messages);
     }
 
     void createFolder(String name) {
@@ -229,7 +268,11 @@ final class MailboxActions {
         if (model.hasFolder(name)) {
             mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_ALREADY_EXISTS);
         } else {
-            execute(request, new Verb.CreateFolder(name), List.of());
+            mailbox.call(request);
+            mailbox.compareAfter(() -> {
+                logMissingAncestors(name);
+                model.logClientVerb(client, new Verb.CreateFolder(name), List.of());
+            });
         }
     }
 
@@ -239,18 +282,49 @@ final class MailboxActions {
                 .setRenameFolder(
                         RenameFolderRequest.newBuilder().setSource(source).setDestination(destination));
         if (!source.equals("INBOX")) {
-            execute(request, new Verb.RenameFolder(source, destination), List.of());
+            renameWithDescendants(request, source, destination);
             return;
         }
         List<Named> messages = nameAll(source);
         mailbox.call(request);
         mailbox.compareAfter(() -> {
+            logMissingAncestors(destination);
             model.logClientVerb(client, new Verb.CreateFolder(destination), List.of());
             if (!messages.isEmpty()) {
                 model.logClientVerb(client, new Verb.Move(destination), messages);
             }
         });
         messages.forEach(message -> mailbox.forwards.remove(message.key()));
+    }
+
+    private void renameWithDescendants(MailboxRequest.Builder request, String source, String destination) {
+        if (destination.startsWith(source + "/")) {
+            mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_NOT_PERMITTED);
+            return;
+        }
+        Set<String> names = new TreeSet<>(model.getContents().folders());
+        List<Verb.RenameFolder> renames = names.stream()
+                .filter(name -> (name + "/").startsWith(source + "/"))
+                .map(name -> new Verb.RenameFolder(name, destination + name.substring(source.length())))
+                .toList();
+        if (!renames.stream().allMatch(rename -> names.add(rename.destination()) && names.remove(rename.source()))) {
+            mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_ALREADY_EXISTS);
+            return;
+        }
+        mailbox.call(request);
+        mailbox.compareAfter(() -> {
+            logMissingAncestors(destination);
+            renames.forEach(rename -> model.logClientVerb(client, rename, List.of()));
+        });
+        statistics.add("renamed subfolders", renames.size() - 1L);
+    }
+
+    private void logMissingAncestors(String name) {
+        for (int end = name.indexOf('/'); end >= 0; end = name.indexOf('/', end + 1)) {
+            if (!model.hasFolder(name.substring(0, end))) {
+                model.logClientVerb(client, new Verb.CreateFolder(name.substring(0, end)), List.of());
+            }
+        }
     }
 
     void deleteFolder(String name) {
@@ -330,9 +404,9 @@ final class MailboxActions {
         mailbox.compareAfter(() -> model.logClientVerb(client, verb, messages));
     }
 
-    private void executeOnMessages(MailboxRequest.Builder request, Verb verb, List<Resolved> messages) {
+    private void executeOnMessages(MailboxRequest.Builder request, Verb verb, UidSelection selection, List<Resolved> messages) {
         // A write that names nothing is answered OK or, if its folder is gone, refused.
-        mailbox.call(request, messages.isEmpty());
+        boolean isRefused = mailbox.call(request, messages.isEmpty()).hasFailure();
         mailbox.compareAfter(() -> {
             List<Named> named = messages.stream().map(Resolved::named).toList();
             if (verb instanceof Verb.Expunge) {
@@ -348,7 +422,7 @@ final class MailboxActions {
                     }
                 }
                 Set<MessageKey> skipped = deletions.stream()
-                        .filter(message -> !permitsDeletion(message))
+                        .filter(message -> !permitsDeletion(message, selection))
                         .map(message -> message.named().key())
                         .collect(Collectors.toSet());
                 Entry entry = model.logClientVerb(client, verb, named, skipped);
@@ -356,6 +430,9 @@ final class MailboxActions {
                         .filter(message -> !skipped.contains(message.named().key()) && hasDeletedFlag(message))
                         .forEach(message -> mailbox.forwards.markDeletedByForwarding(message.uid()));
                 checkFollowUps(entry, messages);
+            }
+            if (!isRefused && !(verb instanceof Verb.Expunge) && guardsForwarding()) {
+                checkUnforwarded(selection, named);
             }
         });
         for (Resolved message : messages) {
@@ -404,9 +481,11 @@ final class MailboxActions {
                 && setFlags.flags().contains(Placement.DELETED);
     }
 
-    private boolean permitsDeletion(Resolved message) {
+    private boolean permitsDeletion(Resolved message, UidSelection selection) {
         return (mailbox.forwards.isMarkedDeleted(message.uid()) && hasDeletedFlag(message))
-                || model.isCopiedAndHasOtherMessage(message.named().key());
+                || model.isCopiedAndHasOtherMessage(
+                        message.named().key(),
+                        selection.copied() && selection.uids().contains(message.uid().uid()));
     }
 
     private boolean hasDeletedFlag(Resolved message) {
@@ -431,6 +510,29 @@ final class MailboxActions {
         undos.forEach(this::checkFollowUp);
     }
 
+    /** The follow-up notice lists once each moved message that the range spans and the write does not name. */
+    private void checkUnforwarded(UidSelection selection, List<Named> named) {
+        Set<MessageKey> handledKeys = named.stream().map(Named::key).collect(Collectors.toCollection(HashSet::new));
+        Set<Long> undos = new TreeSet<>();
+        selection.unlistedRange().stream().forEach(uid -> {
+            Forward forward = mailbox.forwards.find(selection.folderId(), uid);
+            Placement kept = forward == null ? null : model.findMessage(forward.message());
+            if (kept == null || !handledKeys.add(forward.message()) || kept.flags().contains(Placement.NOTICE)) {
+                return;
+            }
+            String folder = mailbox.getObservation().findFolderName(selection.folderId()).orElse(forward.folder());
+            var record = new Change(new Placement(kept.emailId(), folder, kept.flags()), kept, "not-forwarded", true);
+            if (followUpRecords
+                            .computeIfAbsent(forward.undo(), _ -> new HashMap<>())
+                            .putIfAbsent(forward.message(), record)
+                    == null) {
+                undos.add(forward.undo());
+                statistics.count("unforwarded UIDs");
+            }
+        });
+        undos.forEach(this::checkFollowUp);
+    }
+
     private void addFollowUpRecord(long undo, MessageKey key, @Nullable Placement requested) {
         followUpRecords
                 .computeIfAbsent(undo, _ -> new HashMap<>())
@@ -451,8 +553,14 @@ final class MailboxActions {
                 .findFolderName(selection.folderId())
                 .map(name -> observation.folders().get(name).highestModseq())
                 .orElse(Long.MAX_VALUE);
-        return Selection.newBuilder()
-                .setFolderId(selection.folderId())
+        Selection.Builder proto = Selection.newBuilder();
+        if (guardsForwarding() && !selection.unlistedRange().isEmpty()) {
+            proto.setSpannedUids(selection.unlistedRange().toProto());
+        }
+        if (guardsForwarding() && selection.copied()) {
+            proto.setCopiedUids(toUidSet(selection.uids()).toProto());
+        }
+        return proto.setFolderId(selection.folderId())
                 .setUids(toUidSet(selection.uids()).toProto())
                 .setUnlistedRanges(selection.unlistedRange().toProto())
                 .setListedModseq(selection.listed() ? modseq : 0)

@@ -6,6 +6,7 @@ import static org.mailrewind.systemtests.property.Checker.RESPONSE_EQUALS_MODEL;
 import static org.mailrewind.systemtests.property.Checker.STORE_EQUALS_MODEL;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -17,6 +18,7 @@ import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
@@ -40,10 +42,14 @@ final class MailboxUnderTest {
 
     final SteppedShard shard;
 
+    /** A commit is running, and has not reached this mailbox yet. */
+    boolean awaitsCutover;
+
     private final Queue<LoggedVerb> unmatchedVerbs = new ArrayDeque<>();
+    private final LossChecker lossChecker = new LossChecker(this::readNotice);
     private long lastPosition;
     private Observation observation;
-    private Object lastRequest = "none";
+    private MailboxRequest.Builder lastRequest = MailboxRequest.newBuilder();
 
     MailboxUnderTest(SteppedShard shard, String address, Set<Rule> disabledRules) {
         this.shard = shard;
@@ -82,10 +88,12 @@ final class MailboxUnderTest {
     /** Ends a step: {@code modelStep} must log the verbs that the store has logged, and reach the same contents. */
     void compareAfter(Runnable modelStep) {
         Observation actual;
+        List<HistoryRecord> records = new ArrayList<>();
         try (ShardView view = shard.openView()) {
             StoredMailbox mailbox = view.findMailbox(id);
             try (HistoryCursor history = mailbox.getHistory().open(lastPosition)) {
                 history.forEachRemaining(record -> {
+                    records.add(record);
                     lastPosition = record.getPosition();
                     String action = record.getVerb().getActionCase().name().replace("_", "");
                     unmatchedVerbs.add(new LoggedVerb(new Entry.Stamp(lastPosition, record.getTimeMs()), action));
@@ -93,6 +101,8 @@ final class MailboxUnderTest {
             }
             actual = Observation.read(mailbox);
         }
+        lossChecker.checkStep(
+                lastRequest, records, actual, shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3));
         modelStep.run();
         HISTORY_KEEPS_ORDER.checkEqual(List.copyOf(unmatchedVerbs), List.of(), "verbs that no request explains");
         STORE_EQUALS_MODEL.checkEqual(actual.contents(), model.getContents(), "the contents");

@@ -21,19 +21,23 @@ record Observation(
         Contents contents,
         Map<String, FolderState> folders,
         Map<MessageKey, FolderUid> uids,
-        Set<MessageKey> seenMessages) {
+        Set<MessageKey> seenMessages,
+        Map<MessageKey, Long> modseqs) {
+    static final Observation DELETED = new Observation(Contents.DELETED, Map.of(), Map.of(), Set.of(), Map.of());
+
     record FolderState(long id, long uidValidity, long uidNext, long highestModseq) {}
 
     record FolderUid(long folderId, long uid) {}
 
     static Observation read(StoredMailbox mailbox) {
         if (mailbox.isDeleted()) {
-            return new Observation(Contents.DELETED, Map.of(), Map.of(), Set.of());
+            return DELETED;
         }
         Map<MessageKey, Placement> messages = new TreeMap<>();
         Map<String, FolderState> folders = new TreeMap<>();
         Map<MessageKey, FolderUid> uids = new HashMap<>();
         Set<MessageKey> seenMessages = new HashSet<>();
+        Map<MessageKey, Long> modseqs = new HashMap<>();
         for (Folder folder : mailbox.getFolders().listAll()) {
             folders.put(
                     folder.getName(),
@@ -49,6 +53,7 @@ record Observation(
                     throw new AssertionError("message " + key + " has two UIDs");
                 }
                 messages.put(key, toPlacement(message.emailId().value(), folder.getName(), message.flags()));
+                modseqs.put(key, message.modseq());
                 if (message.seen()) {
                     seenMessages.add(key);
                 }
@@ -56,7 +61,7 @@ record Observation(
             });
         }
         var subscriptions = new TreeSet<>(mailbox.getFolders().listSubscriptions());
-        return new Observation(new Contents(messages, folders.keySet(), subscriptions), folders, uids, seenMessages);
+        return new Observation(new Contents(messages, folders.keySet(), subscriptions), folders, uids, seenMessages, modseqs);
     }
 
     static Placement toPlacement(long emailId, String folder, FlagSet flags) {

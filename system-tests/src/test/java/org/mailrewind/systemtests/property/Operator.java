@@ -60,7 +60,15 @@ final class Operator {
         return activeFilter;
     }
 
+    /** Every third point is a time instead, which no verb shares. */
     KnownPoint createSnapshot() {
+        if (points.size() % 3 == 2) {
+            shard.advanceTime(1);
+            points.add(new KnownPoint(Point.newBuilder().setTimeMs(shard.getClockTimeMs()).build(), shard.getPosition()));
+            shard.advanceTime(1);
+            statistics.count("time points");
+            return points.getLast();
+        }
         String name = "point" + points.size();
         shard.call(ControlRequest.newBuilder().setCreateSnapshot(name));
         points.add(new KnownPoint(Point.newBuilder().setSnapshot(name).build(), shard.getPosition()));
@@ -167,6 +175,7 @@ final class Operator {
                 for (MailboxUnderTest mailbox : List.copyOf(pending)) {
                     if (view.findMailbox(mailbox.id).getLastUndo() == undo) {
                         pending.remove(mailbox);
+                        mailbox.awaitsCutover = false;
                         mailbox.runStep(() -> notices.add(CutoverChecks.checkCutover(mailbox, repair)));
                     }
                 }
@@ -174,7 +183,12 @@ final class Operator {
         };
         UndoDirective.Builder directive = plan.toDirective(undo);
         skipped.forEach(mailbox -> directive.addSkippedAddresses(mailbox.address));
+        pending.forEach(mailbox -> mailbox.awaitsCutover = true);
         UndoTotals totals = runStep(directive, UndoStep.UNDO_STEP_COMMIT, checkNewCutovers, interference);
+        pending.forEach(mailbox -> mailbox.awaitsCutover = false);
+        boolean revertsRevert =
+                repair.revertedRepairs().stream().anyMatch(reverted -> !reverted.revertedRepairs().isEmpty());
+        statistics.add("reverted reverts", revertsRevert ? 1 : 0);
         RECORDS_EQUAL_MODEL.checkEqual(
                 pending,
                 inScope.stream()

@@ -14,6 +14,7 @@ import org.mailrewind.systemtests.reference.Verb;
 /** One mailbox's senders and mail programs. Some programs lack MOVE, and some use UIDs that are no longer current. */
 final class RandomUser {
     private static final int MAX_MESSAGE_COUNT = 12;
+    private static final List<String> SUBFOLDERS = List.of("Work/Sub", "Old/Sub");
 
     final MailboxUnderTest mailbox;
     final MailboxActions actions;
@@ -77,20 +78,26 @@ final class RandomUser {
         switch (choices.pickBelow(mayAddMessages ? 13 : 11)) {
             case 0, 1 -> actions.fetchMessages(selection, choices.withPercent(40));
             case 2, 3 -> markRead(selection);
-            case 4, 5 ->
-                actions.storeFlags(
-                        selection,
-                        choices.pickOne(List.of(Verb.FlagOperation.values())),
-                        choices.pickFlags(),
-                        choices.withPercent(20));
+            case 4, 5 -> {
+                if (selection.uids().size() > 1 && choices.withPercent(30)) {
+                    actions.addFlagsIfUnchanged(selection, choices.pickFlags());
+                } else {
+                    actions.storeFlags(
+                            selection,
+                            choices.pickOne(List.of(Verb.FlagOperation.values())),
+                            choices.pickFlags(),
+                            choices.withPercent(20));
+                }
+            }
             case 6, 7 -> deleteMessages(selection);
             case 8 -> actions.expungeMessages(selection, choices.withPercent(50));
             case 9, 10 -> {
                 if (supportsMove || !mayAddMessages) {
-                    actions.transferMessages(selection, choices.pickFolder(), true);
+                    actions.transferMessages(selection, pickDestination(), true);
                 } else {
-                    actions.transferMessages(selection, choices.pickFolder(), false);
-                    deleteMessages(selection);
+                    actions.transferMessages(selection, pickDestination(), false);
+                    // A deletion on another connection knows nothing of the copy.
+                    deleteMessages(choices.withPercent(50) ? selection.withCopied() : selection);
                 }
             }
             case 11 -> actions.transferMessages(selection, choices.pickFolder(), false);
@@ -121,8 +128,8 @@ final class RandomUser {
     }
 
     private void runFolderAction() {
-        String name = choices.pickOne(Choices.USER_FOLDERS);
-        String otherName = choices.pickOne(Choices.USER_FOLDERS);
+        String name = pickUserFolder();
+        String otherName = pickUserFolder();
         if (choices.withPercent(15)) {
             actions.setSubscription(name, choices.withPercent(60));
         } else if (!mailbox.model.hasFolder(name) && choices.withPercent(10)) {
@@ -134,6 +141,15 @@ final class RandomUser {
         } else {
             actions.deleteFolder(name);
         }
+    }
+
+    private String pickUserFolder() {
+        return choices.pickOne(choices.withPercent(15) ? SUBFOLDERS : Choices.USER_FOLDERS);
+    }
+
+    private String pickDestination() {
+        List<String> subfolders = SUBFOLDERS.stream().filter(mailbox.model::hasFolder).toList();
+        return !subfolders.isEmpty() && choices.withPercent(25) ? choices.pickOne(subfolders) : choices.pickFolder();
     }
 
     /** Often repeats the last selection, since the rules concern several verbs on one message. */

@@ -13,8 +13,11 @@ final class Statistics {
         add(event, 1);
     }
 
+    /** An event that never happened has no entry. */
     void add(String event, long count) {
-        counts.computeIfAbsent(event, _ -> new LongAdder()).add(count);
+        if (count > 0) {
+            counts.computeIfAbsent(event, _ -> new LongAdder()).add(count);
+        }
     }
 
     Map<String, Long> getCounts() {

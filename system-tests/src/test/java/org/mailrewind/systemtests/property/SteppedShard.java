@@ -174,6 +174,10 @@ final class SteppedShard implements AutoCloseable {
         timeMs.addAndGet(durationMs);
     }
 
+    long getClockTimeMs() {
+        return timeMs.get();
+    }
+
     ShardView openView() {
         return context.openView();
     }

@@ -51,6 +51,17 @@ public record Filter(List<Branch> branches) {
                 : new Result(branch.targets(), branch.discardsDuplicates(), folder);
     }
 
+    /** Returns whether the script has a {@code discard} for the category. */
+    public boolean mayDiscard(int category) {
+        return category < branches.size()
+                && (branches.get(category).targets().isEmpty()
+                        || branches.get(category).discardsDuplicates());
+    }
+
+    public boolean readsMailbox() {
+        return branches.stream().anyMatch(branch -> branch.requiredFolder() != null || branch.discardsDuplicates());
+    }
+
     public String toSieve() {
         StringBuilder script = new StringBuilder("require [\"fileinto\", \"imap4flags\", \"mailbox\"];\n");
         if (branches.stream().anyMatch(Branch::discardsDuplicates)) {

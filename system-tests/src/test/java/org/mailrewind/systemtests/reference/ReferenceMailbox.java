@@ -190,7 +190,7 @@ public final class ReferenceMailbox {
     public Entry logClientVerb(String client, Verb verb, List<Named> messages, Set<MessageKey> skipped) {
         Entry entry = addEntry(client, 0, verb, messages);
         entry.skipped().addAll(skipped);
-        if (verb instanceof Verb.SetFlags(Verb.FlagOperation operation, Set<String> flags, boolean bodyFetched)
+        if (verb instanceof Verb.SetFlags(Verb.FlagOperation operation, Set<String> flags, boolean bodyFetched, _)
                 && bodyFetched
                 && operation != Verb.FlagOperation.REMOVE
                 && flags.contains(Placement.SEEN)
@@ -227,10 +227,10 @@ public final class ReferenceMailbox {
         return returning;
     }
 
-    /** Returns whether a forwarded \Deleted would complete a move, if no session reports a copy of its own. */
-    public boolean isCopiedAndHasOtherMessage(MessageKey key) {
+    /** Returns whether a forwarded \Deleted would complete a move. */
+    public boolean isCopiedAndHasOtherMessage(MessageKey key, boolean isCopiedBySession) {
         long emailId = live.messages.get(key).emailId();
-        return live.isCopiedWhileDisplaced(key)
+        return (isCopiedBySession || live.isCopiedWhileDisplaced(key))
                 && live.messages.values().stream()
                                 .filter(message -> message.emailId() == emailId)
                                 .count()

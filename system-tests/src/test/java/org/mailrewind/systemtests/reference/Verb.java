@@ -36,8 +36,17 @@ public sealed interface Verb {
 
     record Fetch(boolean includesBody) implements Verb {}
 
-    /** With {@code bodyFetched}, the session had just fetched the body of the one named message. */
-    record SetFlags(FlagOperation operation, Set<String> flags, boolean bodyFetched) implements Verb {}
+    /**
+     * A change of flags.
+     *
+     * @param bodyFetched the session had just fetched the body of the one named message
+     * @param split the command selected further messages
+     */
+    record SetFlags(FlagOperation operation, Set<String> flags, boolean bodyFetched, boolean split) implements Verb {
+        public SetFlags(FlagOperation operation, Set<String> flags, boolean bodyFetched) {
+            this(operation, flags, bodyFetched, false);
+        }
+    }
 
     record Copy(String destination) implements Verb {}
 
