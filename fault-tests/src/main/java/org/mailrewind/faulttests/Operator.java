@@ -160,7 +160,10 @@ final class Operator {
         injectPlannedFault(plan, UndoPlan.Phase.REPLAYED);
         if (admin.getFeatureLevel() != rulesVersion) {
             if (isReplayVersionKnown
-                    && !admin.post("/undo/commit", Map.of()).path("error").asText().contains("undo replay")) {
+                    && !admin.post("/undo/commit", Map.of())
+                            .path("error")
+                            .asText()
+                            .contains("undo replay")) {
                 throw new ViolationException(
                         Promise.UNDO_COMPLETES_OR_ABORTS,
                         id + " did not refuse to commit a replay under rules version " + rulesVersion);

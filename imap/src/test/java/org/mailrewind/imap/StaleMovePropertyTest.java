@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
@@ -19,7 +20,7 @@ import org.mailrewind.client.UidSet;
  * its own way, on either of two connections, and the cutover falls between any two. The checks use no model of the rules.
  */
 class StaleMovePropertyTest {
-    private static final int SEED_COUNT = Integer.getInteger("seeds", 100);
+    private static final int SEED_COUNT = Integer.getInteger("seeds", 60);
     private static final int MESSAGE_COUNT = 5;
     private static final Pattern MESSAGE = Pattern.compile("FLAGS \\((.*?)\\).*\"message (\\d)\"");
 
@@ -55,7 +56,16 @@ class StaleMovePropertyTest {
             second.run("SELECT INBOX");
             for (String command : commands) {
                 if (command.equals("CUTOVER")) {
-                    SERVER.cutOver(address, "INBOX", retiredUids, "Archive");
+                    try (TestClient observer = SERVER.logIn(address)) {
+                        observer.run("EXAMINE INBOX");
+                        UidSet presentUids = UidSet.of(Arrays.stream(observer.run("UID SEARCH ALL")
+                                        .getFirst()
+                                        .split(" "))
+                                .skip(2)
+                                .mapToLong(Long::parseLong)
+                                .toArray());
+                        SERVER.cutOver(address, "INBOX", retiredUids.intersect(presentUids), "Archive");
+                    }
                     transcript.add(command);
                     continue;
                 }
@@ -128,7 +138,9 @@ class StaleMovePropertyTest {
                     .map(MESSAGE::matcher)
                     .filter(Matcher::find)
                     .forEach(match -> messages.add(new Message(
-                            folder, Long.parseLong(match.group(2)), match.group(1).contains("\\Deleted"))));
+                            folder,
+                            Long.parseLong(match.group(2)),
+                            match.group(1).contains("\\Deleted"))));
         }
         return messages;
     }

@@ -248,7 +248,8 @@ class StaleSessionTest {
                 + " X-Mailrewind-Follow-Up yes; STORE $ +FLAGS (\\Seen \\Flagged); UID STORE 2 +FLAGS \\Deleted");
 
         client.run("EXAMINE INBOX");
-        assertThat(client.run("SEARCH FLAGGED UNSEEN HEADER X-Mailrewind-Follow-Up yes").getFirst())
+        assertThat(client.run("SEARCH FLAGGED UNSEEN HEADER X-Mailrewind-Follow-Up yes")
+                        .getFirst())
                 .matches("\\* SEARCH \\d");
     }
 

@@ -52,15 +52,19 @@ public final class Diffs {
 
     /** Returns a follow-up notice's record for a message that a write in {@code observedFolder} did not reach. */
     public static ChangeRecord describeUnforwarded(Message message, String observedFolder) {
-        return ChangeRecord.newBuilder()
+        ChangeRecord.Builder change = ChangeRecord.newBuilder()
                 .setMessageId(message.id().value())
                 .setEmailId(message.emailId().value())
-                .setKind(ChangeKind.CHANGE_KIND_MOVED)
+                .setKind(ChangeKind.CHANGE_KIND_RESTORED)
                 .setReason(ChangeReason.CHANGE_REASON_NOT_FORWARDED)
                 .setCompensation(true)
-                .setBefore(message.withFolder(observedFolder).toImage())
-                .setAfter(message.toImage())
-                .build();
+                .setAfter(message.toImage());
+        // A later undo can have put the message back, under a new UID.
+        if (!observedFolder.equals(message.folder())) {
+            change.setKind(ChangeKind.CHANGE_KIND_MOVED)
+                    .setBefore(message.withFolder(observedFolder).toImage());
+        }
+        return change.build();
     }
 
     /** Returns the id that operators and notices show, such as {@code u7}. */

@@ -42,7 +42,8 @@ public interface RepairFilter {
      *
      * @param isDiscarded whether the later repair discards the email
      */
-    default Verdict evaluateReplaced(long undo, DeliveryOutline delivery, Predicate<String> folderExists, boolean isDiscarded) {
+    default Verdict evaluateReplaced(
+            long undo, DeliveryOutline delivery, Predicate<String> folderExists, boolean isDiscarded) {
         return evaluate(undo, delivery, folderExists);
     }
 

@@ -166,13 +166,9 @@ public final class FollowUps {
         long replacedId = followUps.getStatus().noticeMessageId();
         Message replaced = replacedId == 0 ? null : mailbox.getMessage(new MessageId(replacedId));
         IncomingEmail.storeNotice(mailbox, notice, shard.getTimeMs());
-        FollowUp.Builder followUp = FollowUp.newBuilder()
-                .setUndo(undo)
-                .setReplacedMessageId(replacedId);
+        FollowUp.Builder followUp = FollowUp.newBuilder().setUndo(undo).setReplacedMessageId(replacedId);
         VerbLog log = VerbLog.ofSystem(shard, mailbox);
-        long position = log
-                .apply(Verb.newBuilder().setFollowUp(followUp))
-                .getPosition();
+        long position = log.apply(Verb.newBuilder().setFollowUp(followUp)).getPosition();
         followUps.setNotice(revision, MessageId.of(position, 0).value(), shard.getTimeMs());
         FlagSet userFlags = replaced == null ? Flags.NONE : Flags.remove(replaced.flags(), UNINHERITED_FLAGS);
         if (!Flags.isEmpty(userFlags) && log.isAtLevel3()) {

@@ -53,6 +53,7 @@ public final class RepeatHeaders {
 
     /** Returns false if no test of {@code script}, compiled from {@code source}, can tell two transactions of one email apart. */
     public static boolean mayTestTransactionFields(SieveScript script, String source) {
-        return script.computesHeaderName() || TRANSACTION_FIELD_NAME.matcher(source).find();
+        return script.computesHeaderName()
+                || TRANSACTION_FIELD_NAME.matcher(source).find();
     }
 }

@@ -40,7 +40,8 @@ final class LossChecker {
      * @param request the mailbox's last request, which belongs to this step if that has a client verb
      * @param isAtLevel3 earlier levels forward any deletion, and do not list what a restored mailbox loses
      */
-    void checkStep(MailboxRequestOrBuilder request, List<HistoryRecord> records, Observation after, boolean isAtLevel3) {
+    void checkStep(
+            MailboxRequestOrBuilder request, List<HistoryRecord> records, Observation after, boolean isAtLevel3) {
         if (after.folders().isEmpty()) {
             wasDeleted = true;
             return;
@@ -82,10 +83,12 @@ final class LossChecker {
         return switch (verb.getActionCase()) {
             case EXPUNGE -> keys.stream().allMatch(key -> isExpunged(request, key));
             case DELETE_FOLDER ->
-                keys.stream().allMatch(key -> getPlacement(key)
-                        .folder()
-                        .equals(request.getDeleteFolder().getName()));
-            case PURGE -> keys.stream().map(key -> getPlacement(key).folder()).distinct().count() == 1;
+                keys.stream()
+                        .allMatch(key -> getPlacement(key)
+                                .folder()
+                                .equals(request.getDeleteFolder().getName()));
+            case PURGE ->
+                keys.stream().map(key -> getPlacement(key).folder()).distinct().count() == 1;
             case FOLLOW_UP -> followUpEmailIds.contains(emailId);
             case CUTOVER ->
                 verb.getCutover().getHasNotice()

@@ -42,8 +42,8 @@ import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.systemtests.property.Forwards.Forward;
 import org.mailrewind.systemtests.property.Observation.FolderUid;
 import org.mailrewind.systemtests.reference.Change;
-import org.mailrewind.systemtests.reference.Entry.Named;
 import org.mailrewind.systemtests.reference.Entry;
+import org.mailrewind.systemtests.reference.Entry.Named;
 import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.MessageKey;
 import org.mailrewind.systemtests.reference.PendingReturns;
@@ -115,14 +115,7 @@ final class MailboxActions {
 
     /** @param category replaces that of {@code email}, as a repeat's trace fields differ from the first delivery's */
     void deliverEmail(Email email, int category, ActiveFilter active) {
-        Delivered delivered = mailbox.call(createRequest()
-                        .setDeliver(DeliverEmail.newBuilder()
-                                .setEnvelope(Envelope.newBuilder()
-                                        .setSender("sender@example.org")
-                                        .setRecipient(mailbox.address))
-                                .setContent(createContent(new Email(email.number(), category)))
-                                .setFingerprint(ByteString.copyFromUtf8(email.toString()))))
-                .getDelivered();
+        Delivered delivered = mailbox.call(createDelivery(email, category)).getDelivered();
         long firstId = deliveredEmailIds.getOrDefault(email, 0L);
         boolean isDuplicate = firstId != 0 && !model.isDiscarded(firstId);
         mailbox.compareAfter(() -> {
@@ -137,9 +130,27 @@ final class MailboxActions {
             LossChecker.checkHasMessage(mailbox.getObservation(), delivered.getEmailId());
         }
         statistics.add("repeats with other headers", firstId != 0 && category != email.category() ? 1 : 0);
-        statistics.add("deliveries whose filter reads the mailbox", active.filter().readsMailbox() ? 1 : 0);
+        statistics.add(
+                "deliveries whose filter reads the mailbox", active.filter().readsMailbox() ? 1 : 0);
         statistics.add("deliveries during a commit", mailbox.awaitsCutover ? 1 : 0);
         statistics.count(firstId == 0 ? "deliveries" : isDuplicate ? "ignored repeats" : "filtered repeats");
+    }
+
+    /** A new email is refused, unless the filter discards it. */
+    void checkFullMailboxRefuses(Email email, ActiveFilter active) {
+        if (!active.filter().mayDiscard(email.category())) {
+            mailbox.checkRefusal(createDelivery(email, email.category()), FailureCode.FAILURE_CODE_OVER_QUOTA);
+        }
+    }
+
+    private MailboxRequest.Builder createDelivery(Email email, int category) {
+        return createRequest()
+                .setDeliver(DeliverEmail.newBuilder()
+                        .setEnvelope(Envelope.newBuilder()
+                                .setSender("sender@example.org")
+                                .setRecipient(mailbox.address))
+                        .setContent(createContent(new Email(email.number(), category)))
+                        .setFingerprint(ByteString.copyFromUtf8(email.toString())));
     }
 
     void appendEmail(Email email, String folder, Set<String> flags) {
@@ -205,7 +216,8 @@ final class MailboxActions {
     /** Adds {@code flags} to the folder's selected messages that have not changed since the first of them did. */
     void addFlagsIfUnchanged(UidSelection selection, Set<String> flags) {
         Observation observation = mailbox.getObservation();
-        Set<Long> uids = new TreeSet<>(observation.listFolder(selection.folderId()).keySet());
+        Set<Long> uids =
+                new TreeSet<>(observation.listFolder(selection.folderId()).keySet());
         uids.retainAll(selection.uids());
         UidSelection present = new UidSelection(selection.folderId(), uids, UidSet.EMPTY, true);
         List<Resolved> messages = resolveUids(present);
@@ -213,8 +225,8 @@ final class MailboxActions {
             return;
         }
         long modseq = observation.modseqs().get(messages.getFirst().named().key());
-        boolean hasModified =
-                messages.removeIf(message -> observation.modseqs().get(message.named().key()) > modseq);
+        boolean hasModified = messages.removeIf(
+                message -> observation.modseqs().get(message.named().key()) > modseq);
         var request = StoreFlags.newBuilder()
                 .setSelection(toProto(present))
                 .setUnchangedSince(modseq)
@@ -244,7 +256,10 @@ final class MailboxActions {
             return;
         }
         executeOnMessages(
-                request, isMove ? new Verb.Move(destination) : new Verb.Copy(destination), selection, resolveUids(selection));
+                request,
+                isMove ? new Verb.Move(destination) : new Verb.Copy(destination),
+                selection,
+                resolveUids(selection));
     }
 
     /** {@code UID EXPUNGE}, or a plain {@code EXPUNGE} if {@code wholeFolder}. */
@@ -404,7 +419,8 @@ final class MailboxActions {
         mailbox.compareAfter(() -> model.logClientVerb(client, verb, messages));
     }
 
-    private void executeOnMessages(MailboxRequest.Builder request, Verb verb, UidSelection selection, List<Resolved> messages) {
+    private void executeOnMessages(
+            MailboxRequest.Builder request, Verb verb, UidSelection selection, List<Resolved> messages) {
         // A write that names nothing is answered OK or, if its folder is gone, refused.
         boolean isRefused = mailbox.call(request, messages.isEmpty()).hasFailure();
         mailbox.compareAfter(() -> {
@@ -485,7 +501,8 @@ final class MailboxActions {
         return (mailbox.forwards.isMarkedDeleted(message.uid()) && hasDeletedFlag(message))
                 || model.isCopiedAndHasOtherMessage(
                         message.named().key(),
-                        selection.copied() && selection.uids().contains(message.uid().uid()));
+                        selection.copied()
+                                && selection.uids().contains(message.uid().uid()));
     }
 
     private boolean hasDeletedFlag(Resolved message) {
@@ -517,11 +534,16 @@ final class MailboxActions {
         selection.unlistedRange().stream().forEach(uid -> {
             Forward forward = mailbox.forwards.find(selection.folderId(), uid);
             Placement kept = forward == null ? null : model.findMessage(forward.message());
-            if (kept == null || !handledKeys.add(forward.message()) || kept.flags().contains(Placement.NOTICE)) {
+            if (kept == null
+                    || !handledKeys.add(forward.message())
+                    || kept.flags().contains(Placement.NOTICE)) {
                 return;
             }
-            String folder = mailbox.getObservation().findFolderName(selection.folderId()).orElse(forward.folder());
-            var record = new Change(new Placement(kept.emailId(), folder, kept.flags()), kept, "not-forwarded", true);
+            String folder = mailbox.getObservation()
+                    .findFolderName(selection.folderId())
+                    .orElse(forward.folder());
+            Placement from = folder.equals(kept.folder()) ? null : new Placement(kept.emailId(), folder, kept.flags());
+            var record = new Change(from, kept, "not-forwarded", true);
             if (followUpRecords
                             .computeIfAbsent(forward.undo(), _ -> new HashMap<>())
                             .putIfAbsent(forward.message(), record)

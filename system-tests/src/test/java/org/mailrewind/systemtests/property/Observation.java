@@ -61,7 +61,8 @@ record Observation(
             });
         }
         var subscriptions = new TreeSet<>(mailbox.getFolders().listSubscriptions());
-        return new Observation(new Contents(messages, folders.keySet(), subscriptions), folders, uids, seenMessages, modseqs);
+        return new Observation(
+                new Contents(messages, folders.keySet(), subscriptions), folders, uids, seenMessages, modseqs);
     }
 
     static Placement toPlacement(long emailId, String folder, FlagSet flags) {

@@ -64,7 +64,8 @@ final class Operator {
     KnownPoint createSnapshot() {
         if (points.size() % 3 == 2) {
             shard.advanceTime(1);
-            points.add(new KnownPoint(Point.newBuilder().setTimeMs(shard.getClockTimeMs()).build(), shard.getPosition()));
+            points.add(new KnownPoint(
+                    Point.newBuilder().setTimeMs(shard.getClockTimeMs()).build(), shard.getPosition()));
             shard.advanceTime(1);
             statistics.count("time points");
             return points.getLast();
@@ -186,8 +187,8 @@ final class Operator {
         pending.forEach(mailbox -> mailbox.awaitsCutover = true);
         UndoTotals totals = runStep(directive, UndoStep.UNDO_STEP_COMMIT, checkNewCutovers, interference);
         pending.forEach(mailbox -> mailbox.awaitsCutover = false);
-        boolean revertsRevert =
-                repair.revertedRepairs().stream().anyMatch(reverted -> !reverted.revertedRepairs().isEmpty());
+        boolean revertsRevert = repair.revertedRepairs().stream()
+                .anyMatch(reverted -> !reverted.revertedRepairs().isEmpty());
         statistics.add("reverted reverts", revertsRevert ? 1 : 0);
         RECORDS_EQUAL_MODEL.checkEqual(
                 pending,

@@ -54,6 +54,12 @@ final class RandomUser {
                 actions.fetchMessages(pickSelection(), choices.withPercent(50));
             } else if (choices.withPercent(messageCount < 2 ? 60 : messageCount < 6 ? 20 : 6)) {
                 Email email = pickEmail(20);
+                if (overQuota
+                        && mailbox.model.getRulesVersion() >= 3
+                        && !actions.listDeliveredEmails().contains(email)) {
+                    actions.checkFullMailboxRefuses(email, filter);
+                    return;
+                }
                 // Earlier releases do not record a repeat's own header.
                 boolean hasOtherHeader = mailbox.model.getRulesVersion() >= 3 && choices.withPercent(30);
                 actions.deliverEmail(
@@ -148,7 +154,8 @@ final class RandomUser {
     }
 
     private String pickDestination() {
-        List<String> subfolders = SUBFOLDERS.stream().filter(mailbox.model::hasFolder).toList();
+        List<String> subfolders =
+                SUBFOLDERS.stream().filter(mailbox.model::hasFolder).toList();
         return !subfolders.isEmpty() && choices.withPercent(25) ? choices.pickOne(subfolders) : choices.pickFolder();
     }
 

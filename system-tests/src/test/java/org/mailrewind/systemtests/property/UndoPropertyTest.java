@@ -24,8 +24,8 @@ final class UndoPropertyTest {
     private static final int DEFAULT_HISTORY_COUNT = 10_000;
 
     /**
-     * The search for a history that needs a rule ends at the first one. The rarest rules matter about once in 10,000
-     * histories, and the same seeds do not always reach that history.
+     * The search for a history that needs a rule ends at the first one. Seeds are repeatable, but any change to the
+     * generator changes their histories, and the rarest rules matter less than once in 10,000.
      */
     private static final int MAX_SEARCHED_HISTORY_COUNT = 150_000;
 

@@ -190,11 +190,11 @@ public final class ReferenceMailbox {
     public Entry logClientVerb(String client, Verb verb, List<Named> messages, Set<MessageKey> skipped) {
         Entry entry = addEntry(client, 0, verb, messages);
         entry.skipped().addAll(skipped);
-        if (verb instanceof Verb.SetFlags(Verb.FlagOperation operation, Set<String> flags, boolean bodyFetched, _)
-                && bodyFetched
-                && operation != Verb.FlagOperation.REMOVE
-                && flags.contains(Placement.SEEN)
-                && !flags.contains(Placement.DELETED)) {
+        if (verb instanceof Verb.SetFlags setFlags
+                && setFlags.bodyFetched()
+                && setFlags.operation() != Verb.FlagOperation.REMOVE
+                && setFlags.flags().contains(Placement.SEEN)
+                && !setFlags.flags().contains(Placement.DELETED)) {
             pendingReturns.removeEmail(messages.getFirst().emailId());
         }
         return applyLive(entry);

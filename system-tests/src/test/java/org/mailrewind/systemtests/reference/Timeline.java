@@ -450,7 +450,11 @@ final class Timeline {
                 && !before.flags().contains(DELETED)) {
             removeFlag(key, DELETED);
         }
-        if (displaced && entry.messages().size() == 1 && !verb.split() && added.contains(SEEN) && !added.contains(DELETED)) {
+        if (displaced
+                && entry.messages().size() == 1
+                && !verb.split()
+                && added.contains(SEEN)
+                && !added.contains(DELETED)) {
             if (getVersion(message) == 1) {
                 markedSeenUnderVersion1.add(key);
             } else if (verb.bodyFetched() && isEnabled(Rule.RULE_6_OPENING_AFTER_BODY_FETCH)) {

@@ -343,7 +343,8 @@ public final class MailboxReplayer {
         }
 
         @Override
-        public Verdict evaluateReplaced(long undo, DeliveryOutline delivery, Predicate<String> folderExists, boolean isDiscarded) {
+        public Verdict evaluateReplaced(
+                long undo, DeliveryOutline delivery, Predicate<String> folderExists, boolean isDiscarded) {
             return Objects.requireNonNull(evaluator).evaluateReplaced(undo, delivery, folderExists, isDiscarded);
         }
 
