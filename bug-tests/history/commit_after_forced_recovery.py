@@ -62,14 +62,21 @@ def list_refused_steps(cluster: LocalCluster) -> list[str]:
     return refusals
 
 
+def choose_shard(cluster: LocalCluster) -> tuple[list[str], str, list[str]]:
+    """Returns the addresses, the survivor and the lost nodes of the shard that shares the fewest nodes with the coordinator."""
+    cluster.create_mailboxes(ADDRESSES)
+    coordinator_hosts = list_hosts(cluster, "coordinator")
+    shards = {address: cluster.call_api("GET", f"/mailboxes/{address}")["shard"] for address in ADDRESSES}
+    shard = min(shards.values(), key=lambda candidate: len(list_hosts(cluster, f"shard-{candidate}") & coordinator_hosts))
+    *lost_nodes, survivor = sorted(list_hosts(cluster, f"shard-{shard}"), key=lambda name: (name not in coordinator_hosts, name))
+    print(f"shard {shard}: survivor {survivor}, lost nodes {lost_nodes}; coordinator on {sorted(coordinator_hosts)}")
+    return [address for address in ADDRESSES if shards[address] == shard], survivor, lost_nodes
+
+
 def reproduce_bug(options) -> str | None:
     with LocalCluster(options.base_port, ("--set", "storage.memory=128MiB"), storage_node_count=5, shard_count=SHARD_COUNT) as cluster:
-        cluster.create_mailboxes(ADDRESSES)
-        coordinator_hosts = list_hosts(cluster, "coordinator")
-        shards = {address: cluster.call_api("GET", f"/mailboxes/{address}")["shard"] for address in ADDRESSES}
-        address = min(ADDRESSES, key=lambda candidate: len(list_hosts(cluster, f"shard-{shards[candidate]}") & coordinator_hosts))
-        *lost_nodes, survivor = sorted(list_hosts(cluster, f"shard-{shards[address]}"), key=lambda name: (name not in coordinator_hosts, name))
-        print(f"shard {shards[address]}: survivor {survivor}, lost nodes {lost_nodes}; coordinator on {sorted(coordinator_hosts)}")
+        addresses, survivor, lost_nodes = choose_shard(cluster)
+        address = addresses[0]
         cluster.set_filter('require "fileinto"; fileinto "Junk";')
         if cluster.open_smtp().send_email([address], build_email("invoice"))[0][0] != "ok":
             raise RuntimeError(f"the email to {address} was not accepted")
@@ -92,7 +99,7 @@ def reproduce_bug(options) -> str | None:
             return None
         status = cluster.wait_for_undo(undo_id)
         if status["state"] == "committing":
-            cluster.call_api("POST", "/undo/commit", {"repair_revision": revision, "skip": [a for a in ADDRESSES if shards[a] == shards[address]]})
+            cluster.call_api("POST", "/undo/commit", {"repair_revision": revision, "skip": addresses})
             status = cluster.wait_for_undo(undo_id)
         if status["state"] == "committing":
             refusals = list_refused_steps(cluster)
