@@ -67,9 +67,7 @@ final class ReplicaReconciler {
 
         Confirmation latest = confirmation;
         long nowMs = monotonicMs.getAsLong();
-        if (topology.getEpoch() == 0
-                || latest.epoch() != topology.getEpoch()
-                || nowMs - latest.timeMs() > CONFIRMATION_LIFETIME_MS) {
+        if (!isConfirmed(topology)) {
             return;
         }
         for (int group : hostedGroups) {
@@ -80,10 +78,16 @@ final class ReplicaReconciler {
                             latest.undoRunning(),
                             nowMs));
         }
-        if (cleanedEpoch != topology.getEpoch()) {
-            deleteReplicasExcept(hostedGroups);
+        if (cleanedEpoch != topology.getEpoch() && deleteReplicasExcept(hostedGroups, topology)) {
             cleanedEpoch = topology.getEpoch();
         }
+    }
+
+    private boolean isConfirmed(Topology topology) {
+        Confirmation latest = confirmation;
+        return topology.getEpoch() > 0
+                && latest.epoch() == topology.getEpoch()
+                && monotonicMs.getAsLong() - latest.timeMs() <= CONFIRMATION_LIFETIME_MS;
     }
 
     /** See {@link RaftGroup#halt}. */
@@ -154,16 +158,21 @@ final class ReplicaReconciler {
         }
     }
 
-    private void deleteReplicasExcept(List<Integer> hostedGroups) {
+    /** Returns false if it has stopped early, because a deletion can outlast the confirmation of {@code topology}. */
+    private boolean deleteReplicasExcept(List<Integer> hostedGroups, Topology topology) {
         try {
             Set<Integer> obsoleteGroups = new TreeSet<>(storage.list());
             obsoleteGroups.addAll(replicas.keySet());
             hostedGroups.forEach(obsoleteGroups::remove);
             for (int group : obsoleteGroups) {
+                if (!isConfirmed(topology)) {
+                    return false;
+                }
                 LOG.info("Deleting the replica of {}, which has moved", Topologies.describeGroup(group));
                 replicas.remove(group);
                 storage.delete(group);
             }
+            return true;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete a replica that has moved", e);
         }

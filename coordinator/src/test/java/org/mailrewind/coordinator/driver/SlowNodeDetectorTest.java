@@ -39,6 +39,13 @@ class SlowNodeDetectorTest {
         assertThat(detector.findSlowness("3").orElseThrow().getCause()).contains("a read from its disk");
     }
 
+    @ParameterizedTest
+    @CsvSource({"14, 0", "18, 1"})
+    void stallsOfASaturatedNodeAreBelowTheMargin(double stalledPercent, int expectedCount) {
+        runFor(10, node -> node == 3 ? createDelays(1, stalledPercent, 1) : HEALTHY);
+        assertThat(detector.listSlowKeys()).hasSize(expectedCount);
+    }
+
     @Test
     void ignoresIsolatedPauses() {
         runFor(600, node -> node == 3 && nowMs % 10_000 < 1_000 ? createDelays(900, 90, 900) : HEALTHY);
