@@ -13,8 +13,7 @@ says why. The operator restores a disk or runs `cluster force-recover`.
 Three emptied replicas of a shard that had never moved even created it again, since its placement still named them as
 initial voters. `FoundedGroups` now ends that a few seconds after the group's first election.
 
-**Still open.** Two disks that are restored from copies, or one restored and one emptied, look like replicas that stopped
-earlier; what only they held leaves no evidence. `two_restored_disks_lose_mail_silently.py` shows that.
+Restored disks are [a separate fix](bug-L3-L4-H10-H2-restored-or-current-disk.md).
 
 **Cost.** The group also waits when the third replica is current, since nothing proves that.
 

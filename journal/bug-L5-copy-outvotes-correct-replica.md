@@ -15,8 +15,12 @@ them, does not count.
 **Cost.** After a download or a reset, until one pass has agreed, and during the upgrade, a replica that differs from both
 peers is not rebuilt automatically. Each agreeing range costs three small calls.
 
-**What remains.** A bug that all replicas share is invisible, the coordinator is not compared, and a pass takes 6 days per
-TB. A copy that 0.2.0 made has no marker.
+Release 0.2.0 wrote no marker, so a database without one counts as a copy unless it is the replica's first generation.
+
+**What remains.** An error that all replicas share is invisible. No comparison can find it, since it has only those replicas
+to compare; `error_in_all_replicas_is_invisible.py` shows that. The coordinator is not compared, which was not attempted: its
+state is built anew from a checksummed checkpoint and log at each start. A pass takes 6 days per TB at the default rate.
 
 **Tests.** `ReplicatedShardTest`: `replicaAndItsCopyDoNotOutvoteTheThird`, `copyVotesOnceAllReplicasHaveAgreedOnItsRows`.
-The first failed with the vote's independence ignored, and the second with the confirmation switched off. The bug has no script.
+The first failed with the vote's independence ignored, and the second with the confirmation switched off, and with a missing marker
+taken for a confirmation.

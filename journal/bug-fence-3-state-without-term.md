@@ -11,9 +11,12 @@ compared terms first.
 **Fix.** Replicas report their state's index. Within the latest epoch, a log that ends before another replica's state ranks
 last, whatever its term. The fence had the same gap: it now combines such an index with the latest committed term reported.
 
-**Still open.** If a stale replica has an unacknowledged tail that reaches that index, nothing shows that it differs.
+An index alone cannot outrank a stale replica whose unacknowledged tail reaches it. So `AppliedTermFile` also keeps the last
+applied term beside the rows, and a replica without a log reports that. A database that has applied no command under this
+release has no such file.
 
-**Cost.** None.
+**Cost.** One small write per term.
 
-**Tests.** `RecoveryRoutesTest` and `RecoveryFenceTest.stateWithoutATermStillRaisesTheLogFloor` failed with the fix disabled.
+**Tests.** `RecoveryRoutesTest` and `RecoveryFenceTest.stateWithoutATermStillRaisesTheLogFloor` failed with the fix disabled, and
+`OutdatedReplicaTest.stateKeepsItsTermWithoutTheRaftDirectory` without the term's file.
 `force_recover_ignores_state_without_term.py` exits with 0.

@@ -23,6 +23,8 @@ position would miss a retired machine that is emptied and added again, and every
 
 **Tests.** `OutdatedReplicaTest.recreatedReplicasDoNotElectANodeThatMissedTheMove` failed with this rule and that of
 two emptied voters disabled. `MoveModel` in `RecoveryFenceTest` finds the loss without both, and with a restored disk
-without this rule alone. It assumes that all members hold the new configuration before an old replica is deleted; the
-coordinator checks only that they are members, so one that lags through two whole moves is outside the argument.
+without this rule alone. It assumes that all members hold the new configuration before an old replica is deleted. The
+coordinator now waits for that, so a drain lasts while another member of the group is down; `PlacementPlannerTest` failed without
+it. It does not wait if the former replica's node is dead, which must stay removable. A loss through that exception needs a second
+dead member, an unrecognized restore and a silent host as well.
 `recreated_replicas_lift_fence.py` exits with 0 in both scenarios.

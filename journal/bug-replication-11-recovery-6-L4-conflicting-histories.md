@@ -23,8 +23,8 @@ that its leader lacks, because it assumes that such an entry cannot be committed
 An epoch from the clock would let one wrong clock choose the history. The node's id would repeat if one survivor were
 restored and recovered twice. Random bits collide in one of 65,536 pairs of independent recoveries.
 
-**Still open.** In L4 the resumed shard serves without the email and reuses its UID, since its only witness is down; the
-email survives on that witness (`resume_with_restored_disk_serves_stale_mail.py`).
+**Still open.** Unless [the restore is recognized](bug-L3-L4-H10-H2-restored-or-current-disk.md), in L4 the resumed shard serves without the email and reuses its UID, since its only witness is down; the
+email survives on that witness (`resume_with_restored_disk_serves_stale_mail.py --scenario rebooted`).
 A witness that stored the entry but never learned of its commit cannot tell it from an
 unacknowledged one, and drops it. A replica that was rebuilt elsewhere while its node was dead is still deleted on its return.
 

@@ -16,6 +16,10 @@ replica whose state is ahead of its log reports the state's position to `force-r
 The first design synced a term before each term's first command. Writing the whole position after each batch needs no sync
 on the apply thread, since every version of the file is true, and it also covers a state that lost its unflushed writes.
 
+Release 0.2.0 ignores the file. If it replaces a replica's history after a forced recovery, the file and the `conflicting` marker
+would cause a false conflict after the next upgrade. A log of a later epoch than the file therefore clears both;
+`OutdatedReplicaTest.positionsOfAHistoryThatAnEarlierReleaseReplacedAreNoConflict` failed without that.
+
 **Cost.** One 500-byte write without a sync per applied batch; not measured.
 
 **Tests.** `OutdatedReplicaTest.appliedCommandKeepsAStaleLogFromLeading` and `statusOfACutLogIncludesTheState` failed with

@@ -12,9 +12,13 @@ of another installation, so the two never vote together, and nodes ignore its to
 replicas of a node that its peers outvote, and `cluster status` names it. A replica that no voter has answered no longer
 reports its term to a leader, which it would depose.
 
-**Still open.** A disk that 0.2.0 wrote last has no id, and cannot be told from an old backup.
+A disk that 0.2.0 wrote last has no id. But the id is assigned only after every member has reported a topology that requires
+level 3. A member without such a topology therefore holds an old copy or another installation's data, and is treated as foreign.
+Before the level has risen, no id exists and such a disk still passes for an old copy, as in 0.2.0.
 
-**Cost.** A starting node serves no shard map until it has asked its peers once, which takes up to 2 s if one hangs.
+**Cost.** A starting node serves no shard map until it has asked its peers once, which takes up to 2 s if one hangs. A node
+that is restored from before the upgrade does not catch up until its directory is emptied.
 
 **Tests.** `ConflictingHistoryTest.diskOfAnEarlierInstallationStaysFenced` and the store's case of `InstallationCheckTest`
-failed with their checks disabled. `disk_of_earlier_installation_replaces_mail.py` exits with 0.
+failed with their checks disabled, as did the two cases there with a topology of 0.2.0.
+`released_disk_of_other_installation_replaces_mail.py` covers that disk, and `disk_of_earlier_installation_replaces_mail.py` exits with 0.

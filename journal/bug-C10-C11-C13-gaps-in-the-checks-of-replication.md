@@ -1,0 +1,13 @@
+# C10, C11 and C13: gaps in the checks of replication
+
+**Found** in a review of this project's own records.
+
+| Id | Gap | Now |
+| --- | --- | --- |
+| C10 | No test had a second checkpoint offer during a promotion, or a learner whose last response precedes `waitForCaughtUp`. | `PromotionTest` forces both. Each case failed with its fix disabled. |
+| C11 | The 3 s confirmation before the deletion of a replica was unchecked. | It was checked once for all deletions of a pass, and one deletion can take longer. A replica that had moved back meanwhile would have been deleted. Each deletion now checks it. `ReplicaReconcilerTest` failed without that. |
+| C11 | The fence's model had almost no membership change. | `MoveModel` has a move across six nodes. `RecoveryFenceTest` finds recovery-1 without the hosts, and replication-9 without the committed position. |
+| C13 | The margin for stalls rose from 10% to 15% after a false positive. | That is a threshold of the product, and no test was loosened. `SlowNodeDetectorTest` now pins both sides of it. |
+
+**Not done.** The models still check safety only and sync instantly; `RandomFaultTest` and the fault tests check progress
+and real syncs. `.ci/soak` still defaults to 12 cycles, but the manual's figures are from a run of 4, and it was not run again.
