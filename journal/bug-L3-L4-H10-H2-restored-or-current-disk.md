@@ -30,6 +30,7 @@ its term and vote, and votes only for a log that reaches the discarded entry. Su
 - "A committed entry that no quorum holds". One restored and one lagging replica look the same, and that must heal by itself.
 - A majority of continuous replicas alone. Replicas that a forced recovery has abandoned would then serve again after a
   restart, so one voter must have stayed unfenced.
+- The same shortcut after a `cluster resume` that the replica missed. It must hear from the leader, whose log may conflict.
 - A record per log alone. If an empty directory ran in between, the old one would match its record but lack the other's
   promises. A link per address names the last log.
 

@@ -112,7 +112,11 @@ public record RecoveryFence(
 
     /** Returns whether this replica is continuous, and a majority together with one or more unfenced voters. */
     private boolean continuesUnfencedMajority(ReplicaReport own) {
-        if (!continuous || isProvenRestored(self, own)) {
+        // After a resumption, the leader's report may show that this replica holds entries which the group has lost.
+        if (!continuous
+                || isProvenRestored(self, own)
+                || reports.values().stream()
+                        .anyMatch(report -> report.term() > own.term() && Epochs.isGapBetween(own.term(), report.term()))) {
             return false;
         }
         List<NodeAddress> voters = findNewestVoters(own);

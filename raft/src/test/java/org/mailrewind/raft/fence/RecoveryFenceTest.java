@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -148,6 +149,18 @@ class RecoveryFenceTest {
                 .withReport(NODES.get(2), stateOnly, stale);
         assertThat(fence.allowsVote(3, staleEntry)).isFalse();
         assertThat(fence.allowsVote(3, new LogPosition(2, 30))).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, true", "65544, false"})
+    void continuousReplicaWaitsForEveryVoterAfterAResumption(long peerTerm, boolean expectedLifted) {
+        List<NodeAddress> voters = NODES.subList(0, 3);
+        LogPosition entry = new LogPosition(7, 40);
+        ReplicaReport peer = new ReplicaReport(
+                peerTerm, entry, voters, false, LogPosition.EMPTY, entry, false, voters, true, Map.of());
+        RecoveryFence fence = RecoveryFence.raise(NODES.get(0), true)
+                .withReport(NODES.get(1), peer, new ReplicaReport(7, entry, voters));
+        assertThat(fence.lifted()).isEqualTo(expectedLifted);
     }
 
     @Test
