@@ -18,7 +18,8 @@ every start, and could still not count the restores.
 - `RuntimeRecord` writes the log's position to shared memory after each sync. A log that ends before it is restored.
 - `StoredIndexes`: every replica stores the committed index that each peer has synced. A log that ends before it is restored.
 
-A restored voter counts like an emptied one: two of them wait for an operator, and `cluster resume` refuses one.
+A restored voter counts like an emptied one: two of them wait for an operator, `cluster resume` refuses one, and
+`cluster force-recover` does not count it towards an intact majority.
 
 The runtime record also proves the opposite. A replica that was unfenced, and finds the same undamaged log within 5 minutes,
 has forgotten nothing, and plain Raft is safe for it. So is one that discards damaged data in a running process, since it keeps

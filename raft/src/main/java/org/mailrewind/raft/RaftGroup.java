@@ -164,6 +164,11 @@ public interface RaftGroup<A, R> {
         return false;
     }
 
+    /** Returns whether this replica may lack entries that it has acknowledged: it started empty, restored or damaged. */
+    default boolean isIncomplete() {
+        return false;
+    }
+
     /** Returns why this replica is out of service or cannot make progress, in words for an operator. */
     Optional<String> findFailure();
 }

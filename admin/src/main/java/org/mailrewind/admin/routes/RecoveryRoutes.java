@@ -195,7 +195,10 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                     group,
                     survivor,
                     true,
-                    !isMostCurrentOfIntactMajority(survey, group, survivor),
+                    !isMostCurrentOfIntactMajority(
+                            survey.listReplicas(group),
+                            survey.listMissingNodes(group).size(),
+                            survivor),
                     survey.listReplicas(group).stream()
                             .filter(replica -> !replica.equals(survivor))
                             .toList());
@@ -214,14 +217,14 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
         return new Recovery(group, leader.get(), false, true, conflicting);
     }
 
-    private static boolean isMostCurrentOfIntactMajority(
-            ClusterSurvey survey, int group, ClusterSurvey.Replica survivor) {
-        List<ClusterSurvey.Replica> replicas = survey.listReplicas(group);
+    static boolean isMostCurrentOfIntactMajority(
+            List<ClusterSurvey.Replica> replicas, int missingCount, ClusterSurvey.Replica survivor) {
         long intactCount = replicas.stream()
-                .filter(replica -> !replica.isDamaged() && replica.report().getLastLogIndex() > 0)
+                .filter(replica -> !replica.isDamaged()
+                        && !replica.report().getIncomplete()
+                        && replica.report().getLastLogIndex() > 0)
                 .count();
-        return 2 * intactCount
-                        > replicas.size() + survey.listMissingNodes(group).size()
+        return 2 * intactCount > replicas.size() + missingCount
                 && replicas.stream().allMatch(replica -> includesLog(survivor, replica));
     }
 

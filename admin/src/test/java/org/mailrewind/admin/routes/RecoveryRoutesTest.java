@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 
@@ -17,6 +18,18 @@ class RecoveryRoutesTest {
                         .setLastLogIndex(lastIndex)
                         .setStateIndex(stateIndex)
                         .build());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredReplicaIsNoPartOfAnIntactMajority(boolean restored) {
+        ClusterSurvey.Replica survivor = createReplica(2, 10, 10);
+        ClusterSurvey.Replica other = new ClusterSurvey.Replica(
+                survivor.node(),
+                survivor.report().toBuilder().setIncomplete(restored).build());
+
+        assertThat(RecoveryRoutes.isMostCurrentOfIntactMajority(List.of(survivor, other), 1, survivor))
+                .isEqualTo(!restored);
     }
 
     @ParameterizedTest(name = "{0}")

@@ -90,6 +90,7 @@ final class LocalReplica {
                 .setOutOfService(status.role() == GroupStatus.Role.RECOVERING)
                 .setStateIndex(group.getStateIndex())
                 .setDamaged(group.isDamaged())
+                .setIncomplete(group.isIncomplete())
                 .setConflicting(group.hasConflictingHistory())
                 .setLastLogTerm(status.lastLogTerm())
                 .setLastLogIndex(status.lastLogIndex())

@@ -14,8 +14,8 @@ import org.mailrewind.rpc.NodeAddress;
 
 /** A node that holds two replicas, of which the topology places none on it. */
 class ReplicaReconcilerTest implements ShardReplicas {
-    private static final Topology TOPOLOGY =
-            InitialTopology.create(List.of(new InitialNode("other", new NodeAddress("node", 2), "").toDescription()), 2);
+    private static final Topology TOPOLOGY = InitialTopology.create(
+            List.of(new InitialNode("other", new NodeAddress("node", 2), "").toDescription()), 2);
 
     private final Set<Integer> storedShards = new TreeSet<>(Set.of(0, 1));
     private long nowMs = 10_000;

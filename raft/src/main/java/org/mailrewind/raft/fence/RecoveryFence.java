@@ -116,7 +116,8 @@ public record RecoveryFence(
         if (!continuous
                 || isProvenRestored(self, own)
                 || reports.values().stream()
-                        .anyMatch(report -> report.term() > own.term() && Epochs.isGapBetween(own.term(), report.term()))) {
+                        .anyMatch(report ->
+                                report.term() > own.term() && Epochs.isGapBetween(own.term(), report.term()))) {
             return false;
         }
         List<NodeAddress> voters = findNewestVoters(own);

@@ -146,6 +146,12 @@ final class Elector {
         return fence.listAwaitedVoters(createOwnReport());
     }
 
+    /** See {@link RaftGroup#isIncomplete}. */
+    boolean isIncomplete() {
+        ReplicaReport own = createOwnReport();
+        return own.incomplete() || fence.isProvenRestored(context.address(), own);
+    }
+
     /** Returns why the fence stays although no voter is missing, in words for an operator. */
     Optional<String> findFenceObstacle() {
         RecoveryFence current = fence;
@@ -197,7 +203,7 @@ final class Elector {
         // A sole voter lifts its fence without an answer, even if it knows of a loss.
         if (fence.lifted() ? own.incomplete() && own.voters().size() == 1 : !fence.isInIntactMajority(own)) {
             return Optional.of(
-                    own.isIntact() && !fence.isProvenRestored(context.address(), own)
+                    own.isIntact() && !isIncomplete()
                             ? "it is in no intact majority: the voters are " + fence.findNewestVoters(own)
                                     + ", and the intact ones that answer are " + fence.listIntactVoters(own)
                             : "it is empty, has lost data or was restored from a copy");

@@ -231,6 +231,12 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
+    public boolean isIncomplete() {
+        Incarnation<A, R> running = supervisor.getRunning();
+        return running != null && running.elector.isIncomplete();
+    }
+
+    @Override
     public Optional<String> findFailure() {
         return supervisor.findFailure();
     }

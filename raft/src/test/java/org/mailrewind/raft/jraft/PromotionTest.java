@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -53,7 +53,9 @@ class PromotionTest {
                             }));
 
             cluster.addNode().start();
-            leader.group.changeReplicas(TestCluster.listAddresses(cluster.nodes)).get(60, TimeUnit.SECONDS);
+            leader.group
+                    .changeReplicas(TestCluster.listAddresses(cluster.nodes))
+                    .get(60, TimeUnit.SECONDS);
             assertThat(waitCount).hasPositiveValue();
             assertThat(leader.group.getStatus().voters()).hasSize(2);
         }

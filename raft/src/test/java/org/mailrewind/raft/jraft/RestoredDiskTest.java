@@ -99,6 +99,8 @@ class RestoredDiskTest {
                     () -> node.group.getStatus().awaitedVoters().equals(List.of(first.address)));
             assertThat(node.group.resumeFromMajority()).isPresent();
         }
+        assertThat(second.group.isIncomplete()).isTrue();
+        assertThat(third.group.isIncomplete()).isFalse();
 
         first.start();
         cluster.append("new");
